@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
 use crate::service::StorageService;
@@ -34,6 +34,21 @@ pub(crate) async fn save_watermarks(store: &Store) {
     }
 }
 
+/// Keeps the disk's record of damage up to date: at once when more is found, and otherwise now and
+/// then. Never returns.
+pub(crate) async fn keep_damage(store: &Store) {
+    loop {
+        let _ = timeout(SAVE_WATERMARKS_EVERY, store.until_damage_is_found()).await;
+        save_damage(store).await;
+    }
+}
+
+pub(crate) async fn save_damage(store: &Store) {
+    if let Err(error) = store.save_damage().await {
+        tracing::warn!(%error, "cannot record which chunks are damaged");
+    }
+}
+
 /// Never returns.
 pub(crate) async fn tidy(store: &Store, config: &Config) {
     let lifetime = config.open_chunk_lifetime.0;
@@ -58,7 +73,7 @@ pub(crate) async fn tidy(store: &Store, config: &Config) {
     }
 }
 
-/// Returns once somebody else has removed a data file.
+/// Returns once somebody else has removed or replaced a file.
 pub(crate) async fn until_files_are_lost(store: &Store) {
     let mut rest = TIDY_EVERY;
     loop {

@@ -56,8 +56,8 @@ pub enum Error {
     /// Its data folder was removed, emptied or replaced while it ran.
     #[error("the data folder {} has gone; start the node again to refill it", .0.display())]
     FolderGone(PathBuf),
-    /// Some of its data files were removed while it ran.
-    #[error("files have gone from {}; start the node again to have them repaired", .0.display())]
+    /// Some of its files were removed or replaced while it ran.
+    #[error("files have gone from {}, or been replaced; start the node again to have them repaired", .0.display())]
     FilesGone(PathBuf),
     /// It has nowhere to read the cluster map.
     #[error("catalog.endpoints is empty")]
@@ -95,7 +95,7 @@ impl Storage {
             let lock = FolderLock::take(&path)?.ok_or(OpenError::InUse)?;
             Ok((lock, LocalDisk::new(&path)?))
         };
-        let (lock, disk) = on_folder(&config, open).await?;
+        let (lock, disk) = on_folder(&config, move || store::patiently(|_| open())).await?;
         let storage = Self::start_on(config, node, Arc::new(disk), Tuning::default()).await?;
         Ok(Self { lock: Some(lock), ..storage })
     }
@@ -155,7 +155,9 @@ impl Storage {
         let background = async {
             let (tidy, scrub) = (chores::tidy(&store, &config), chores::scrub(&store, &config));
             let parity = chores::check_parity(&service, &config);
-            tokio::join!(following, tidy, scrub, parity, chores::keep_watermarks(&store))
+            let (watermarks, damage) =
+                (chores::keep_watermarks(&store), chores::keep_damage(&store));
+            tokio::join!(following, tidy, scrub, parity, watermarks, damage)
         };
         let stopping = async {
             shutdown.cancelled().await;
@@ -168,6 +170,7 @@ impl Storage {
             () = server.serve(listener, Arc::clone(&service), stopping) => {}
         }
         chores::save_watermarks(&store).await;
+        chores::save_damage(&store).await;
         let _ = spawn_blocking(move || {
             store.close();
             drop(lock);

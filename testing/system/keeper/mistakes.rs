@@ -180,3 +180,22 @@ fn p3_g_a_retention_of_no_time_gets_a_warning() {
     let cluster = Cluster::builder().gateways(1).storage(3).set("keeper.retention=0s").start();
     cluster.wait_status("it warns", |status| status["warnings"][0]["kind"] == "zero_time");
 }
+
+#[test]
+fn p1_h_a_storage_node_stops_when_its_files_are_replaced_while_it_runs() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    // One file is renamed over its namesake, as rsync does. Or all are written over, as by `cp`.
+    let mistakes = [
+        r#"for f in *.small; do cp -p "$f" .part && mv .part "$f"; break; done"#,
+        r#"cp superblock .old && cp .old superblock"#,
+    ];
+    for (node, mistake) in cluster.names("storage").iter().zip(mistakes) {
+        cluster.fill(node, 40);
+        cluster.wait_healthy();
+        run(Command::new("sh").args(["-c", mistake]).current_dir(cluster.node(node).data_dir));
+        wait_until("the node has stopped", || cluster.node(node).pid.is_none());
+        cluster.start_node(node);
+    }
+    cluster.wait_healthy();
+    cluster.verify();
+}

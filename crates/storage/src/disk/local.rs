@@ -10,10 +10,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, DirEntry, FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
-use super::{Disk, File, Mode, Reach};
+use super::{Disk, File, Mode, Reach, Stamp};
 
 /// How often the data folder is looked for. Shorter stops a node whose disk was taken away sooner,
 /// and wakes an idle one more often.
@@ -82,18 +82,29 @@ impl LocalDisk {
 
 impl Disk for LocalDisk {
     fn names(&self) -> io::Result<Vec<String>> {
-        Dir::read_from(&self.folder)?
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
+        Ok(self.listed_inodes()?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    fn listed_inodes(&self) -> io::Result<Vec<(String, u64)>> {
+        let listed = |it: DirEntry| (it.file_name().to_string_lossy().into_owned(), it.ino());
+        Dir::read_from(&self.folder)?.map(|entry| Ok(listed(entry?))).collect()
+    }
+
+    #[allow(clippy::useless_conversion, reason = "the fields' types differ between platforms")]
+    fn stamp(&self, name: &str) -> io::Result<Stamp> {
+        let stat = rustix::fs::statat(&self.folder, name, AtFlags::empty())?;
+        let modified = (stat.st_mtime.into(), stat.st_mtime_nsec.into());
+        Ok(Stamp { inode: stat.st_ino.into(), modified })
     }
 
     fn open(&self, name: &str, mode: Mode) -> io::Result<Arc<dyn File>> {
         let flags = match mode {
-            Mode::Existing => OFlags::empty(),
-            Mode::Create => OFlags::CREATE | OFlags::TRUNC,
-            Mode::CreateDirect => OFlags::CREATE | OFlags::TRUNC | OFlags::DIRECT,
+            Mode::ReadOnly => OFlags::RDONLY,
+            Mode::Existing => OFlags::RDWR,
+            Mode::Create => OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
+            Mode::CreateDirect => OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC | OFlags::DIRECT,
         };
-        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+        let flags = flags | OFlags::CLOEXEC;
         let file = match rustix::fs::openat(&self.folder, name, flags, 0o600.into()) {
             // Not every filesystem has direct I/O, and nothing but speed depends on it.
             Err(Errno::INVAL) if mode == Mode::CreateDirect => {

@@ -12,17 +12,31 @@ mod local;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(fuzzing, allow(dead_code))]
 pub(crate) mod simulated;
+mod timed;
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use local::{FolderLock, LocalDisk};
+pub(crate) use timed::TimedDisk;
 
 /// A flat folder of files.
 pub trait Disk: Send + Sync {
     /// The names of its files.
     fn names(&self) -> io::Result<Vec<String>>;
+
+    /// The inode of each file, by name, as far as the folder's listing tells. [`Disk::stamp`] is the
+    /// authority, but costs a call for each file.
+    fn listed_inodes(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.names()?.into_iter().map(|name| (name, Stamp::default().inode)).collect())
+    }
+
+    /// Shows whether another program has replaced a file. A disk that no other program can reach
+    /// need only say whether the file is there.
+    fn stamp(&self, name: &str) -> io::Result<Stamp> {
+        self.open(name, Mode::ReadOnly).map(|_| Stamp::default())
+    }
 
     /// Each handle hears of a failure to write back once, so those who sync must not share one.
     fn open(&self, name: &str, mode: Mode) -> io::Result<Arc<dyn File>>;
@@ -40,11 +54,26 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self) -> io::Result<u64>;
 }
 
+/// Which file has a name, and when it was last written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    inode: u64,
+    modified: (i64, u64),
+}
+
+impl Stamp {
+    pub(crate) fn inode(self) -> u64 {
+        self.inode
+    }
+}
+
 /// How a file is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
     /// Fails if there is none of that name.
     Existing,
+    /// The same, but only to read it, which a disk allows even when it has stopped taking writes.
+    ReadOnly,
     /// Makes an empty file, replacing any of that name.
     Create,
     /// The same, but writes go past the page cache. Their buffers and offsets must be whole pages.

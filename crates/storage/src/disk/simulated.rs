@@ -249,7 +249,7 @@ impl Disk for SimulatedDisk {
 
     fn open(&self, name: &str, mode: Mode) -> io::Result<Arc<dyn File>> {
         let state = &mut *self.state();
-        if mode != Mode::Existing {
+        if matches!(mode, Mode::Create | Mode::CreateDirect) {
             state.step_or_fail()?;
             state.names.insert(name.to_owned(), state.inodes.len());
             state.inodes.push(Inode::default());

@@ -119,7 +119,7 @@ impl StorageService {
             Operation::Append(append) => self.append(append, context, stream).await,
             Operation::Read(read) => self.read(read, context, stream).await,
             Operation::Abandon(abandon) => {
-                self.store.abandon(Draft::by_writer(abandon.id.try_into()?));
+                self.store.abandon_for_good(Draft::by_writer(abandon.id.try_into()?));
                 Ok(())
             }
             // Boxed, so that appends and reads do not carry these larger futures.

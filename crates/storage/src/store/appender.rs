@@ -101,7 +101,7 @@ impl Appender {
             let number = first_block as u16 + index as u16;
             HeapBlock { slot, checksum, number, length: bytes.len() as u16 }
         });
-        open.add(heap, draft, position, in_heap).inspect_err(|_| heap.free(slots))
+        open.add(heap, draft, context.tenant, position, in_heap).inspect_err(|_| heap.free(slots))
     }
 
     /// Copies blocks into consecutive slots, and returns the first.

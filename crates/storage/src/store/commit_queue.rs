@@ -68,12 +68,13 @@ impl CommitQueue {
         Ok((commits, thread))
     }
 
-    /// Makes a record durable, and then adds it to the index.
-    pub(super) async fn commit(
+    /// Makes a record durable, and then adds it to the index, in place of a damaged one if there
+    /// is any. The receiver hears the outcome.
+    pub(super) fn submit(
         &self,
         record: Record,
         held_resources: HeldResources,
-    ) -> Result<(), Error> {
+    ) -> Result<oneshot::Receiver<Result<(), Error>>, Error> {
         let (done, outcome) = oneshot::channel();
         {
             let mut queue = self.queue.lock();
@@ -83,7 +84,7 @@ impl CommitQueue {
             queue.commits.push_back(Commit { record, held_resources, done });
         }
         self.arrived.notify_one();
-        outcome.await.unwrap_or(Err(Error::Closed))
+        Ok(outcome)
     }
 
     /// The thread ends once it has committed what is queued.
@@ -162,7 +163,10 @@ impl Committer {
         match &outcome {
             Ok(()) => {
                 let mut index = self.core.index.write();
-                records.iter().for_each(|record| index.insert(record.column, record.sealed));
+                for Record { column, sealed, .. } in &records {
+                    index.remove(*column, sealed.key);
+                    index.insert(*column, *sealed);
+                }
                 self.core.metrics.sealed_chunks.inc_by(records.len() as u64);
             }
             Err(error) => self.core.note_failure(error),

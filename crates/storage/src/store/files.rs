@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
 
+use super::salvage::is_damage;
 use crate::disk::{Disk, File, Mode, Reach};
 
 /// More spares reads the opening of a file, and leaves fewer descriptors for links.
@@ -56,8 +57,8 @@ impl FileId {
 pub(super) struct Files {
     pub(super) disk: Arc<dyn Disk>,
     next_number: AtomicU32,
-    /// The files that the folder should have.
-    expected: Mutex<FxHashSet<FileId>>,
+    /// The files that the folder should have, with their inodes.
+    expected: Mutex<FxHashMap<FileId, u64>>,
     handles: RwLock<FxHashMap<FileId, Arc<dyn File>>>,
     max_handles: usize,
     /// Held to open or remove a file, so that the cache never keeps a removed file's space in use.
@@ -66,16 +67,25 @@ pub(super) struct Files {
 
 impl Files {
     /// `found` are the files that are there.
-    pub(super) fn new(disk: Arc<dyn Disk>, found: &[FileId]) -> Self {
+    pub(super) fn new(disk: Arc<dyn Disk>, found: &[FileId]) -> io::Result<Self> {
         let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        Self {
+        let mut expected = FxHashMap::default();
+        for &id in found {
+            match disk.stamp(&id.name()) {
+                Ok(stamp) => drop(expected.insert(id, stamp.inode())),
+                // Recovery will find that it cannot be read.
+                Err(error) if is_damage(&error) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Self {
             disk,
             next_number: AtomicU32::new(1),
-            expected: Mutex::new(found.iter().copied().collect()),
+            expected: Mutex::new(expected),
             handles: RwLock::default(),
             max_handles: (allowed / 4).min(MAX_HANDLES) as usize,
             turnover: Mutex::default(),
-        }
+        })
     }
 
     /// Keeps new files from taking `number`, or any below it.
@@ -91,18 +101,31 @@ impl Files {
     pub(super) fn create(&self, id: FileId, mode: Mode) -> io::Result<Arc<dyn File>> {
         let file = self.disk.open(&id.name(), mode)?;
         self.disk.sync()?;
-        self.expected.lock().insert(id);
+        let inode = self.disk.stamp(&id.name())?.inode();
+        self.expected.lock().insert(id, inode);
         Ok(file)
     }
 
-    /// Whether somebody else has removed a file. Its handles would still work, until a restart.
+    /// Whether somebody else has removed a file, or put another in its place. Its handles would
+    /// still work, until a restart.
     pub(super) fn is_any_gone(&self) -> io::Result<bool> {
-        let mut missing = self.expected.lock().clone();
-        for id in self.disk.names()?.iter().filter_map(|name| FileId::parse(name)) {
-            missing.remove(&id);
+        let mut doubtful = self.expected.lock().clone();
+        for (name, inode) in self.disk.listed_inodes()? {
+            if let Some(id) = FileId::parse(&name).filter(|id| doubtful.get(id) == Some(&inode)) {
+                doubtful.remove(&id);
+            }
         }
-        // This process may have removed some meanwhile.
-        Ok(!missing.is_disjoint(&self.expected.lock()))
+        for (id, inode) in doubtful {
+            let is_gone = match self.disk.stamp(&id.name()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => true,
+                stamp => stamp?.inode() != inode,
+            };
+            // This process may have removed it meanwhile.
+            if is_gone && self.expected.lock().contains_key(&id) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A handle of the caller's own, which it may sync.
@@ -119,7 +142,7 @@ impl Files {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         let _turnover = self.turnover.lock();
-        let file = self.disk.open(&id.name(), Mode::Existing)?;
+        let file = self.disk.open(&id.name(), Mode::ReadOnly)?;
         if let Some(unlucky) = self.handle_to_evict() {
             self.replace_handle(unlucky, None);
         }
@@ -168,7 +191,7 @@ mod tests {
     #[test]
     fn p5_e_a_cached_read_does_not_wait_for_another_file_to_close() {
         let disk = SimulatedDisk::new(0);
-        let files = Files { max_handles: 1, ..Files::new(Arc::new(disk.clone()), &[]) };
+        let files = Files { max_handles: 1, ..Files::new(Arc::new(disk.clone()), &[]).unwrap() };
         let ids = [(); 2].map(|()| files.next_id(Kind::Small));
         ids.iter().for_each(|&id| drop(files.create(id, Mode::Create).unwrap()));
         let evict = || files.reader(ids[1], Reach::Device).map(drop);

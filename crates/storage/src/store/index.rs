@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use keelhaul_model::chunk::{Chunk, GroupDigest};
+use keelhaul_model::chunk::{Chunk, Damage, GroupDigest};
 use keelhaul_model::{ColumnId, Epoch};
 
 use super::chunk::{ChunkKey, SMALL_BYTES};
@@ -78,6 +78,8 @@ pub(super) struct SegmentUse {
     pub(super) closed: bool,
     /// Part of it could not be read, so compaction leaves it alone.
     pub(super) pinned: bool,
+    /// What was live when holes were last punched in its garbage.
+    pub(super) punched_at: Option<u64>,
 }
 
 impl SegmentUse {
@@ -177,10 +179,16 @@ impl Index {
         self.columns.get(&column).is_some_and(|column| column.damaged.contains(&key))
     }
 
-    pub(super) fn damaged(&self) -> impl Iterator<Item = (ColumnId, ChunkKey)> {
-        self.columns
-            .iter()
-            .flat_map(|(&id, column)| column.damaged.iter().map(move |&key| (id, key)))
+    /// Up to `limit` of the damaged chunks.
+    pub(super) fn damage(&self, limit: usize) -> Vec<Damage> {
+        let damage = self.columns.iter().flat_map(|(&column, index)| {
+            index.damaged.iter().map(move |&key| Damage { column, id: Some(key.into()) })
+        });
+        damage.take(limit).collect()
+    }
+
+    pub(super) fn last_key(&self, column: ColumnId) -> Option<ChunkKey> {
+        Some(self.columns.get(&column)?.chunks.last()?.key)
     }
 
     /// Up to `limit` of a column's chunks, in order.

@@ -22,6 +22,7 @@ mod appender;
 mod blocking_pool;
 mod chunk;
 mod commit_queue;
+mod damage;
 mod epochs;
 mod error;
 mod files;
@@ -57,9 +58,11 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
+use keelhaul_model::ColumnId;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_queue::FairQueue;
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use tokio::sync::Notify;
 
 use self::appender::Appender;
 use self::blocking_pool::BlockingPool;
@@ -70,7 +73,7 @@ pub(crate) use self::error::Error;
 pub use self::error::OpenError;
 use self::files::{FileId, Files, Kind};
 use self::heap::Heap;
-use self::index::Index;
+use self::index::{Index, Sealed};
 use self::metrics::Metrics;
 pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
@@ -81,7 +84,7 @@ use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
 use self::upkeep::Upkeep;
-use crate::disk::Disk;
+use crate::disk::{Disk, Stamp, TimedDisk};
 
 /// For small chunks that arrive whole, and wait in memory for their sync. Beyond it they go through
 /// the heap, so more saves those a second write when very many come at once.
@@ -149,11 +152,18 @@ struct Core {
     tuning: Tuning,
     disk_id: u64,
     superblock: Mutex<Superblock>,
+    /// Of the superblock's file, as this process left it. It is unknown after a save has failed.
+    superblock_stamp: Mutex<Option<Stamp>>,
     /// Ahead of those in the superblock, since they rise every second.
     watermarks: Mutex<BTreeMap<u32, u64>>,
     files: Files,
+    timed_disk: Arc<TimedDisk>,
     space: Space,
     index: RwLock<Index>,
+    /// Told when a chunk is marked as damaged.
+    damage_found: Notify,
+    /// The damaged records that have been replaced, and whose entries could not yet be killed.
+    superseded: Mutex<BTreeMap<(ColumnId, ChunkKey), Sealed>>,
     heap: Heap,
     open: OpenChunks,
     epochs: Arc<Epochs>,
@@ -169,6 +179,17 @@ struct Core {
 impl Store {
     /// Formats or recovers a folder. This blocks.
     pub(crate) fn open(disk: Arc<dyn Disk>, options: &Options<'_>) -> Result<Self, OpenError> {
+        patiently(|is_last| Self::try_open(Arc::clone(&disk), options, is_last))
+    }
+
+    /// What cannot be read is written off only in the last attempt.
+    fn try_open(
+        disk: Arc<dyn Disk>,
+        options: &Options<'_>,
+        is_last: bool,
+    ) -> Result<Self, OpenError> {
+        let timed_disk = Arc::new(TimedDisk::new(disk));
+        let disk: Arc<dyn Disk> = timed_disk.clone();
         let files: Vec<_> = disk.names()?.iter().filter_map(|name| FileId::parse(name)).collect();
         let superblock = Superblock::claim(&*disk, options.cluster_id, options.node_name)?;
         let core = Arc::new(Core {
@@ -177,9 +198,13 @@ impl Store {
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
             watermarks: Mutex::new(superblock.watermarks.clone()),
             superblock: Mutex::new(superblock),
-            files: Files::new(disk, &files),
+            superblock_stamp: Mutex::new(Some(disk.stamp(SUPERBLOCK)?)),
+            files: Files::new(disk, &files)?,
+            timed_disk,
             space: Space::new(options.capacity_bytes),
             index: RwLock::default(),
+            damage_found: Notify::new(),
+            superseded: Mutex::default(),
             heap: Heap::default(),
             open: OpenChunks::default(),
             upkeep: Mutex::new(true),
@@ -188,11 +213,16 @@ impl Store {
             small_traffic: SmallTraffic::default(),
             metrics: Metrics::default(),
         });
-        recover::recover(&core, &files)?;
+        recover::recover(&core, &files, is_last)?;
+        core.check_known_damage()?;
 
         let (small_commits, small_thread) = CommitQueue::start(&core, Kind::Small)?;
-        let (large_commits, large_thread) = CommitQueue::start(&core, Kind::Large)?;
-        let (appender, heap_thread) = Appender::start(&core)?;
+        let (large_commits, large_thread) =
+            CommitQueue::start(&core, Kind::Large).inspect_err(|_| small_commits.close())?;
+        let (appender, heap_thread) = Appender::start(&core).inspect_err(|_| {
+            small_commits.close();
+            large_commits.close();
+        })?;
         Ok(Self {
             readers: Readers::new(core.metrics.cache_misses.clone(), core.small_traffic.clone()),
             core,
@@ -216,9 +246,12 @@ impl Store {
         Upkeep(self)
     }
 
-    /// Whether any of its data files has been removed from under it.
+    /// Whether any of its files has been removed from under it, or replaced.
     pub(crate) async fn has_lost_files(&self) -> Result<bool, Error> {
-        self.blocking(|core| Ok(core.files.is_any_gone()?)).await
+        self.blocking(|core| {
+            Ok(core.files.is_any_gone()? || core.is_superblock_replaced(&core.alone()?)?)
+        })
+        .await
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -251,6 +284,20 @@ impl Store {
         let core = Arc::clone(&self.core);
         self.upkeep_blocking_pool.run(move || work(&core)).await.unwrap_or(Err(Error::Closed))
     }
+}
+
+/// Makes an attempt to open a data folder, and two more if the system fails it, since a single error
+/// says little. Each attempt is told whether it is the last.
+pub(crate) fn patiently<T>(
+    mut attempt: impl FnMut(bool) -> Result<T, OpenError>,
+) -> Result<T, OpenError> {
+    for _ in 0..2 {
+        match attempt(false) {
+            Err(OpenError::Io(error)) => tracing::warn!(%error, "trying the data folder again"),
+            outcome => return outcome,
+        }
+    }
+    attempt(true)
 }
 
 impl Drop for Store {

@@ -5,8 +5,9 @@ use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
+use keelhaul_queue::Tenant;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Error;
 use super::chunk::{ChunkKey, Label, block_count, block_length};
@@ -14,6 +15,11 @@ use super::heap::{Heap, HeapSlot};
 
 /// More lets more slow uploads go on at once, and each open chunk takes memory.
 const MAX_OPEN_CHUNKS: usize = 1 << 18;
+/// Further places, for when those are taken. A tenant gets one only while it has fewer chunks open
+/// than there are places left, so none can shut the others out (P5.i).
+const RESERVED_CHUNKS: usize = 1 << 15;
+/// An abandon is remembered until at least this many more have come.
+const REMEMBERED_ABANDONS: usize = 1 << 15;
 
 /// Names an open chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -44,10 +50,48 @@ pub(super) struct HeapBlock {
 
 #[derive(Default)]
 pub(super) struct OpenChunks {
-    chunks: Mutex<FxHashMap<Draft, OpenChunk>>,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    chunks: FxHashMap<Draft, OpenChunk>,
+    /// How many of them each tenant has.
+    counts: FxHashMap<Tenant, usize>,
+    /// The latest abandons, and those before them. An abandon may overtake its chunk's appends,
+    /// which travel on another link.
+    abandoned: [FxHashSet<Draft>; 2],
+}
+
+impl Table {
+    fn open(&mut self, draft: Draft, chunk: OpenChunk) -> Result<&mut OpenChunk, Error> {
+        if !self.chunks.contains_key(&draft) {
+            if self.abandoned.iter().any(|drafts| drafts.contains(&draft)) {
+                return Err(Error::Incomplete);
+            }
+            let (all, own) = (self.chunks.len(), self.counts.get(&chunk.tenant).unwrap_or(&0));
+            if all >= MAX_OPEN_CHUNKS && all + own >= MAX_OPEN_CHUNKS + RESERVED_CHUNKS {
+                return Err(Error::Busy("too many chunks are open"));
+            }
+            *self.counts.entry(chunk.tenant).or_default() += 1;
+        }
+        Ok(self.chunks.entry(draft).or_insert(chunk))
+    }
+
+    fn remove(&mut self, draft: Draft) -> Option<OpenChunk> {
+        let chunk = self.chunks.remove(&draft)?;
+        if let Entry::Occupied(mut count) = self.counts.entry(chunk.tenant) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+        Some(chunk)
+    }
 }
 
 struct OpenChunk {
+    tenant: Tenant,
     position: BlockPosition,
     /// In order of number.
     blocks: Vec<HeapBlock>,
@@ -56,7 +100,7 @@ struct OpenChunk {
 
 impl OpenChunks {
     pub(super) fn count(&self) -> usize {
-        self.chunks.lock().len()
+        self.table.lock().chunks.len()
     }
 
     /// Adds blocks to a chunk, in place of any with the same numbers. If it fails, their slots are
@@ -65,16 +109,14 @@ impl OpenChunks {
         &self,
         heap: &Heap,
         draft: Draft,
+        tenant: Tenant,
         position: BlockPosition,
         blocks: impl Iterator<Item = HeapBlock>,
     ) -> Result<(), Error> {
         let touched = Instant::now();
-        let mut chunks = self.chunks.lock();
-        let is_crowded = chunks.len() >= MAX_OPEN_CHUNKS;
-        let chunk = match chunks.entry(draft) {
-            Entry::Vacant(_) if is_crowded => return Err(Error::Busy("too many chunks are open")),
-            entry => entry.or_insert(OpenChunk { position, blocks: Vec::new(), touched }),
-        };
+        let mut table = self.table.lock();
+        let chunk =
+            table.open(draft, OpenChunk { tenant, position, blocks: Vec::new(), touched })?;
         if chunk.position != position {
             return Err(Error::Invalid("the chunk was begun with another salt or origin"));
         }
@@ -90,28 +132,39 @@ impl OpenChunks {
 
     /// Takes a chunk's blocks out, if they are exactly what `label` describes.
     pub(super) fn take(&self, draft: Draft, label: &Label) -> Result<Vec<HeapBlock>, Error> {
-        let mut chunks = self.chunks.lock();
-        let Entry::Occupied(chunk) = chunks.entry(draft) else {
-            return check(&[], label).map(|()| Vec::new());
-        };
-        if chunk.get().position != label.position {
+        let mut table = self.table.lock();
+        let chunk = table.chunks.get(&draft);
+        if chunk.is_some_and(|chunk| chunk.position != label.position) {
             return Err(Error::WrongChecksum);
         }
-        check(&chunk.get().blocks, label)?;
-        Ok(chunk.remove().blocks)
+        check(chunk.map_or(&[], |chunk| &chunk.blocks), label)?;
+        Ok(table.remove(draft).map_or_else(Vec::new, |chunk| chunk.blocks))
     }
 
     pub(super) fn forget(&self, heap: &Heap, draft: Draft) {
-        let chunk = self.chunks.lock().remove(&draft);
+        let chunk = self.table.lock().remove(draft);
         heap.free(chunk.iter().flat_map(OpenChunk::slots));
+    }
+
+    /// Keeps a chunk that is not open from being opened, for a while.
+    pub(super) fn bar(&self, draft: Draft) {
+        let [latest, earlier] = &mut self.table.lock().abandoned;
+        if latest.len() >= REMEMBERED_ABANDONS {
+            *earlier = std::mem::take(latest);
+        }
+        latest.insert(draft);
     }
 
     /// Forgets the chunks that have not been added to for `lifetime`, and says how many.
     pub(super) fn expire(&self, heap: &Heap, lifetime: Duration) -> usize {
         let now = Instant::now();
-        let is_idle = |_: &Draft, chunk: &mut OpenChunk| now - chunk.touched >= lifetime;
-        let idle: Vec<_> = self.chunks.lock().extract_if(is_idle).collect();
-        heap.free(idle.iter().flat_map(|(_, chunk)| chunk.slots()));
+        let idle: Vec<_> = {
+            let mut table = self.table.lock();
+            let idle = table.chunks.iter().filter(|(_, chunk)| now - chunk.touched >= lifetime);
+            let drafts = Vec::from_iter(idle.map(|(draft, _)| *draft));
+            drafts.into_iter().filter_map(|draft| table.remove(draft)).collect()
+        };
+        heap.free(idle.iter().flat_map(OpenChunk::slots));
         idle.len()
     }
 }

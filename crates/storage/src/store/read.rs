@@ -85,6 +85,7 @@ impl Core {
                     if self.index.write().mark_damaged(column, &sealed) {
                         tracing::warn!(chunk = ?key, %column, %error, "a chunk is damaged");
                         self.metrics.damage_found.inc();
+                        self.damage_found.notify_one();
                         return Ok(Err(Error::Damaged));
                     }
                 }
@@ -162,7 +163,7 @@ pub(super) fn mismatch() -> io::Error {
 }
 
 /// Whether a failed read shows that a chunk's bytes are wrong, missing or unreadable.
-fn is_lost(error: &io::Error) -> bool {
+pub(super) fn is_lost(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || is_damage(error)
 }

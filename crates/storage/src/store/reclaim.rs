@@ -3,6 +3,7 @@
 //! Garbage is let lie until there is a fair amount of it, since that makes for longer holes and
 //! emptier segments. The limits here keep a node within 1.3 times its live bytes plus 256 MiB.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,8 +21,10 @@ use keelhaul_model::ColumnId;
 const HEAP_GARBAGE_PERCENT: u64 = 15;
 const SEGMENT_GARBAGE_PERCENT: u64 = 20;
 
-/// A segment with less garbage than this is never worth copying.
+/// A segment with less garbage than this is not worth copying,
 const LEAST_VICTIM_GARBAGE_PERCENT: u64 = 10;
+/// unless the room is needed, and it has at least this much.
+const LEAST_NEEDED_GARBAGE_PERCENT: u64 = 1;
 const MAX_VICTIMS: usize = 32;
 
 /// Compaction writes and syncs this much at a time, so that commits can pass it.
@@ -84,7 +87,12 @@ struct Reclaimer<'a>(&'a Arc<Core>);
 impl Reclaimer<'_> {
     fn tolerates(&self, garbage: u64, live: u64, percent: u64) -> bool {
         let slack = self.0.tuning.garbage_slack_bytes.min(self.0.space.limit() / 32);
-        !self.0.space.is_full() && garbage <= slack + live / 100 * percent
+        !self.needs_room_of(garbage) && garbage <= slack + live / 100 * percent
+    }
+
+    /// Garbage must go before the disk is full, for by then writes are being refused.
+    fn needs_room_of(&self, garbage: u64) -> bool {
+        self.0.space.is_full() || garbage > self.0.space.room()
     }
 
     fn reclaim_heap(&self) -> Result<bool, Error> {
@@ -114,15 +122,13 @@ impl Reclaimer<'_> {
     fn compact(&self) -> Result<bool, Error> {
         let victims = self.choose_victims();
         let Some(&FileId { kind, .. }) = victims.first() else { return Ok(false) };
-        let mut chunks = self.chunks_in(&victims);
-        chunks.sort_unstable_by_key(|(_, sealed)| (sealed.segment, sealed.offset));
-        match self.copy(kind, &chunks) {
+        match self.copy(kind, &self.chunks_in(&victims)) {
             Ok(()) => self.0.remove_empty_segments().map(|()| true),
             Err(error) => {
                 self.0.note_failure(&error);
                 if matches!(error, Error::Full) {
                     // Somebody else has used up the reserve. This makes room for the next attempt.
-                    victims.iter().try_for_each(|&id| self.punch_around(id, &chunks))?;
+                    self.punch_dirtiest()?;
                 }
                 Err(error)
             }
@@ -131,14 +137,16 @@ impl Reclaimer<'_> {
 
     fn choose_victims(&self) -> BTreeSet<FileId> {
         let mut segments = self.0.closed_segments(|usage| usage.live > 0 && !usage.pinned);
-        let garbage =
-            |usage: &SegmentUse| usage.size.saturating_sub(SegmentWriter::size_for(usage.live));
         let total_garbage = segments.iter().map(|(_, usage)| garbage(usage)).sum();
         let total_live = segments.iter().map(|(_, usage)| usage.live).sum();
         if self.tolerates(total_garbage, total_live, SEGMENT_GARBAGE_PERCENT) {
             return BTreeSet::new();
         }
-        segments.retain(|(_, u)| garbage(u) * 100 >= u.size.max(1) * LEAST_VICTIM_GARBAGE_PERCENT);
+        let least_percent = match self.needs_room_of(total_garbage) {
+            true => LEAST_NEEDED_GARBAGE_PERCENT,
+            false => LEAST_VICTIM_GARBAGE_PERCENT,
+        };
+        segments.retain(|(_, usage)| garbage(usage) * 100 >= usage.size.max(1) * least_percent);
         segments.sort_by_key(|(_, usage)| usage.live * 1000 / usage.size);
 
         let (mut victims, mut copied) = (BTreeSet::new(), 0);
@@ -154,6 +162,7 @@ impl Reclaimer<'_> {
     }
 
     /// Asks the index rather than the segments' tables, which may have been damaged since the start.
+    /// They come in the order of their places.
     fn chunks_in(&self, segments: &BTreeSet<FileId>) -> Vec<(ColumnId, Sealed)> {
         let mut found = Vec::new();
         let columns = self.0.index.read().columns();
@@ -167,6 +176,7 @@ impl Reclaimer<'_> {
                 found.extend(inside.map(|sealed| (column, sealed)));
             }
         }
+        found.sort_unstable_by_key(|(_, sealed)| (sealed.segment, sealed.offset));
         found
     }
 
@@ -205,6 +215,23 @@ impl Reclaimer<'_> {
         Ok(())
     }
 
+    /// Frees garbage where it lies, in the segments that have gained the most since that was last done.
+    fn punch_dirtiest(&self) -> Result<(), Error> {
+        let unpunched = |it: &SegmentUse| {
+            it.punched_at.map_or(garbage(it), |live| live.saturating_sub(it.live))
+        };
+        let mut segments =
+            self.0.closed_segments(|it| it.live > 0 && !it.pinned && unpunched(it) > 0);
+        segments.sort_by_key(|(_, usage)| Reverse(unpunched(usage)));
+        segments.truncate(MAX_VICTIMS);
+        let chunks = self.chunks_in(&segments.iter().map(|(id, _)| *id).collect());
+        for (id, usage) in segments {
+            self.punch_around(id, &chunks)?;
+            self.0.index.write().segments.entry(id).or_default().punched_at = Some(usage.live);
+        }
+        Ok(())
+    }
+
     /// Punches out the gaps between a segment's live records, which are in order of offset.
     fn punch_around(&self, id: FileId, chunks: &[(ColumnId, Sealed)]) -> Result<(), Error> {
         let file = self.0.files.writer(id)?;
@@ -221,4 +248,8 @@ impl Reclaimer<'_> {
         }
         Ok(())
     }
+}
+
+fn garbage(usage: &SegmentUse) -> u64 {
+    usage.size.saturating_sub(SegmentWriter::size_for(usage.live))
 }

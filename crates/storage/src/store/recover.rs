@@ -28,7 +28,8 @@ struct Findings {
     unreadable: Vec<FileId>,
 }
 
-pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
+/// Unless it `accepts_losses`, it fails if any file cannot be read, and has then changed nothing.
+pub(super) fn recover(core: &Core, files: &[FileId], accepts_losses: bool) -> io::Result<()> {
     // The last process may have been killed between making or removing a file and syncing that.
     core.files.disk.sync()?;
     let (heap_files, segments): (Vec<FileId>, Vec<FileId>) =
@@ -38,7 +39,7 @@ pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
         match core.files.writer(id).and_then(|file| Ok((file.size()?, file.footprint()?))) {
             Ok((size, footprint)) => core.heap.adopt(id.number, size, footprint),
             // Its chunks are found to be damaged, as if it were gone.
-            Err(error) if is_damage(&error) => {
+            Err(error) if is_damage(&error) && accepts_losses => {
                 tracing::error!(file = id.name(), %error, "cannot open");
                 core.metrics.unreadable_files.inc();
             }
@@ -58,14 +59,17 @@ pub(super) fn recover(core: &Core, files: &[FileId]) -> io::Result<()> {
         io::Result::Ok(())
     };
     thread::scope(|scope| {
-        let threads: Vec<_> =
-            segments.iter().take(THREADS).map(|_| scope.spawn(scan_some)).collect();
-        threads.into_iter().try_for_each(|thread| {
+        let spawn = |_| thread::Builder::new().spawn_scoped(scope, scan_some);
+        let threads: io::Result<Vec<_>> = segments.iter().take(THREADS).map(spawn).collect();
+        threads?.into_iter().try_for_each(|thread| {
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     })?;
     let mut findings = findings.into_inner();
     let unreadable = std::mem::take(&mut findings.unreadable);
+    if let Some(id) = unreadable.first().filter(|_| !accepts_losses) {
+        return Err(io::Error::other(format!("{} cannot be read in full", id.name())));
+    }
     unreadable.iter().for_each(|&id| preserve(core, id));
     build_index(core, findings)?;
 
@@ -130,6 +134,9 @@ fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
             if !(is_intact && has_blocks) {
                 damaged.push((column, sealed));
             }
+        } else if u64::from(sealed.offset) + record::length(&sealed) as u64 > size {
+            // The table is at the front, so it survives when the file is cut short.
+            damaged.push((column, sealed));
         }
         found.push((column, sealed));
     }
@@ -162,10 +169,12 @@ fn build_index(core: &Core, findings: Findings) -> io::Result<()> {
     for (column, mut chunks) in findings.columns {
         chunks.sort_unstable_by_key(|sealed| (sealed.key, sealed.segment));
         for records in chunks.chunk_by(|a, b| a.key == b.key) {
-            // Any good record will do. Keeping the earliest undoes an unfinished compaction.
-            let good = records.iter().find(|sealed| !damaged.contains(&place(sealed)));
-            let kept = good.unwrap_or(&records[0]);
+            let is_suspect = |sealed: &Sealed| damaged.contains(&place(sealed));
+            let (kept, is_sound) = choose(core, records, is_suspect)?;
             index.insert(column, *kept);
+            if !is_sound {
+                index.mark_damaged(column, kept);
+            }
             for duplicate in records.iter().filter(|&sealed| sealed != kept) {
                 duplicates.entry(duplicate.file()).or_default().push(duplicate.entry);
                 free_unshared_slots(core, duplicate, kept);
@@ -183,6 +192,31 @@ fn build_index(core: &Core, findings: Findings) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// The one to keep of a chunk's records, and whether it may be sound. Any good one will do, and
+/// keeping the earliest undoes an unfinished compaction. But one may be a damaged copy that another was
+/// written to replace, and only reading them tells which.
+fn choose<'a>(
+    core: &Core,
+    records: &'a [Sealed],
+    is_suspect: impl Fn(&Sealed) -> bool,
+) -> io::Result<(&'a Sealed, bool)> {
+    if let [only] = records {
+        return Ok((only, true));
+    }
+    let candidates = Vec::from_iter(records.iter().filter(|sealed| !is_suspect(sealed)));
+    let Some(&first) = candidates.first() else { return Ok((&records[0], false)) };
+    let slots = core.slots_of(first);
+    if !slots.is_empty() && candidates[1..].iter().all(|other| core.slots_of(other) == slots) {
+        return Ok((first, true));
+    }
+    for candidate in candidates {
+        if core.reads_back(candidate)? {
+            return Ok((candidate, true));
+        }
+    }
+    Ok((first, false))
 }
 
 /// A copy made by compaction names the same slots. A failed seal and its retry name different ones.

@@ -47,7 +47,7 @@ impl Upkeep<'_> {
     }
 
     /// Durably deletes those of the chunks that are here and damaged. A good copy takes a damaged
-    /// one's place only after deleting it, which cannot happen in the middle of this.
+    /// one's place only while it is alone too, so never in the middle of this.
     pub(crate) async fn remove_damaged(
         self,
         column: ColumnId,

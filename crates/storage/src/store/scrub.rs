@@ -19,7 +19,9 @@ const STEP_BLOCKS: u32 = 64;
 
 /// One pass over the chunks.
 pub(crate) struct Scrub {
-    columns: VecDeque<ColumnId>,
+    /// Each with its last chunk when the pass began. Later ones are left to the next pass, since
+    /// they may come faster than they can be checked.
+    columns: VecDeque<(ColumnId, ChunkKey)>,
     /// The last chunk that is done with, in the first of `columns`.
     after: Option<ChunkKey>,
     /// How far the pass has got in the chunk that follows it.
@@ -28,7 +30,9 @@ pub(crate) struct Scrub {
 
 impl Store {
     pub(crate) fn begin_scrub(&self) -> Scrub {
-        let mut columns = VecDeque::from(self.core.index.read().columns());
+        let index = self.core.index.read();
+        let with_end = |column| Some((column, index.last_key(column)?));
+        let mut columns = VecDeque::from_iter(index.columns().into_iter().filter_map(with_end));
         // A node that restarts often still gets round to them all.
         columns.rotate_left(rand::random_range(0..=columns.len()));
         Scrub { columns, after: None, progress: None }
@@ -60,8 +64,9 @@ impl Scrub {
         core: &Core,
         buffers: &mut [Box<[u8; BLOCK_SIZE]>],
     ) -> io::Result<Option<u32>> {
-        let Some(&column) = self.columns.front() else { return Ok(None) };
-        let Some(next) = core.index.read().page(column, self.after, 1).pop() else {
+        let Some(&(column, last)) = self.columns.front() else { return Ok(None) };
+        let next = core.index.read().page(column, self.after, 1).pop();
+        let Some(next) = next.filter(|next| next.key <= last) else {
             self.columns.pop_front();
             self.after = None;
             return Ok(Some(0));

@@ -65,6 +65,12 @@ impl Space {
             || state.refused_at.is_some_and(|at| at.elapsed() < RECENT)
     }
 
+    /// What can still be taken before the store counts as full.
+    pub(super) fn room(&self) -> u64 {
+        let state = self.state.lock();
+        state.limit.saturating_sub(state.used + LEAST_ROOM_BYTES)
+    }
+
     pub(super) fn used(&self) -> u64 {
         self.state.lock().used
     }

@@ -9,9 +9,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use bytes::{Buf, BufMut};
 use keelhaul_model::checksum::crc32c;
+use keelhaul_model::chunk::Damage;
 use keelhaul_model::{Epoch, GroupId};
 use prost::Message;
 
@@ -43,6 +45,9 @@ pub(super) struct Superblock {
     /// The watermark that each catalog shard had reached, by shard id, when this was last saved.
     #[prost(btree_map = "uint32, uint64", tag = "6")]
     pub(super) watermarks: BTreeMap<u32, u64>,
+    /// Chunks that were known to be damaged when this was last saved.
+    #[prost(message, repeated, tag = "7")]
+    pub(super) damage: Vec<Damage>,
 }
 
 impl Superblock {
@@ -96,12 +101,41 @@ impl Superblock {
 
     /// Replaces the superblock, durably and all at once.
     pub(super) fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        let file = disk.open(NEXT_NAME, Mode::Create)?;
-        file.write_slice(&wrap(FORMAT, &self.encode_to_vec()).repeat(2), 0)?;
-        file.sync()?;
-        disk.rename(NEXT_NAME, NAME)?;
-        disk.sync()
+        let half = wrap(FORMAT, &self.encode_to_vec());
+        match replace(disk, &half) {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                overwrite(disk, half).map_err(|_| error)
+            }
+            replaced => replaced,
+        }
     }
+}
+
+fn replace(disk: &dyn Disk, half: &[u8]) -> io::Result<()> {
+    let file = disk.open(NEXT_NAME, Mode::Create)?;
+    file.write_slice(&half.repeat(2), 0)?;
+    file.sync()?;
+    disk.rename(NEXT_NAME, NAME)?;
+    disk.sync()
+}
+
+/// Needs no free block, and a node that has none must save an epoch before it may drop a group. The
+/// halves are written in turn, so one of them is whole at every moment.
+fn overwrite(disk: &dyn Disk, mut half: Vec<u8>) -> io::Result<()> {
+    let file = disk.open(NAME, Mode::Existing)?;
+    let length = file.size()? / 2;
+    if half.len() as u64 > length {
+        return Err(StorageFull.into());
+    }
+    half.resize(length as usize, 0);
+    let is_first_whole = file.read_vec(0, half.len(), Reach::PastCache);
+    let is_first_whole = is_first_whole.is_ok_and(|first| unwrap(&first).is_some());
+    for offset in if is_first_whole { [length, 0] } else { [0, length] } {
+        file.write_slice(&half, offset)?;
+        file.sync()?;
+    }
+    // An earlier save may have renamed this file, and failed to make that durable.
+    disk.sync()
 }
 
 /// A new file system, and a formatting that was cut short, leave files that do not count.

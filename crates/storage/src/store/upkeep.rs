@@ -1,26 +1,25 @@
 //! What the keeper asks of a store: to report, list, raise minimum epochs and delete.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_coding::chunk_salt;
-use keelhaul_model::chunk::{
-    Chunk, Damage, GroupDigest, Health, Holding, InventoryPage, NodeStatus,
-};
+use keelhaul_model::chunk::{Chunk, GroupDigest, Health, Holding, InventoryPage, NodeStatus};
 use keelhaul_model::column::Column;
 use keelhaul_model::{ColumnId, Epoch, GroupId};
+use parking_lot::MutexGuard;
 
 use super::chunk::ChunkKey;
-
 use super::files::FileId;
 use super::heap::HeapSlot;
 use super::index::Sealed;
 use super::read::mismatch;
 use super::record::{self, Head};
 use super::{Core, Error, SUPERBLOCK, Store, Superblock, segment};
-use crate::disk::Mode;
+use crate::timers::HUNG_AFTER;
 
 const MAX_DAMAGE_LISTED: usize = 1000;
 
@@ -45,12 +44,10 @@ impl Upkeep<'_> {
         let (digests, damage, live_bytes): (Vec<_>, _, _) = {
             let index = core.index.read();
             let digests = index.columns().into_iter().map(|column| index.digest(column, 0..0));
-            let damaged = index.damaged().take(MAX_DAMAGE_LISTED);
-            let damage = damaged.map(|(column, key)| Damage { column, id: Some(key.into()) });
-            (digests.collect(), damage.collect(), index.live_bytes())
+            (digests.collect(), index.damage(MAX_DAMAGE_LISTED), index.live_bytes())
         };
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
-        let health = if has_failed || self.0.upkeep_blocking_pool.is_stuck() {
+        let health = if has_failed || core.timed_disk.longest_wait() >= HUNG_AFTER {
             Health::Failing
         } else if core.space.is_full() {
             Health::Full
@@ -240,18 +237,29 @@ impl Core {
         })
     }
 
-    fn edit_superblock(&self, edit: impl FnOnce(&mut Superblock)) -> Result<(), Error> {
-        let _alone = self.alone()?;
+    pub(super) fn edit_superblock(&self, edit: impl FnOnce(&mut Superblock)) -> Result<(), Error> {
+        let alone = self.alone()?;
         let current = self.superblock.lock().clone();
         let mut next = current.clone();
         edit(&mut next);
         if next != current {
-            // A folder that has been emptied must stay so, for the node to notice.
-            self.noting_failure(self.files.disk.open(SUPERBLOCK, Mode::Existing))?;
-            self.noting_failure(next.save(&*self.files.disk))?;
+            // A folder that has been emptied or put back must stay so, for the node to notice.
+            if self.noting_failure(self.is_superblock_replaced(&alone))? {
+                return Err(Error::Closed);
+            }
+            let saved = next.save(&*self.files.disk);
+            *self.superblock_stamp.lock() = self.files.disk.stamp(SUPERBLOCK).ok();
+            self.noting_failure(saved)?;
             *self.superblock.lock() = next;
         }
         Ok(())
+    }
+
+    /// Whoever copies an old folder over this one writes the superblock too, even if every file
+    /// keeps its inode.
+    pub(super) fn is_superblock_replaced(&self, _alone: &MutexGuard<'_, bool>) -> io::Result<bool> {
+        let found = self.files.disk.stamp(SUPERBLOCK)?;
+        Ok(*self.superblock_stamp.lock().get_or_insert(found) != found)
     }
 
     /// Returns whether there may be more.
@@ -264,9 +272,38 @@ impl Core {
         Ok(!page.is_empty())
     }
 
-    pub(super) fn remove(&self, column: ColumnId, key: ChunkKey) -> Result<(), Error> {
+    /// Has `commit` put a good record in the place of a chunk's damaged one, and only then lets the
+    /// damaged one go. It may be the last copy, and the error that marked it may have passed.
+    pub(super) fn replace(
+        &self,
+        chunk: (ColumnId, ChunkKey),
+        commit: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let _alone = self.alone()?;
-        self.delete_present(BTreeSet::from([(column, key)]))
+        self.remove_empty_segments()?;
+        self.kill_superseded(chunk)?;
+        let damaged = self.index.read().get(chunk.0, chunk.1);
+        commit()?;
+        self.superseded.lock().extend(damaged.map(|damaged| (chunk, damaged)));
+        // The good record is durable whatever comes of this, and a restart would choose it.
+        let _ = self.kill_superseded(chunk);
+        Ok(())
+    }
+
+    /// Left alone, a second record would bring its chunk back after it had been deleted.
+    fn kill_superseded(&self, chunk: (ColumnId, ChunkKey)) -> Result<(), Error> {
+        let Some(old) = self.superseded.lock().get(&chunk).copied() else { return Ok(()) };
+        self.kill(old.file(), [old.entry])?;
+        self.superseded.lock().remove(&chunk);
+        self.heap.free(self.slots_of(&old));
+        Ok(())
+    }
+
+    fn kill(&self, id: FileId, entries: impl IntoIterator<Item = u32>) -> Result<(), Error> {
+        self.noting_failure(match self.files.writer(id) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            opened => opened.and_then(|file| segment::kill(&*file, entries)),
+        })
     }
 
     /// Deletes those of the chunks that are here, by group and key. The caller must be [alone](Self::alone).
@@ -282,14 +319,12 @@ impl Core {
         // A compaction that failed half way may have left second records of these chunks.
         self.remove_empty_segments()?;
         let mut by_segment: BTreeMap<FileId, Vec<(ColumnId, Sealed)>> = BTreeMap::new();
-        chunks.for_each(|chunk| by_segment.entry(chunk.1.file()).or_default().push(chunk));
+        for (column, sealed) in chunks {
+            self.kill_superseded((column, sealed.key))?;
+            by_segment.entry(sealed.file()).or_default().push((column, sealed));
+        }
         for (id, chunks) in by_segment {
-            let entries = chunks.iter().map(|(_, sealed)| sealed.entry);
-            let killed = match self.files.writer(id) {
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-                opened => opened.and_then(|file| segment::kill(&*file, entries)),
-            };
-            if let Err(error) = self.noting_failure(killed) {
+            if let Err(error) = self.kill(id, chunks.iter().map(|(_, sealed)| sealed.entry)) {
                 // They may or may not be there after a restart, so they no longer count as copies.
                 let mut index = self.index.write();
                 chunks.iter().for_each(|(column, sealed)| _ = index.mark_damaged(*column, sealed));

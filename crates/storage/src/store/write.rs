@@ -75,6 +75,12 @@ impl Store {
         self.core.open.forget(&self.core.heap, draft);
     }
 
+    /// The same, when its writer says so. Appends that are still on their way are refused.
+    pub(crate) fn abandon_for_good(&self, draft: Draft) {
+        self.core.open.bar(draft);
+        self.abandon(draft);
+    }
+
     /// Room for a chunk that can skip the heap. It never waits: with no room, append the blocks.
     pub(crate) fn stage(&self, size: u32, context: &RequestContext) -> Option<Staged> {
         if size > SMALL_BYTES {
@@ -209,17 +215,16 @@ impl Store {
 
     async fn commit(&self, record: Record, held_resources: HeldResources) -> Result<(), Error> {
         let (column, key) = (record.column, record.sealed.key);
-        let has_damaged_copy = self.core.index.read().get(column, key).is_some();
-        let held_resources = if has_damaged_copy {
-            // The old copy goes first, so that a restart never has to choose between the two. The
-            // claim goes along, so that if this is cancelled it cannot remove a later seal's copy.
-            self.blocking(move |core| core.remove(column, key).map(|()| held_resources)).await?
-        } else {
-            held_resources
-        };
         let commits =
             if record.sealed.is_small() { &self.small_commits } else { &self.large_commits };
-        commits.commit(record, held_resources).await
+        if self.core.index.read().get(column, key).is_none() {
+            return commits.submit(record, held_resources)?.await.unwrap_or(Err(Error::Closed));
+        }
+        let commits = Arc::clone(commits);
+        let commit = move || {
+            commits.submit(record, held_resources)?.blocking_recv().unwrap_or(Err(Error::Closed))
+        };
+        self.blocking(move |core| core.replace((column, key), commit)).await
     }
 }
 

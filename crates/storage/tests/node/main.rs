@@ -114,6 +114,16 @@ async fn p2_c_an_open_chunk_is_never_served_and_can_be_abandoned() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p5_i_an_append_that_its_abandon_has_overtaken_opens_no_chunk() {
+    let site = Site::new();
+    let node = site.start(site.config("a")).await;
+    let (gateway, sample) = (site.call(Role::Gateway, &node).await, Sample::new(1, 60 * KIB));
+    gateway.ask::<()>(Operation::Abandon(Abandon { id: sample.chunk.id })).await.unwrap();
+    let _ = gateway.append(&sample, 0..1, None).await;
+    assert_eq!(site.call(Role::Keeper, &node).await.status().await.open_chunks, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p6_d_a_seal_whose_time_has_run_out_is_not_made() {
     let site = Site::new();
     let node = site.start(site.config("a")).await;

@@ -1,6 +1,7 @@
 //! Flipped bits, unreadable sectors and missing files.
 
 use super::*;
+use crate::disk::{Mode, Reach};
 
 /// Stores chunks one after another, so that each has a batch of its own.
 async fn stock(store: &Store, size: usize) -> Vec<Sample> {
@@ -166,5 +167,116 @@ async fn nothing_is_reclaimed_that_an_unreadable_sector_may_name() {
         for sample in &samples {
             sample.read_all(&store).await.unwrap();
         }
+    }
+}
+
+/// Two groups each get, and lose, `churn` chunks between two steps of the scrubber. The store never
+/// holds more than 500, which is eight steps' worth. Says how many of two damaged chunks, one in
+/// each group, have been found after a hundred steps.
+async fn damage_found_beside_writes(churn: u64) -> u64 {
+    let (disk, store) = fresh();
+    let in_column = |number, column| {
+        let mut sample = Sample::new(number, 64);
+        sample.label.column = ColumnId(column);
+        sample
+    };
+    for column in 0..2 {
+        let victim = in_column(column.into(), column);
+        victim.put(&store, Epoch(1)).await.unwrap();
+        flip_near(&disk, &victim.blocks[0].0[..32], 0);
+    }
+    let (mut pass, mut next) = (store.begin_scrub(), 2);
+    let mut last: [Vec<ChunkKey>; 2] = Default::default();
+    for _ in 0..100 {
+        for column in 0..2 {
+            let new = Vec::from_iter((next..next + churn).map(|number| in_column(number, column)));
+            next += churn;
+            let puts = new.iter().map(|sample| sample.put(&store, Epoch(1)));
+            futures::future::try_join_all(puts).await.unwrap();
+            let keys = new.iter().map(|sample| sample.label.key).collect();
+            let old = std::mem::replace(&mut last[column as usize], keys);
+            store.upkeep().remove(ColumnId(column), old).await.unwrap();
+        }
+        pass = match store.scrub(pass).await.unwrap() {
+            Some((rest, _)) => rest,
+            None => store.begin_scrub(),
+        };
+    }
+    counts(&store).1
+}
+
+#[tokio::test]
+async fn p4_f_the_scrubber_gets_round_every_group_however_fast_new_chunks_come() {
+    assert_eq!(damage_found_beside_writes(40).await, 2, "the control: writes are the slower");
+    assert_eq!(damage_found_beside_writes(80).await, 2, "writes are the faster");
+}
+
+/// Makes one read of a sound chunk fail, which marks it as damaged.
+async fn misread_once(disk: &SimulatedDisk, store: &Store, victim: &Sample) {
+    let (name, offset) = disk.find(&victim.blocks[1].0[..32]);
+    disk.set_unreadable(&name, offset, true);
+    assert!(matches!(victim.read_all(store).await, Err(Error::Damaged)));
+    disk.set_unreadable(&name, offset, false);
+}
+
+#[tokio::test]
+async fn p1_b_a_copy_that_was_misread_outlasts_a_replacement_that_fails_at_any_step() {
+    for size in [40 * KIB, 400 * KIB] {
+        for (fault, step) in (0..16).flat_map(|n| [(Fault::Error, n), (Fault::Halt, n)]) {
+            let disk = SimulatedDisk::new(step.into());
+            let store = open(&disk);
+            let victim = &stock(&store, size).await[1];
+            misread_once(&disk, &store, victim).await;
+            disk.plan(fault, step);
+            let _ = victim.put(&store, Epoch(1)).await;
+            let store = cut_power(&disk, store);
+            let read = victim.read_all(&store).await;
+            assert!(read.is_ok(), "{read:?}, with {size} bytes and a fault at step {step}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn p1_b_of_a_damaged_copy_and_its_replacement_only_the_good_one_is_ever_found_again() {
+    for size in [40 * KIB, 400 * KIB] {
+        for (step, deletes) in (0..16).flat_map(|n| [(n, false), (n, true)]) {
+            let disk = SimulatedDisk::new(step.into());
+            let store = open(&disk);
+            let victim = &stock(&store, size).await[1];
+            flip_near(&disk, &victim.blocks[1].0[..32], 1000);
+            assert!(victim.read_all(&store).await.is_err());
+            disk.plan(Fault::Error, step);
+            let is_replaced = victim.put(&store, Epoch(1)).await.is_ok();
+            disk.resume();
+            if deletes {
+                victim.remove(&store).await.unwrap();
+            }
+            let read = victim.read_all(&cut_power(&disk, store)).await;
+            let is_right = if deletes { matches!(read, Err(Error::Missing)) } else { read.is_ok() };
+            assert!(is_right || !is_replaced, "{read:?}, with {size} bytes at step {step}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn p1_h_chunks_beyond_the_end_of_a_segment_that_was_cut_short_do_not_count_as_copies() {
+    let (disk, store) = fresh();
+    let samples = stock(&store, KIB).await;
+    drop(store);
+    // The first record is the last in its file.
+    let (name, offset) = disk.find(&samples[0].blocks[0].0[..32]);
+    let kept = disk.open(&name, Mode::Existing).unwrap().read_vec(0, offset, Reach::Device);
+    disk.open(&name, Mode::Create).unwrap().write_slice(&kept.unwrap(), 0).unwrap();
+    assert_eq!(counts(&open(&disk)), (2, 1));
+}
+
+#[tokio::test]
+async fn p1_b_one_error_during_a_start_costs_nothing() {
+    for step in 0..6 {
+        let (disk, store) = fresh();
+        let samples = stock(&store, 400 * KIB).await;
+        drop(store);
+        disk.plan(Fault::Error, step);
+        samples[0].read_all(&open(&disk)).await.unwrap();
     }
 }

@@ -334,3 +334,31 @@ async fn thousands_of_interleaved_uploads_share_a_few_files_and_syncs() {
     try_join_all(samples.iter().map(|sample| sample.seal(&store, Epoch(1)))).await.unwrap();
     try_join_all(samples.iter().map(|sample| sample.read_all(&store))).await.unwrap();
 }
+
+#[tokio::test]
+async fn p1_h_a_seal_whose_sync_hangs_shows_in_the_status() {
+    let ((disk, store), sample) = (fresh(), Sample::new(1, KIB));
+    disk.stall_syncs(Some(""));
+    let asking = async {
+        until(|| disk.stalled_syncs() > 0).await;
+        tokio::time::pause();
+        tokio::time::advance(2 * HUNG_AFTER).await;
+        let health = store.upkeep().status().health();
+        disk.stall_syncs(None);
+        health
+    };
+    let (put, health) = tokio::join!(sample.put(&store, Epoch(1)), asking);
+    assert_eq!((put.is_ok(), health), (true, Health::Failing));
+}
+
+#[test]
+fn p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others() {
+    let (table, heap) = (OpenChunks::default(), Heap::default());
+    let open = |tenant, number| {
+        let (draft, position) =
+            (Draft::by_writer(ChunkKey::last_at(number)), BlockPosition { salt: 0, offset: 0 });
+        table.add(&heap, draft, keelhaul_queue::Tenant(tenant), position, std::iter::empty())
+    };
+    let count = (0..).take_while(|&number| open(1, number).is_ok()).count() as u64;
+    assert!((count..count + 1000).all(|number| open(2, number).is_ok()));
+}

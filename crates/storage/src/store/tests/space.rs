@@ -157,3 +157,70 @@ async fn a_restart_after_a_power_cut_reads_little_more() {
     assert_eq!(store.upkeep().status().chunks, 60);
     assert!(disk.bytes_read() - before < store.upkeep().status().live_bytes / 10);
 }
+
+/// Reclaims as the node's chore does, which goes on after a failure.
+async fn reclaim_patiently(store: &Store) {
+    for _ in 0..200 {
+        let _ = store.reclaim().await;
+    }
+}
+
+#[tokio::test]
+async fn p1_e_deleting_a_few_of_a_full_disks_small_chunks_makes_room() {
+    let disk = SimulatedDisk::new(0);
+    let store = ready(try_open(&disk, 48 << 20).unwrap());
+    let samples = fill(&store, 8 * KIB).await;
+    let few = samples.iter().step_by(14).map(|sample| sample.label.key);
+    store.upkeep().remove(ColumnId(0), few.collect()).await.unwrap();
+    reclaim_patiently(&store).await;
+    Sample::new(100_000, 1 << 20).put(&store, Epoch(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn p1_e_deleting_makes_room_although_another_program_has_taken_the_reserve() {
+    let disk = SimulatedDisk::new(0);
+    let store = ready(try_open(&disk, 16 << 20).unwrap());
+    let samples = fill(&store, 20 * KIB).await;
+    drop(store);
+    disk.set_capacity(disk.used_bytes());
+    let store = open(&disk);
+    let (deleted, kept): (Vec<_>, Vec<_>) = samples.iter().zip(0..).partition(|it| it.1 % 4 == 0);
+    let deleted = deleted.iter().map(|(sample, _)| sample.label.key);
+    store.upkeep().remove(ColumnId(0), deleted.collect()).await.unwrap();
+    reclaim_patiently(&store).await;
+    Sample::new(100_000, 1 << 20).put(&store, Epoch(1)).await.unwrap();
+    let store = cut_power(&disk, store);
+    try_join_all(kept.iter().map(|(sample, _)| sample.read_all(&store))).await.unwrap();
+}
+
+#[tokio::test]
+async fn p1_e_a_disk_with_no_free_block_drops_a_group_and_keeps_its_epoch() {
+    let (disk, store) = fresh();
+    Sample::new(1, 20 * KIB).put(&store, Epoch(1)).await.unwrap();
+    drop(store);
+    disk.set_capacity(disk.used_bytes());
+    let store = open(&disk);
+    store.upkeep().drop_group(ColumnId(0), Epoch(2)).await.unwrap();
+    let store = cut_power(&disk, store);
+    assert_eq!(store.upkeep().status().chunks, 0);
+    let late = Sample::new(2, KIB).put(&store, Epoch(1)).await;
+    assert!(matches!(late, Err(Error::StaleEpoch { .. } | Error::Full)), "{late:?}");
+    assert!(store.check_epoch(&Sample::new(2, KIB).label, Epoch(1)).is_err());
+}
+
+#[tokio::test]
+async fn p1_e_garbage_goes_before_the_disk_is_full() {
+    // With garbage of 15% of the live bytes, this disk would be full.
+    let disk = SimulatedDisk::new(0);
+    let store = ready(try_open(&disk, 64 << 20).unwrap());
+    let sample = |number| Sample::new(number, 1 << 20);
+    for number in 0..56 {
+        sample(number).put(&store, Epoch(1)).await.unwrap();
+    }
+    for number in 0..12 {
+        sample(4 * number).remove(&store).await.unwrap();
+        sample(100 + number).put(&store, Epoch(1)).await.unwrap();
+        assert_eq!(store.upkeep().status().health(), Health::Good, "after {number} overwrites");
+        reclaim_all(&store).await;
+    }
+}

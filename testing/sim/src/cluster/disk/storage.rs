@@ -162,7 +162,7 @@ impl Disk for StorageDisk {
 
     fn open(&self, name: &str, mode: Mode) -> io::Result<Arc<dyn File>> {
         let names = &mut lock(&self.folder).names;
-        if mode != Mode::Existing {
+        if matches!(mode, Mode::Create | Mode::CreateDirect) {
             self.device.check_space()?;
             names.insert(name.to_owned(), Arc::default());
         }
