@@ -263,6 +263,20 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 
 ### In the keeper and storage
 
+- [`cluster add` deleted the folders of nodes that were still draining](bug-cluster-add-wipes-draining-nodes.md)
+- [Nodes that the keeper could not reach were given up, and `apply` succeeded](bug-live-nodes-are-given-up.md)
+- [A power cut during a change of nodes gave up nodes that were never dead](bug-power-cut-gives-up-live-nodes.md)
+- [Storage nodes that were given other machines counted as empty disks](bug-apply-succeeds-though-data-did-not-move.md)
+- [Repair deleted the last readable copy before it had written the new one](bug-repair-deletes-the-last-copy.md)
+- [Files that were replaced under a running storage node went unnoticed](bug-files-replaced-under-running-node.md)
+- [A `.small` file that was cut short still counted as good copies](bug-short-segment-passes-the-audit.md)
+- [A restart turned a known loss into healthy](bug-restart-forgets-known-loss.md)
+- [Under fast writes the scrubber never left its first group](bug-scrubber-chases-new-chunks.md)
+- [One tenant's cancelled puts stopped other tenants' large uploads](bug-cancelled-puts-fill-the-open-chunks.md)
+- [A full disk of small objects stayed full after deletions](bug-full-disk-keeps-deleted-space.md)
+- [A node with no free block could not delete the groups that had left it](bug-full-node-cannot-drop-groups.md)
+- [Uploads failed with `StorageFull` while a tenth of each disk was garbage](bug-full-while-a-tenth-is-garbage.md)
+
 ### In gateways and the S3 front
 
 ### In the clients and commands

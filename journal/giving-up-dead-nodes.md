@@ -5,8 +5,8 @@ answered since an operator drained or removed it, and that is down, is now *give
 also end when every old member that is silent has been given up. Towards any other node, such as one
 that fails in the middle of its drain, a move is as patient as it was before.
 
-**Status:** decided in the second version, and still in force. It adds to
-[moving a group](moving-a-group.md).
+**Status:** decided in the second version. It adds to [moving a group](moving-a-group.md). Silence
+alone [no longer gives a node up](bug-live-nodes-are-given-up.md): that also takes an audit, or a flag.
 
 ## The problem
 
@@ -65,9 +65,6 @@ drain would wait for a whole audit. The mark is kept in the map because an opera
 node before removing it, and it can then no longer say that it is empty.
 
 ## Limits
-
-A node that was only cut off when it was removed is given up too. If two such nodes have the only
-copies of a chunk, the chunk is lost, and the audit reports it.
 
 A coded chunk may be saved with one piece missing. If repair has not yet made that piece, and two
 other nodes of a 4+2 group are silent leavers, the move ends with three pieces heard. The chunk is

@@ -348,7 +348,7 @@ def stopped_nodes_removed_and_put_back():
         for name in disks:
             del nodes[name]
     run("generate", topology, farm.dir)
-    farm.admin("apply", farm.dir, within=25)
+    farm.admin("apply", farm.dir, "--give-up", ",".join(disks), within=25)
     record.compare("three stopped nodes are removed")
     topology.write_text(whole)
     run("generate", topology, farm.dir)
@@ -406,7 +406,8 @@ def dead_nodes_removed(storage, dead):
         for name in disks:
             del nodes[name]
     run("generate", farm.dir / "topology.toml", farm.dir)
-    removed = farm.admin("apply", farm.dir, within=45).returncode == 0
+    give_up = ["--give-up", ",".join(disks)]
+    removed = farm.admin("apply", farm.dir, *give_up, within=45).returncode == 0
     names, report = record.compare(f"{dead} dead nodes are removed")
     expect(removed, f"{dead} dead nodes of {storage} cannot be removed")
     lost = {it["name"] for it in report["lost_objects"]}

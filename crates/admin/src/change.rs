@@ -6,21 +6,43 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use keelhaul_client::Client;
-use keelhaul_keeper::status::Report;
+use keelhaul_keeper::Roster;
+use keelhaul_keeper::status::{NodeReport, Report};
 use keelhaul_node::{Role, files};
 
 use crate::deploy::{self, Node, Topology};
 use crate::timers::REFRESH;
 
-/// Gives the cluster the roster that was generated into `dir`. Returns its revision.
-pub async fn apply(client: &Client, dir: &Path) -> anyhow::Result<u64> {
+/// A roster that the cluster has taken up, and may still be carrying out.
+pub struct Applied {
+    revision: u64,
+    /// If storage nodes change their addresses, so many chunks were lost before.
+    /// Their disks may have been copied, and only an audit shows that the copies are whole.
+    lost_before_move: Option<u64>,
+}
+
+/// Gives the cluster the roster that was generated into `dir`. What only the storage nodes in
+/// `give_up` hold may be lost.
+pub async fn apply(client: &Client, dir: &Path, give_up: &[String]) -> anyhow::Result<Applied> {
     let roster = deploy::roster(dir)?.context("there is no roster: run `keelhaul generate`")?;
     let cluster_id = files::read(&dir.join("cluster-id"))?;
-    if let Some(narrowing) = roster.narrowing_of(&report(client).await?) {
+    let before = report(client).await?;
+    if let Some(narrowing) = roster.narrowing_of(&before) {
         confirm(&narrowing)?;
     }
-    client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&roster)?).await?;
-    Ok(roster.revision)
+    let mut json = serde_json::to_value(&roster)?;
+    if !give_up.is_empty() {
+        json[Roster::GIVE_UP] = give_up.into();
+    }
+    client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&json)?).await?;
+    let moves = |node: &NodeReport| {
+        roster.storage.get(&node.name).is_some_and(|listed| listed.address != node.address)
+    };
+    let is_move = give_up.is_empty() && before.nodes.iter().any(moves);
+    Ok(Applied {
+        revision: roster.revision,
+        lost_before_move: is_move.then_some(before.lost_chunks),
+    })
 }
 
 /// Gives a warning, and at a terminal asks whether to go on. A script goes on.
@@ -44,17 +66,30 @@ async fn report(client: &Client) -> anyhow::Result<Report> {
 
 /// Waits until all the moves that a roster calls for have ended, and every shard serves its keys
 /// at the addresses that it gives. Only then may an operator wipe what the roster has left out.
-pub async fn await_settled(client: &Client, revision: u64) -> anyhow::Result<()> {
-    await_nothing(client, |report| match report.roster_revision >= revision {
-        true => {
-            let idle = report.shards.iter().filter(|shard| !shard.serves);
-            let idle = idle.map(|it| format!("shard {} does not serve its keys", it.shard));
-            report.changes.iter().cloned().chain(idle).collect()
+/// It fails if the change could end only by losing objects.
+pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<()> {
+    let Applied { revision, lost_before_move } = applied;
+    let remaining = |report: &Report| {
+        if report.roster_revision < revision {
+            return vec!["no keeper that answers has the roster".to_owned()];
+        } else if !report.obstacles.is_empty() {
+            return Vec::new();
         }
-        false => vec!["no keeper that answers has the roster".to_owned()],
-    })
-    .await
-    .map(drop)
+        let idle = report.shards.iter().filter(|shard| !shard.serves);
+        let idle = idle.map(|it| format!("shard {} does not serve its keys", it.shard));
+        let audit = lost_before_move.filter(|_| report.audit_is_due);
+        let audit = audit.map(|_| "the disks that have moved are being audited".to_owned());
+        report.changes.iter().cloned().chain(idle).chain(audit).collect()
+    };
+    let report = await_nothing(client, remaining).await?;
+    ensure!(report.obstacles.is_empty(), "keep every disk: {}", report.obstacles.join("; "));
+    ensure!(
+        lost_before_move
+            .is_none_or(|before| report.lost_chunks + report.unreachable_chunks <= before),
+        "keep every disk: chunks cannot be found since the nodes moved, and `admin status` names \
+         their objects; put the disks that the nodes had before back under their names"
+    );
+    Ok(())
 }
 
 /// Waits until any one of the topology's failure domains may be stopped. The cluster keeps copies

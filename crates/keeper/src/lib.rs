@@ -29,6 +29,7 @@ mod reclaim;
 mod report;
 mod roster;
 mod server;
+mod sites;
 pub mod status;
 mod storage_admin;
 mod survey;

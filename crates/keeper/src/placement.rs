@@ -120,18 +120,18 @@ pub(crate) fn begin_moves(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> Nod
 
 fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, state_of: impl Fn(NodeId) -> NodeState) {
     let mut loads = Loads::of(map, scheme);
-    let given_up = crate::roster::given_up(map);
+    let presumed_dead = crate::roster::presumed_dead(map);
     let mut groups: Vec<_> = map.groups.iter_mut().filter(|it| it.scheme() == scheme).collect();
     let answers = |node| !matches!(state_of(node), NodeState::Silent | NodeState::Dead);
     let fit = |node| state_of(node) == NodeState::Fit;
     // When half the nodes seem gone, the trouble is more likely with the network or the keeper.
-    let expected = loads.groups.keys().filter(|node| !given_up.contains(node)).count();
+    let expected = loads.groups.keys().filter(|node| !presumed_dead.contains(node)).count();
     if 2 * map.storage_nodes.iter().filter(|node| answers(node.id)).count() <= expected {
         return;
     }
-    // A group with nothing to copy from waits for its members, unless they will never be back.
+    // A group with nothing to copy from waits for its members, unless they are all to go anyway.
     let may_move = |members: &[NodeId]| {
-        members.iter().any(|&it| answers(it)) || members.iter().all(|it| given_up.contains(it))
+        members.iter().any(|&it| answers(it)) || members.iter().all(|it| presumed_dead.contains(it))
     };
     for group in groups.iter_mut().filter(|group| may_move(&group.members)) {
         for dead in group.members.clone().into_iter().filter(|&m| state_of(m) == NodeState::Dead) {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use keelhaul_model::chunk::Scheme;
-use keelhaul_model::cluster::{self, ClusterMap, Gateway, Shard, StorageNode};
+use keelhaul_model::cluster::{self, ClusterMap, Gateway, Shard, Site, StorageNode};
 use keelhaul_model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,10 @@ pub struct Storage {
 }
 
 impl Roster {
+    /// A further field that a roster may have when an operator sends it: the names of the storage nodes
+    /// whose data may be lost. It is no part of the roster, so that no config can say it.
+    pub const GIVE_UP: &str = "give_up";
+
     /// What an operator should be told first, if this roster would narrow the erasure coding of the
     /// cluster that gave `report`.
     pub fn narrowing_of(&self, report: &Report) -> Option<String> {
@@ -194,12 +198,32 @@ impl Roster {
             let listed = self.storage.get(&node.name);
             let is_draining = listed.is_none_or(|it| it.drain);
             node.silent_since_drain = is_draining && (node.silent_since_drain || !node.draining);
+            node.given_up &= node.silent_since_drain;
             node.drained &= is_draining;
             (node.leaving, node.draining) = (listed.is_none(), is_draining);
-            if let Some(listed) = listed {
-                node.address.clone_from(&listed.address);
-                node.domain.clone_from(&listed.domain);
+            node.next_site =
+                listed.map(|it| Site { address: it.address.clone(), domain: it.domain.clone() });
+            // An empty disk may answer to the same name elsewhere, and nothing would drain this one.
+            if node.disk_id == 0 || listed.is_some_and(|it| it.address == node.address) {
+                move_to_next_site(node);
             }
+        }
+    }
+}
+
+pub(crate) fn move_to_next_site(node: &mut StorageNode) {
+    if let Some(Site { address, domain }) = node.next_site.take() {
+        (node.address, node.domain) = (address, domain);
+    }
+}
+
+/// Takes the disks of the storage nodes with these `names` for empty ones, at an operator's word. One
+/// that drains and yet answers is drained as usual.
+pub(crate) fn give_up(map: &mut ClusterMap, names: &[String]) {
+    for node in map.storage_nodes.iter_mut().filter(|node| names.contains(&node.name)) {
+        move_to_next_site(node);
+        if node.draining {
+            (node.silent_since_drain, node.given_up) = (true, true);
         }
     }
 }
@@ -222,6 +246,11 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
     let draining = |node: &&StorageNode| node.leaving || needed.contains(&node.id);
     changes
         .extend(map.storage_nodes.iter().filter(draining).map(|it| format!("{} drains", it.name)));
+    for node in &map.storage_nodes {
+        if let Some(Site { address, .. }) = &node.next_site {
+            changes.push(format!("{} is to answer at {address}, with its disk", node.name));
+        }
+    }
     if Domains::of(map).crowded_groups(map) > 0 {
         changes.push("copies that share a failure domain are to move apart".to_owned());
     }
@@ -241,10 +270,36 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
     changes
 }
 
-/// The storage nodes that an operator drained or removed when they were already dead, and so does
-/// not expect back. One that fails while it drains is not among them: it may only be restarting.
-pub(crate) fn given_up(map: &ClusterMap) -> HashSet<NodeId> {
+/// The storage nodes that have been silent ever since an operator drained or removed them. They may
+/// only be cut off or switched off, so this is no ground for doing without what they hold.
+pub(crate) fn presumed_dead(map: &ClusterMap) -> HashSet<NodeId> {
     map.storage_nodes.iter().filter(|it| it.silent_since_drain && it.down).map(|it| it.id).collect()
+}
+
+/// Those of them that the cluster does without. One that fails while it drains is among them only at
+/// the operator's word: it may be restarting.
+pub(crate) fn given_up(map: &ClusterMap) -> HashSet<NodeId> {
+    map.storage_nodes.iter().filter(|it| it.given_up && it.down).map(|it| it.id).collect()
+}
+
+/// The nodes that are presumed dead and that no new chunk goes to. An audit that finds every chunk
+/// has shown that they can be given up.
+pub(crate) fn awaiting_audit(map: &ClusterMap) -> HashSet<NodeId> {
+    let mut nodes = &presumed_dead(map) - &given_up(map);
+    if !nodes.is_empty() {
+        map.groups.iter().flat_map(|group| &group.members).for_each(|it| _ = nodes.remove(it));
+    }
+    nodes
+}
+
+/// Records what follows from an audit that began under the `earlier` map, and found every chunk
+/// without the nodes that were [`retired`] or [`presumed_dead`].
+pub(crate) fn release_unneeded(map: &mut ClusterMap, earlier: &ClusterMap) {
+    mark_drained(map, earlier, &retired(earlier));
+    if map.roster_revision == earlier.roster_revision {
+        let unneeded = &awaiting_audit(map) & &awaiting_audit(earlier);
+        map.storage_nodes.iter_mut().for_each(|it| it.given_up |= unneeded.contains(&it.id));
+    }
 }
 
 /// The draining nodes that no group lists any more.

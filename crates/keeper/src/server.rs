@@ -13,7 +13,7 @@ use keelhaul_node::{Peer, Role, Shutdown};
 use tokio::sync::Semaphore;
 
 use crate::own_status::OwnStatus;
-use crate::{Keeper, Roster, report};
+use crate::{Keeper, Roster, report, roster};
 
 /// A report asks something of every node. Requests cannot share one, since each is owed a view
 /// that is no older than itself.
@@ -69,10 +69,14 @@ impl Reporter {
     }
 
     async fn apply(&self, json: &[u8]) -> Result<(), crate::Error> {
-        let roster: Roster = serde_json::from_slice(json)
-            .map_err(|error| crate::Error::Roster(error.to_string()))?;
+        let bad = |error: serde_json::Error| crate::Error::Roster(error.to_string());
+        let mut fields: serde_json::Map<_, _> = serde_json::from_slice(json).map_err(bad)?;
+        let give_up = fields.remove(Roster::GIVE_UP).map(serde_json::from_value).transpose();
+        let give_up: Vec<String> = give_up.map_err(bad)?.unwrap_or_default();
+        let roster: Roster = serde_json::from_value(fields.into()).map_err(bad)?;
         self.keeper.catalog.refresh_map().await?;
-        self.keeper.edit_map(|map| roster.apply(map)).await
+        let apply = |map: &mut _| roster.apply(map).map(|()| roster::give_up(map, &give_up));
+        self.keeper.edit_map(apply).await
     }
 
     async fn send_report(&self, stream: &ServerStream) -> Result<(), Error> {

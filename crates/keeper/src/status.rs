@@ -45,6 +45,10 @@ pub struct Report {
     pub roster_revision: u64,
     /// What remains to be done before the cluster is as that roster says, and evenly loaded.
     pub changes: Vec<String>,
+    /// Why those changes cannot end without losing data, or without an operator.
+    pub obstacles: Vec<String>,
+    /// Something has happened that could have lost chunks, and `lost_chunks` does not yet cover it.
+    pub audit_is_due: bool,
     pub reported_by: String,
     pub shards: Vec<ShardReport>,
     pub nodes: Vec<NodeReport>,

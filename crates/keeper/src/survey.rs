@@ -68,9 +68,7 @@ impl Survey {
     /// start counts. A node that was removed may have taken the last copy of a chunk with it.
     pub(crate) fn unaudited_events(&self, map: &ClusterMap) -> Vec<String> {
         let audited = &map.audited_incarnations;
-        let started = map.storage_nodes.iter().filter(|node| {
-            self.status(node.id).is_some_and(|it| audited.get(&node.id.0) != Some(&it.incarnation))
-        });
+        let started = self.started_since_audit(map);
         let mut events: Vec<_> = started.map(|node| format!("{} has started", node.name)).collect();
         let remaining = map.storage_nodes.iter().filter(|node| audited.contains_key(&node.id.0));
         if remaining.count() < audited.len() {
@@ -81,7 +79,8 @@ impl Survey {
         }
         // Only an audit can let these go. Once it has found that it cannot, there is no more hurry.
         if map.unreachable_chunks == 0 {
-            let waiting = &roster::retired(map) & &roster::still_needed(map);
+            let mut waiting = &roster::retired(map) & &roster::still_needed(map);
+            waiting.extend(roster::awaiting_audit(map));
             let silent = map.storage_nodes.iter().filter(|it| it.down && waiting.contains(&it.id));
             events.extend(silent.map(|it| format!("{} fell silent while it drained", it.name)));
         }
@@ -89,6 +88,16 @@ impl Survey {
             events.push("the catalog was restored".to_owned());
         }
         events
+    }
+
+    pub(crate) fn started_since_audit<'a>(
+        &self,
+        map: &'a ClusterMap,
+    ) -> impl Iterator<Item = &'a StorageNode> {
+        map.storage_nodes.iter().filter(|node| {
+            let audited = map.audited_incarnations.get(&node.id.0);
+            self.status(node.id).is_some_and(|it| audited != Some(&it.incarnation))
+        })
     }
 
     /// The groups for which some node refuses the epoch that `map` gives, each with the earliest
@@ -238,7 +247,7 @@ mod tests {
         let mut statuses = BTreeMap::new();
         for node in &mut map.storage_nodes {
             let state = leavers.get(&node.id).copied().unwrap_or('h');
-            (node.down, node.silent_since_drain) = (state != 'h', state == 'g');
+            (node.down, node.given_up) = (state != 'h', state == 'g');
             let status = (!node.down).then(NodeStatus::default);
             statuses.insert(node.id, status.ok_or(keelhaul_model::ErrorKind::Unavailable.into()));
         }

@@ -91,7 +91,7 @@ fn p1_h_objects_lost_to_a_wiped_disk_and_a_removed_node_are_named() {
     cluster.start_node("storage-0");
     cluster.start_node("storage-1");
     cluster.run(&["cluster", "add", dir, "storage", "--no-wait"]);
-    cluster.run(&["cluster", "remove", dir, "storage-2"]);
+    cluster.run(&["cluster", "remove", dir, "storage-2", "--give-up"]);
     wait_lost(&cluster, numbered("lost", 200));
 }
 
@@ -230,6 +230,33 @@ fn p1_h_a_loss_is_found_though_no_node_has_restarted() {
     wait_lost(&cluster, ["master".to_owned()]);
 }
 
+#[test]
+fn p1_h_a_known_loss_outlasts_a_restart_of_the_storage_nodes() {
+    let cluster = healthy_cluster(Cluster::builder().set("storage.scrub_rate=0B/s"));
+    let bytes = random_bytes(7, 5000);
+    let put = cluster.client.put(BUCKET, "master", bytes.clone(), Default::default());
+    cluster.runtime.block_on(put).unwrap();
+    cluster.wait_healthy();
+    let (nodes, target) = (cluster.names("storage"), &bytes[1000..][..32]);
+    for path in nodes.iter().flat_map(|node| files_under(&cluster.node(node).data_dir)) {
+        if let Some(at) = fs::read(&path).unwrap().windows(32).position(|it| it == target) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_at(&[!target[0]], at as u64).unwrap();
+        }
+    }
+    let mut read = cluster.command();
+    read.args(["cat", &format!("kh://{BUCKET}/master"), "--timeout=2s"]);
+    assert!(!read.output().unwrap().status.success());
+    wait_lost(&cluster, ["master".to_owned()]);
+
+    nodes.iter().for_each(|node| cluster.terminate(node));
+    cluster.start_all();
+    let status = cluster.wait_status("the new processes have been audited", |status| {
+        status["unreachable_chunks"] == 0 && !has_problem(status, "the audit")
+    });
+    assert_eq!(names_in(&status["lost_objects"]), ["master".to_owned()].into(), "{status:#}");
+}
+
 /// The comparison of copies must show it, since a large store's audit takes days to come by.
 #[test]
 fn p1_h_damage_to_an_only_copy_counts_as_soon_as_it_is_found() {
@@ -314,16 +341,16 @@ fn p1_h_a_keeper_takes_office_and_collects_while_the_root_shard_is_full() {
     cluster.wait_exact();
 }
 
-/// Deletes the first storage nodes from the topology, and gives the cluster its new roster.
+/// Deletes the first storage nodes from the topology, and gives them up.
 fn begin_to_remove(cluster: &Harness, count: usize) {
     let path = cluster.dir().join("roster.json");
     let mut roster: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     roster["revision"] = 2.into();
-    let storage = roster["storage"].as_object_mut().unwrap();
-    (0..count).for_each(|n| drop(storage.remove(&format!("storage-{n}"))));
-    let id = fs::read_to_string(cluster.dir().join("cluster-id")).unwrap();
-    let json = serde_json::to_vec(&roster).unwrap();
-    cluster.runtime.block_on(cluster.client.admin_apply(id.trim(), &json)).unwrap();
+    let names = Vec::from_iter((0..count).map(|n| format!("storage-{n}")));
+    roster["storage"].as_object_mut().unwrap().retain(|name, _| !names.contains(name));
+    fs::write(path, roster.to_string()).unwrap();
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.run(&["admin", "apply", dir, "--no-wait", "--give-up", &names.join(",")]);
 }
 
 fn is_settled(status: &Value) -> bool {

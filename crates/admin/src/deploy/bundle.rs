@@ -3,6 +3,7 @@
 //! ```text
 //! BUNDLE/machine.toml    the machine's share of the topology, for `keelhaul machine`
 //! BUNDLE/units           the names of its nodes' systemd units
+//! BUNDLE/elsewhere       the names of the catalog members on other machines
 //! BUNDLE/nodes/NAME/     each node's config and keys
 //! ```
 
@@ -10,12 +11,14 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use keelhaul_node::files;
+use keelhaul_node::{Role, files};
 
 use super::{Topology, node_dir};
 
 /// The file that makes a folder a bundle.
 pub(crate) const MACHINE: &str = "machine.toml";
+/// Tells a member that has moved away from one whose shard is being removed.
+pub(crate) const ELSEWHERE: &str = "elsewhere";
 
 /// Writes `out/MACHINE` for each machine, from what [`generate`](super::generate) has put in `dir`.
 /// A bundle that is there already is brought up to date, and keeps its nodes' data.
@@ -35,6 +38,9 @@ pub fn write_bundles(topology: &Topology, dir: &Path, out: &Path) -> anyhow::Res
         }
         let units = share.nodes.iter().map(|it| format!("keelhaul-{}@{}\n", it.role, it.name));
         files::write(&bundle.join("units"), &units.collect::<String>())?;
+        let elsewhere = topology.of(Role::Catalog).filter(|node| node.machine != *name);
+        let elsewhere = elsewhere.map(|node| format!("{}\n", node.name));
+        files::write(&bundle.join(ELSEWHERE), &elsewhere.collect::<String>())?;
         files::write(&bundle.join(MACHINE), &toml::to_string(&share)?)?;
     }
     Ok(())

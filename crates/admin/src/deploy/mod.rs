@@ -25,8 +25,8 @@ use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Role, files};
 
-pub(crate) use bundle::MACHINE;
 pub use bundle::write_bundles;
+pub(crate) use bundle::{ELSEWHERE, MACHINE};
 pub use front::keys_path;
 pub use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
 

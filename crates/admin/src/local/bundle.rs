@@ -32,6 +32,7 @@ impl Cluster {
     /// Starts whichever nodes are down. They may not serve until other machines have done the same.
     pub fn launch(&self) -> anyhow::Result<()> {
         self.units.iter().try_for_each(|unit| self.spawn(unit).map(drop))?;
-        self.units.iter().try_for_each(Unit::await_alive)
+        self.units.iter().try_for_each(Unit::await_alive)?;
+        self.start_draining()
     }
 }

@@ -55,10 +55,10 @@ impl Cluster {
             let known = topology.nodes.len();
             for _ in 0..count {
                 topology.nodes.extend(match part {
-                    Part::Gateway => vec![next_node(topology, Role::Gateway)],
-                    Part::Storage => vec![next_node(topology, Role::Storage)],
-                    Part::Keeper => vec![next_node(topology, Role::Keeper)],
-                    Part::S3 => vec![next_node(topology, Role::S3)],
+                    Part::Gateway => vec![next_node(dir, topology, Role::Gateway)],
+                    Part::Storage => vec![next_node(dir, topology, Role::Storage)],
+                    Part::Keeper => vec![next_node(dir, topology, Role::Keeper)],
+                    Part::S3 => vec![next_node(dir, topology, Role::S3)],
                     Part::Shard => {
                         let shards = topology.shards();
                         plan::members(ShardId(shards.len() as u32), shards[&ShardId(0)].len())
@@ -77,7 +77,8 @@ impl Cluster {
     }
 
     /// Leaves a node, or `shard-N`, with no work and no data.
-    pub async fn drain(&mut self, name: &str) -> anyhow::Result<()> {
+    /// With `give_up`, a storage node that is dead goes even if objects are lost with it.
+    pub async fn drain(&mut self, name: &str, give_up: bool) -> anyhow::Result<()> {
         let before = self.topology.clone();
         self.edit(|_, topology| {
             let mut nodes =
@@ -86,7 +87,7 @@ impl Cluster {
             nodes.for_each(|node| node.drain = true);
             Ok(())
         })?;
-        let applied = self.apply(true).await;
+        let applied = self.apply(true, give_up.then(|| name.to_owned()).as_slice()).await;
         let kind = |error: &anyhow::Error| error.downcast_ref().map(keelhaul_client::Error::kind);
         if applied.as_ref().is_err_and(|error| kind(error) == Some(ErrorKind::Invalid)) {
             // Left in the topology, it would have every later change refused too.
@@ -99,8 +100,8 @@ impl Cluster {
     }
 
     /// Drains a node or a shard, stops it, and deletes its folder.
-    pub async fn remove(&mut self, name: &str) -> anyhow::Result<()> {
-        self.drain(name).await?;
+    pub async fn remove(&mut self, name: &str, give_up: bool) -> anyhow::Result<()> {
+        self.drain(name, give_up).await?;
         let leaving =
             || self.topology.nodes.iter().zip(&self.units).filter(|(n, _)| is_part_of(n, name));
         let folders: Vec<_> =
@@ -114,7 +115,7 @@ impl Cluster {
             Ok(())
         })?;
         folders.iter().try_for_each(fs::remove_dir_all)?;
-        self.apply(true).await
+        self.apply(true, &[]).await
     }
 
     /// Gives a catalog member a new address and an empty disk, as a new machine would have.
@@ -140,14 +141,18 @@ impl Cluster {
     }
 
     /// Starts the nodes that have never run, and has the cluster take up the topology's roster.
-    pub async fn apply(&mut self, wait: bool) -> anyhow::Result<()> {
+    pub async fn apply(&mut self, wait: bool, give_up: &[String]) -> anyhow::Result<()> {
         self.edit(|_, _| Ok(()))?;
         let new: Vec<_> = self.units.iter().filter(|unit| !unit.has_run()).collect();
         new.iter().try_for_each(|unit| self.spawn(unit).map(drop))?;
         self.await_ready(new, &Shutdown::new())?;
         let client = self.client()?;
-        let revision = change::apply(&client, &self.dir).await?;
-        if wait { change::await_settled(&client, revision).await } else { Ok(()) }
+        let applied = change::apply(&client, &self.dir, give_up).await?;
+        if wait {
+            change::await_settled(&client, applied).await?;
+            self.release_removed()?;
+        }
+        Ok(())
     }
 
     /// Stops and starts every node in turn.
@@ -187,9 +192,13 @@ impl Cluster {
     }
 }
 
-fn next_node(topology: &Topology, role: Role) -> Node {
+/// A node that has left the topology may still be draining, so a name that has a folder is passed over.
+fn next_node(dir: &Path, topology: &Topology, role: Role) -> Node {
     let number = |node: &Node| node.name.strip_prefix(&format!("{role}-"))?.parse::<u32>().ok();
-    let next = topology.nodes.iter().filter_map(number).max().map_or(0, |last| last + 1);
+    let mut next = topology.nodes.iter().filter_map(number).max().map_or(0, |last| last + 1);
+    while Unit::is_home_used(dir, &format!("{role}-{next}")).unwrap_or(false) {
+        next += 1;
+    }
     plan::node(format!("{role}-{next}"), role, None)
 }
 

@@ -115,6 +115,7 @@ impl Cluster {
             Ok(())
         });
         let result = spawned.and_then(|()| self.await_ready(self.units.iter().collect(), shutdown));
+        let result = result.and_then(|()| self.start_draining());
         if result.is_err() {
             stop(&started, Signal::KILL)?;
         }
@@ -228,10 +229,32 @@ impl Cluster {
         self.stop_removed(signal)
     }
 
-    /// Stops only the nodes that were started from this folder, and have since left its topology.
+    /// Stops for good the nodes that were started from this folder, and have since left its topology.
     pub fn down_removed(&self, force: bool) -> anyhow::Result<()> {
         let _lock = lock(&self.dir)?;
+        self.release_removed()?;
         self.stop_removed(if force { Signal::KILL } else { Signal::TERM })
+    }
+
+    /// Starts the nodes that have left the topology before their data was known to have moved. The
+    /// others may have taken their ports, so this comes after those have started.
+    fn start_draining(&self) -> anyhow::Result<()> {
+        // A member that has moved to another machine must not run here too.
+        let elsewhere = fs::read_to_string(self.dir.join(deploy::ELSEWHERE)).unwrap_or_default();
+        for unit in self.draining().filter(|unit| elsewhere.lines().all(|name| name != unit.name)) {
+            if self.spawn(&unit)? {
+                eprintln!("{} has been removed, and is started in case it still drains", unit.name);
+            }
+        }
+        Ok(())
+    }
+
+    fn release_removed(&self) -> anyhow::Result<()> {
+        Ok(self.draining().try_for_each(|unit| unit.release())?)
+    }
+
+    fn draining(&self) -> impl Iterator<Item = Unit> {
+        self.unlisted().filter_map(|name| Unit::draining(&self.dir, &name))
     }
 
     fn stop_removed(&self, signal: Signal) -> anyhow::Result<()> {
@@ -241,13 +264,14 @@ impl Cluster {
 
     /// The nodes that have left the topology, and still run.
     pub fn removed(&self) -> Vec<String> {
+        self.unlisted().filter(|name| self.pid_file(name).state() != State::Gone).collect()
+    }
+
+    /// The names of the nodes' folders that the topology does not account for.
+    fn unlisted(&self) -> impl Iterator<Item = String> {
         let folders = fs::read_dir(self.dir.join("nodes")).into_iter().flatten().flatten();
-        let mut names = Vec::from_iter(folders.filter_map(|it| it.file_name().into_string().ok()));
-        names.retain(|name| {
-            self.topology.nodes.iter().all(|node| node.name != *name)
-                && self.pid_file(name).state() != State::Gone
-        });
-        names
+        let names = folders.filter_map(|it| it.file_name().into_string().ok());
+        names.filter(|name| self.topology.nodes.iter().all(|node| node.name != *name))
     }
 
     fn pid_file(&self, name: &str) -> PidFile {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use keelhaul_model::ShardId;
 use keelhaul_node::Role;
 use serde::Serialize;
@@ -19,6 +19,9 @@ use crate::timers::{ANSWER_TIMEOUT, REFRESH};
 
 /// In the folder of a node that was added, until it has been formatted. It has never run.
 const UNFORMATTED: &str = "unformatted";
+/// In the folder of a node that keeps data, from its first start until its removal is known to have
+/// ended. It holds the node's role, which the topology may no longer give.
+const NEEDED: &str = "needed";
 const LOG_TAIL_BYTES: u64 = 2000;
 
 /// One node of a local cluster, whether or not it is running.
@@ -103,9 +106,49 @@ impl Unit {
         }
     }
 
+    /// Whether a node of this name has a folder, other than that of one which has never run.
+    pub(super) fn is_home_used(dir: &Path, name: &str) -> io::Result<bool> {
+        let folder = deploy::node_dir(dir, name);
+        Ok(folder.try_exists()? && !folder.join(UNFORMATTED).try_exists()?)
+    }
+
+    /// A node that has left the topology, if the cluster may still need its data.
+    pub(super) fn draining(dir: &Path, name: &str) -> Option<Self> {
+        let folder = deploy::node_dir(dir, name);
+        let role = fs::read_to_string(folder.join(NEEDED)).ok()?;
+        let role = [Role::Storage, Role::Catalog].into_iter().find(|it| it.as_str() == role)?;
+        Some(Self {
+            name: name.to_owned(),
+            role,
+            shard: None,
+            pid: PidFile::new(folder.join("pid")),
+            arguments: vec![
+                role.as_str().into(),
+                "--config".into(),
+                deploy::config_path(dir, name),
+            ],
+            log_start: AtomicU64::new(0),
+            address: String::new(),
+            metrics: String::new(),
+            data_dir: PathBuf::new(),
+            folder,
+        })
+    }
+
+    /// Records that it need never be started again.
+    pub(super) fn release(&self) -> io::Result<()> {
+        fs::remove_file(self.folder.join(NEEDED))
+    }
+
     /// Makes a clean folder for a node that is about to join the topology.
     pub(super) fn prepare_home(dir: &Path, node: &Node) -> anyhow::Result<()> {
         let folder = deploy::node_dir(dir, &node.name);
+        ensure!(
+            !Self::is_home_used(dir, &node.name)?,
+            "{} may hold data that is still needed; once `cluster apply` has succeeded without \
+             that node, stop it and move its folder away",
+            folder.display()
+        );
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
@@ -148,6 +191,10 @@ impl Unit {
             self.format()?;
             fs::remove_file(self.folder.join(UNFORMATTED))?;
             File::open(&self.folder)?.sync_all()?;
+        }
+        let needed = self.folder.join(NEEDED);
+        if matches!(self.role, Role::Storage | Role::Catalog) && !needed.exists() {
+            keelhaul_node::files::write(&needed, self.role.as_str())?;
         }
         let child = self.command()?.process_group(0).spawn();
         let mut child = child.with_context(|| format!("cannot start {}", self.name))?;

@@ -36,6 +36,10 @@ enum Command {
         /// Return once the cluster has recorded the change
         #[arg(long)]
         no_wait: bool,
+        /// Do without the disks of these storage nodes, which are dead or have been replaced, even
+        /// if objects are lost with them
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+        give_up: Vec<String>,
     },
     /// Restart every node of a topology in turn, each only while the cluster is healthy
     Restart {
@@ -58,9 +62,9 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         Command::Other(command) => {
             policy::run(&client, &args.cluster.config()?.token, command).await
         }
-        Command::Apply { dir, no_wait } => {
-            let revision = change::apply(&client, &dir).await?;
-            if no_wait { Ok(()) } else { change::await_settled(&client, revision).await }
+        Command::Apply { dir, no_wait, give_up } => {
+            let applied = change::apply(&client, &dir, &give_up).await?;
+            if no_wait { Ok(()) } else { change::await_settled(&client, applied).await }
         }
         Command::Restart { topology, with, from } => {
             let topology: Topology = config::load(&topology, &[])?;

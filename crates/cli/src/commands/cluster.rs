@@ -35,13 +35,31 @@ pub(crate) enum Command {
         no_wait: bool,
     },
     /// Move all data and work off a node, or off the last shard (`shard-N`), and leave it running
-    Drain { dir: PathBuf, name: String },
+    Drain {
+        dir: PathBuf,
+        name: String,
+        /// If it is a storage node that is dead, go on even if objects are lost with it
+        #[arg(long)]
+        give_up: bool,
+    },
     /// Drain a node or the last shard (`shard-N`), stop it, and delete it
-    Remove { dir: PathBuf, name: String },
+    Remove {
+        dir: PathBuf,
+        name: String,
+        /// If it is a storage node that is dead, go on even if objects are lost with it
+        #[arg(long)]
+        give_up: bool,
+    },
     /// Replace a catalog member with an empty one at another address
     Replace { dir: PathBuf, name: String },
     /// Make the cluster match DIR/topology.toml; this finishes a change that was cut short
-    Apply { dir: PathBuf },
+    Apply {
+        dir: PathBuf,
+        /// Do without the disks of these storage nodes, which are dead or have been replaced, even
+        /// if objects are lost with them
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+        give_up: Vec<String>,
+    },
     /// Restart every node in turn, each only while the cluster is healthy
     Restart {
         dir: PathBuf,
@@ -98,15 +116,21 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Down { dir, force } => Cluster::open(&dir)?.down(force),
         Command::Add { dir, part, count, no_wait } => change(&dir, async |cluster| {
             cluster.add(part, count)?.iter().for_each(|name| println!("{name}"));
-            cluster.apply(!no_wait).await
+            cluster.apply(!no_wait, &[]).await
         }),
-        Command::Drain { dir, name } => change(&dir, async |cluster| cluster.drain(&name).await),
-        Command::Remove { dir, name } => change(&dir, async |cluster| cluster.remove(&name).await),
+        Command::Drain { dir, name, give_up } => {
+            change(&dir, async |cluster| cluster.drain(&name, give_up).await)
+        }
+        Command::Remove { dir, name, give_up } => {
+            change(&dir, async |cluster| cluster.remove(&name, give_up).await)
+        }
         Command::Replace { dir, name } => change(&dir, async |cluster| {
             cluster.replace(&name)?;
-            cluster.apply(false).await
+            cluster.apply(false, &[]).await
         }),
-        Command::Apply { dir } => change(&dir, async |cluster| cluster.apply(true).await),
+        Command::Apply { dir, give_up } => {
+            change(&dir, async |cluster| cluster.apply(true, &give_up).await)
+        }
         Command::Restart { dir, from } => {
             change(&dir, async |cluster| cluster.restart(from.as_deref()).await)
         }

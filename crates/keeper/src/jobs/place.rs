@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Job;
 use super::watch::{Observation, Observations};
 use crate::placement::{self, NodeState};
+use crate::sites::{self, Arrival};
 use crate::survey::holds_nothing;
 use crate::timers::ROUND;
 use crate::{Config, Error, Keeper, roster};
@@ -46,6 +47,8 @@ impl Placement {
         let mut states = HashMap::new();
         for node in &mut map.storage_nodes {
             node.silent_since_drain &= !draining_alive.contains(&node.id);
+            node.given_up &= node.silent_since_drain;
+            node.disk_id = seen.survey.status(node.id).map_or(node.disk_id, |it| it.disk_id);
             // A new leader has heard little silence yet. That is no reason to say a node is up.
             let silence = seen.silences.get(&node.id);
             // A round adds two `ROUND`s of silence at most, so one late answer changes nothing.
@@ -96,13 +99,22 @@ impl Job for Placement {
         if self.settled == Some(seen.edition) {
             return Ok(Duration::ZERO);
         }
+        let arrivals = sites::arrivals(keeper, &seen.survey).await;
         let update = keeper.edit_map(|map| {
             self.update(map, &seen, &keeper.config);
+            for node in &mut map.storage_nodes {
+                if let Some((site, Arrival::ItsDisk)) = arrivals.get(&node.id)
+                    && node.next_site.as_ref() == Some(site)
+                {
+                    roster::move_to_next_site(node);
+                }
+            }
             Ok(())
         });
         update.await?;
-        self.settled = self.failing.is_empty().then_some(seen.edition);
         let map = keeper.map();
+        let is_awaited = map.storage_nodes.iter().any(|node| node.next_site.is_some());
+        self.settled = (self.failing.is_empty() && !is_awaited).then_some(seen.edition);
         let down = map.storage_nodes.iter().filter(|node| node.down).count();
         let moving = map.groups.iter().filter(|group| !group.leavers.is_empty()).count();
         keeper.metrics.storage_nodes_down.set(down as i64);
@@ -147,13 +159,14 @@ mod tests {
     }
 
     #[test]
-    fn p1_c_only_a_node_that_has_not_answered_since_its_removal_is_given_up() {
+    fn p1_c_only_a_node_that_has_not_answered_since_its_removal_is_presumed_dead() {
         let mut map = placement::first_map("c", &roster(6, 6)).unwrap();
         // This survey is from before the removal, which the round then takes up.
         round(&mut map, 6);
         round(&mut map, 5);
         round(&mut map, 4);
-        assert_eq!(crate::roster::given_up(&map), [NodeId(6)].into());
+        assert_eq!(crate::roster::presumed_dead(&map), [NodeId(6)].into());
+        assert!(crate::roster::given_up(&map).is_empty(), "silence alone gives nothing up");
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //! are older, so they count only while the storage nodes are the processes that it audited.
 
 mod agreement;
+mod obstacles;
 mod short;
 mod warnings;
 
@@ -92,6 +93,8 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         map_epoch: map.epoch,
         roster_revision: map.roster_revision,
         changes,
+        obstacles: obstacles::all(keeper, &survey).await,
+        audit_is_due: !survey.unaudited_events(&map).is_empty(),
         reported_by: keeper.node.name().to_owned(),
         shards,
         nodes,
@@ -157,7 +160,7 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
     if let unreachable @ 1.. = survey.map.unreachable_chunks {
         problems.push(format!(
             "{unreachable} chunks could not be found while storage nodes were down; bring those back, or \
-             remove them and so give up the objects in unreachable_objects"
+             remove them with --give-up, which loses the objects in unreachable_objects"
         ));
     }
     let events = survey.unaudited_events(&survey.map);

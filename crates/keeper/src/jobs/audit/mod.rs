@@ -62,9 +62,8 @@ impl Job for Audit {
         let incarnations = incarnations(&map, &seen.survey);
         let record = |next: &mut ClusterMap| {
             next.audited_incarnations.clone_from(&incarnations);
-            // The search does not count what retired nodes hold.
             if next.unreachable_chunks == 0 {
-                roster::mark_drained(next, &map, &roster::retired(&map));
+                roster::release_unneeded(next, &map);
             }
             if map.restored.is_some() {
                 next.restored.iter_mut().for_each(|restored| restored.audited = true);

@@ -60,17 +60,17 @@ pub(super) async fn find(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presen
 /// Any silent node may have what the others lack, whether or not the map lists it for that group: a
 /// group moves on without a dead member, and that keeps its chunks until it is heard again.
 ///
-/// A [retired](roster::retired) node is not asked, so that a pass which finds every chunk has shown
-/// that the cluster can do without it.
+/// A node that is [retired](roster::retired) or [presumed dead](roster::presumed_dead) is not asked,
+/// so that a pass which finds every chunk has shown that the cluster can do without it.
 async fn ask_everywhere(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presence>, Error> {
     let digests = Status { digests: true, ..Status::default() };
     let survey = Survey::take(&keeper.storage, keeper.catalog.refresh_map().await?, &digests).await;
     // The members come last. A chunk leaves the others only when they have it, so one that moves
     // while they are asked is not missed.
-    let retired = roster::retired(&survey.map);
+    let unasked = &roster::retired(&survey.map) | &roster::presumed_dead(&survey.map);
     let members_last = |it: GroupSurvey| {
-        let strays = it.strays.iter().filter(|(stray, _)| !retired.contains(&stray.node));
-        ids(strays.chain(&it.leavers).chain(&it.members))
+        let holders = it.strays.iter().chain(&it.leavers).chain(&it.members);
+        ids(holders.filter(|(holder, _)| !unasked.contains(&holder.node)))
     };
     let holders: Vec<_> = survey.group_surveys().into_iter().map(members_last).collect();
     let holders = |it: &Chunk| holders.get(it.group.index()).cloned().unwrap_or_default();
@@ -97,6 +97,10 @@ fn meaning_of_absence(survey: &Survey) -> Presence {
         match survey.statuses.get(&node.id) {
             Some(Err(_)) if node.down => presence = Presence::Unreachable,
             Some(Err(error)) => return Presence::Unknown(error.clone()),
+            // It was not asked, and is about to be known as alive.
+            Some(Ok(_)) if node.silent_since_drain && node.down => {
+                return Presence::Unknown(ErrorKind::Unavailable.into());
+            }
             Some(Ok(status)) if retired.contains(&node.id) && !holds_nothing(status) => {
                 presence = Presence::Unreachable;
             }

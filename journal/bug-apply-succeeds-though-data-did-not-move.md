@@ -1,0 +1,20 @@
+# Storage nodes that were given other machines counted as empty disks
+
+**How it showed.** Three storage nodes kept their names and were given new machines. `apply` exited
+with 0 at once, and all 100 objects were unreadable.
+
+**Cause.** The map took a new address for the same node, and forgot the old one. A name stood for a
+disk that it no longer had.
+
+**Fix.** The map records each node's `disk_id`. A new address is only noted, as `next_site`, and
+takes effect once that disk answers there and no other process answers at the old one. If another
+disk answers, `apply` fails and says what to do. After a real move it waits for the audit, and fails
+if chunks have gone missing, as they would from a stale copy of the disk.
+
+**Test.** `p1_b_a_storage_node_gets_another_address_only_with_its_disk` printed ``called
+`Result::unwrap_err()` on an `Ok` value``, since the command succeeded. The script now exits with 0.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** A node that gets both a new address and an empty disk needs a new name, or `--give-up`.
+The cluster map has two new fields.

@@ -1,0 +1,18 @@
+# Files that were replaced under a running storage node went unnoticed
+
+**How it showed.** An old copy of each node's folder was put back as rsync does it, while the node
+ran. The cluster stayed healthy, and a restart lost 20 of 30 objects.
+
+**Cause.** The node looked only for its files' names, and went on writing through the handles of
+files that had gone.
+
+**Fix.** It remembers each file's inode, and stops if one differs. It also stops if the superblock
+has been written by anybody else, which shows a copy that was made in place, as by `cp`.
+
+**Test.** `p1_h_a_storage_node_stops_when_its_files_are_replaced_while_it_runs` printed `gave up
+waiting until the node has stopped`. The script now exits with 0.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** One `stat` for each file at the start, and one each second. Touching a running node's
+superblock stops the node.

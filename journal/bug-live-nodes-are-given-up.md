@@ -1,0 +1,31 @@
+# Nodes that the keeper could not reach were given up, and `apply` succeeded
+
+**How it showed.** The leading keeper was cut off from three storage nodes that served every
+gateway. They were replaced, `apply` exited with 0 at once, and all 60 objects were unreadable.
+
+**Cause.** A node that had not answered the leader since its removal was taken for an empty disk. "I
+cannot reach it" was taken for "it holds nothing".
+
+**Fix.** Such a node is now only *presumed dead*. That lets its groups get other members, which
+loses nothing, since it stays their leaver. It is given up on one of two grounds. Either an audit
+that began after it had left every group has found every chunk without asking it, or the operator
+has named it with `--give-up`. If the audit misses chunks, the report has an entry in `obstacles`,
+and `apply` fails with the names of the nodes and objects. The drain goes on by itself if the nodes
+come back.
+
+One case remains. A chunk may be sealed on only two nodes that are then both removed as dead, while
+its upload waits, with no checkpoint, for longer than `dead_after` and an audit. Nothing that the
+keeper can reach knows of that chunk, so no proof is possible. It is the loss of two disks at once,
+and the next audit reports it.
+
+**Test.**
+`p1_b_silent_nodes_with_the_only_copies_are_not_given_up_and_start_again_with_their_machine` printed
+``called `Result::unwrap_err()` on an `Ok` value``, since the command succeeded.
+`p1_c_dead_nodes_that_hold_nothing_which_is_needed_are_removed_with_no_flag` guards the other side.
+Two older tests and two scenarios of the audit lose objects on purpose, and now pass `--give-up`.
+The script now exits with 0.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** Removing a dead node takes one urgent audit longer. A removal that loses objects, or is
+made while some are lost already, needs the flag. The cluster map has a new field.

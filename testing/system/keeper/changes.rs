@@ -1,0 +1,118 @@
+//! No change of the cluster's nodes loses an object, unless the operator says that it may (P1.b).
+
+use std::fs;
+
+use keelhaul_lab::Cluster;
+use keelhaul_lab::harness::Harness;
+
+const OLD: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
+
+/// It has only the [`OLD`] storage nodes.
+fn filled_cluster() -> Harness {
+    let builder = Cluster::builder().storage(3).set("keeper.dead_after=3s");
+    let cluster = Harness::start(builder);
+    cluster.fill("kept", 60);
+    cluster.wait_healthy();
+    cluster
+}
+
+fn edit_nodes(cluster: &Cluster, edit: impl FnOnce(&mut Vec<toml::Value>)) {
+    let file = cluster.dir().join("topology.toml");
+    let mut topology: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    edit(topology["nodes"].as_array_mut().unwrap());
+    fs::write(file, topology.to_string()).unwrap();
+}
+
+fn is_among(node: &toml::Value, names: &[&str]) -> bool {
+    names.contains(&node["name"].as_str().unwrap())
+}
+
+/// Runs `keelhaul cluster VERB DIR ARGUMENTS`. Gives what it said, as an error if it failed.
+fn change(cluster: &Cluster, verb: &str, arguments: &[&str]) -> Result<String, String> {
+    let mut command = cluster.command();
+    let output = command.args(["cluster", verb]).arg(cluster.dir()).args(arguments).output();
+    let output = output.unwrap();
+    match output.status.success() {
+        true => Ok(String::from_utf8(output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+/// Kills the old nodes, and puts three new ones in their place in the topology.
+fn replace_silent_nodes(cluster: &Cluster) {
+    OLD.iter().for_each(|node| cluster.kill(node));
+    change(cluster, "add", &["storage", "--count=3", "--no-wait"]).unwrap();
+    edit_nodes(cluster, |nodes| nodes.retain(|node| !is_among(node, &OLD)));
+}
+
+#[test]
+fn p1_b_a_new_node_never_takes_the_folder_of_one_that_has_left_the_topology() {
+    let cluster = Harness::start(Cluster::builder().storage(4).catalog_shards(2));
+    cluster.fill("kept", 60);
+    let going = ["storage-3", "catalog-1-0", "catalog-1-1", "catalog-1-2"];
+    edit_nodes(&cluster, |nodes| nodes.retain(|node| !is_among(node, &going)));
+    let said = change(&cluster, "add", &["shard", "--no-wait"]).unwrap_err();
+    assert!(said.contains("catalog-1-0") && said.contains("may hold data"), "{said}");
+    assert_eq!(change(&cluster, "add", &["storage"]).unwrap(), "storage-4\n");
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_b_silent_nodes_with_the_only_copies_are_not_given_up_and_start_again_with_their_machine() {
+    let cluster = filled_cluster();
+    replace_silent_nodes(&cluster);
+    let said = change(&cluster, "apply", &[]).unwrap_err();
+    assert!(OLD.iter().all(|node| said.contains(node)) && said.contains("kept/"), "{said}");
+
+    // The power comes back. The topology no longer lists the old nodes.
+    cluster.kill_all();
+    change(&cluster, "up", &["--detach"]).unwrap();
+    cluster.wait_status("they are back", |status| status["unreachable_chunks"] == 0);
+    change(&cluster, "apply", &[]).unwrap();
+
+    // Now that they are empty, they stay down.
+    cluster.kill_all();
+    change(&cluster, "up", &["--detach"]).unwrap();
+    assert!(!change(&cluster, "status", &[]).unwrap().contains("still runs"));
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_c_dead_nodes_that_hold_nothing_which_is_needed_are_removed_with_no_flag() {
+    let cluster = filled_cluster();
+    OLD[..2].iter().for_each(|node| cluster.kill(node));
+    change(&cluster, "add", &["storage", "--count=2", "--no-wait"]).unwrap();
+    edit_nodes(&cluster, |nodes| nodes.retain(|node| !is_among(node, &OLD[..2])));
+    change(&cluster, "apply", &[]).unwrap();
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_b_a_storage_node_gets_another_address_only_with_its_disk() {
+    let cluster = filled_cluster();
+    let data = OLD.map(|node| cluster.node(node).data_dir);
+    OLD.iter().for_each(|node| cluster.terminate(node));
+    // Each takes the port of the next.
+    edit_nodes(&cluster, |nodes| {
+        let mut old = Vec::from_iter(nodes.iter_mut().filter(|node| is_among(node, &OLD)));
+        let ports = Vec::from_iter(old.iter().map(|node| node["port"].clone()));
+        (0..3).for_each(|n| old[n]["port"] = ports[(n + 1) % 3].clone());
+    });
+    data.iter().for_each(|disk| fs::rename(disk, disk.with_extension("aside")).unwrap());
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.run(&["generate", &format!("{dir}/topology.toml"), dir]);
+    OLD.iter().for_each(|node| cluster.start_node(node));
+    let said = change(&cluster, "apply", &[]).unwrap_err();
+    assert!(said.contains("storage-0") && said.contains("another disk"), "{said}");
+
+    for (node, disk) in OLD.iter().zip(&data) {
+        cluster.wipe(node);
+        fs::rename(disk.with_extension("aside"), disk).unwrap();
+        cluster.start_node(node);
+    }
+    change(&cluster, "apply", &[]).unwrap();
+    cluster.verify();
+}
