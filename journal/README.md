@@ -281,6 +281,9 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 
 ### In the clients and commands
 
+- [A delete that was reported as a definite failure took effect later](bug-delete-reported-as-failed-takes-effect.md)
+- [The resend of a saved write was reported as having had no effect](bug-resend-of-a-saved-write-is-called-a-failure.md)
+
 ### In the tests
 
 ## Replaced

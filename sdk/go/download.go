@@ -212,7 +212,7 @@ func (r *Reader) open() error {
 	// and waits for an ordinary one (O-57).
 	r.large = head.End-head.FirstBlockOffset > firstWindow*blockSize
 	if r.large && r.op.stream.TurnedOutLarge() {
-		r.op.hangUp()
+		r.op.hangUp(false)
 		return r.open()
 	}
 	if !r.started {
@@ -231,7 +231,7 @@ func sameObject(a, b ObjectInfo) bool {
 // drop gives up the stream and its memory. The next Read asks for the rest.
 func (r *Reader) drop() {
 	r.verified = nil
-	r.op.hangUp()
+	r.op.hangUp(false)
 	r.op.client.memory.Leave((*readerMemory)(r))
 }
 

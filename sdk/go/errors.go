@@ -150,10 +150,10 @@ func (e *Error) Is(target error) bool {
 	return target == ErrFailed
 }
 
-// Unwrap returns the cause. When the outcome is unknown it tells only why the client stopped
-// trying, so that a later attempt's code cannot be taken for the fate of the write (O-14).
+// Unwrap returns the cause. When the outcome is unknown it leaves out any Code, so that a later
+// attempt's cannot be taken for the fate of the write (O-14). Err still has it.
 func (e *Error) Unwrap() error {
-	if !e.Unknown {
+	if _, hasCode := errors.AsType[Code](e.Err); !e.Unknown || !hasCode {
 		return e.Err
 	}
 	for _, stop := range []error{context.Canceled, context.DeadlineExceeded, ErrTimeout, ErrClosed} {

@@ -98,7 +98,10 @@ func TestO30AnUploadGoesOnFromItsCheckpoint(t *testing.T) {
 			}))
 			options := &keelhaul.PutOptions{Key: keelhaul.Key{ID: "k"}}
 			dying := &tripwire{bytes.NewReader(data), 39 * mib, func() error { <-saved; return io.ErrUnexpectedEOF }}
-			expectFailure(t, errorOf(s.Put(t.Context(), s.bucket, "a", dying, options)), io.ErrUnexpectedEOF)
+			if _, err := s.Put(t.Context(), s.bucket, "a", dying, options); !errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("got %v", err)
+			}
+			expectFailure(t, errorOf(s.Stat(t.Context(), s.bucket, "a", nil)), keelhaul.ErrNotFound)
 			must(s.PutBytes(t.Context(), s.bucket, "a", second, options))
 			if resumed := sent.Load() < 60*mib; resumed != (len(second) == len(data)) {
 				t.Errorf("%d bytes were sent", sent.Load())
@@ -265,4 +268,26 @@ func TestTransfersSurviveConnectionsThatKeepBreaking(t *testing.T) {
 	if workers.Wait(); cuts.Load() < 10 {
 		t.Errorf("only %d connections were cut", cuts.Load())
 	}
+}
+
+func TestO14TheResendOfASavedWriteIsUnknownUntilTheCatalogHasAnswered(t *testing.T) {
+	s, ctx, key := newStore(t), t.Context(), keelhaul.Key{ID: "k"}
+	options := &keelhaul.PutOptions{Key: key}
+	must(s.PutBytes(ctx, s.bucket, "a", []byte("one"), options))
+	for _, obstacle := range []func(*keelhaul.Config){
+		func(c *keelhaul.Config) { c.Gateways, c.Timeout = []string{"127.0.0.1:1"}, 200*time.Millisecond },
+		func(c *keelhaul.Config) { c.Token = "forged" },
+	} {
+		cut := s.with(obstacle)
+		for _, err := range []error{
+			errorOf(cut.PutBytes(ctx, s.bucket, "a", []byte("one"), options)),
+			errorOf(cut.PutParallel(ctx, s.bucket, "b", bytes.NewReader(random(4*part)), 4*part, options)),
+			errorOf(cut.Delete(ctx, s.bucket, "c", &keelhaul.DeleteOptions{Key: key})),
+		} {
+			if !errors.Is(err, keelhaul.ErrOutcomeUnknown) || errors.Is(err, keelhaul.ErrFailed) {
+				t.Errorf("got %v", err)
+			}
+		}
+	}
+	expectFailure(t, errorOf(s.PutBytes(ctx, "nowhere", "a", nil, options)), keelhaul.ErrBucketNotFound)
 }

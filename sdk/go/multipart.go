@@ -131,8 +131,12 @@ type CompleteOptions struct {
 // Complete makes the object of these parts, whose numbers must rise, and ends the upload. It fails
 // with ErrPartMismatch if one is missing, or has been replaced by other bytes.
 func (m *Multipart) Complete(ctx context.Context, parts []Part, options *CompleteOptions) (ObjectInfo, error) {
-	const verb = "complete multipart"
 	options = orDefault(options)
+	return m.complete(ctx, parts, options, options.Key.ID != "")
+}
+
+func (m *Multipart) complete(ctx context.Context, parts []Part, options *CompleteOptions, keyIsOld bool) (ObjectInfo, error) {
+	const verb = "complete multipart"
 	complete := &pb.CompleteMultipart{Bucket: m.bucket, Name: m.name, Id: m.id, Key: options.Key.wire(), Condition: options.If.wire}
 	if options.Metadata != nil {
 		complete.Metadata = options.Metadata.wire()
@@ -151,7 +155,9 @@ func (m *Multipart) Complete(ctx context.Context, parts []Part, options *Complet
 
 	request := &pb.Request{Operation: &pb.Request_CompleteMultipart{CompleteMultipart: complete}}
 	var written pb.Written
-	if err := m.client.begin(ctx, verb, m.bucket, m.name, request).writing(complete.Key).call(&written); err != nil {
+	completion := m.client.begin(ctx, verb, m.bucket, m.name, request).writing(complete.Key)
+	completion.doubt.keyIsOld = keyIsOld
+	if err := completion.call(&written); err != nil {
 		return ObjectInfo{}, err
 	}
 	return infoOfWrite(&written), nil

@@ -45,10 +45,7 @@ type operation struct {
 	failures     int          // since the last progress
 	failingSince time.Time
 	wasRetried   bool
-	inDoubt      bool // O-14
-	// bodyMayChange is set if each attempt reads the body anew. The key's result may then be an
-	// earlier attempt's, although this one is told that the key was used for other bytes.
-	bodyMayChange bool
+	doubt        doubt
 
 	waitMs     *uint32   // the field of request that says how long to wait for a write, or nil
 	waitsUntil time.Time // over all attempts
@@ -62,7 +59,7 @@ func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *
 
 // writing marks the operation as a write, whose request holds key.
 func (o *operation) writing(key *pb.IdempotencyKey) *operation {
-	o.key = key
+	o.key, o.doubt.keyIsOld = key, len(key.Id) > 0
 	return o
 }
 
@@ -99,12 +96,15 @@ func (o *operation) open(opening mux.Opening) error {
 		o.request.TimeLeftMs = o.timeLeftMs()
 	}
 	if opening.Request, err = proto.Marshal(o.request); err != nil {
-		return fmt.Errorf("%w: %v", ErrInvalid, err)
+		return impossible{fmt.Errorf("%w: %v", ErrInvalid, err)}
 	}
 	if len(opening.Request) > frame.MaxMessage {
-		return fmt.Errorf("%w: its names and metadata are too long", ErrInvalid)
+		return impossible{fmt.Errorf("%w: its names and metadata are too long", ErrInvalid)}
 	}
 	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
+	if o.key != nil {
+		o.doubt.attempts++
+	}
 	if opening.Small {
 		o.load = conn.load
 		o.load.Begin(o.opened)
@@ -129,16 +129,19 @@ func (o *operation) timeLeftMs() uint32 {
 	return uint32(min(max(left.Milliseconds(), 0)+1, math.MaxUint32))
 }
 
-// hangUp ends the present attempt, and reports whether enough was sent for it to take effect.
-func (o *operation) hangUp() (effective bool) {
+// hangUp ends the present attempt. It no longer counts as in doubt if the gateway has turned it
+// down, or if too little of it was sent for it to take effect.
+func (o *operation) hangUp(turnedDown bool) {
 	if o.stream == nil {
-		return false
+		return
 	}
 	o.stopTiming()
 	o.stream.Close()
 	open, end := o.stream.Sent()
 	o.stream = nil
-	return o.key != nil && open && (end || o.request.GetPut() == nil)
+	if o.key != nil && (turnedDown || !open || (!end && o.request.GetPut() != nil)) {
+		o.doubt.attempts--
+	}
 }
 
 // progressed renews the operation's time and its backoff.
@@ -152,7 +155,7 @@ func (o *operation) run(attempt func() error) error {
 	for {
 		err := attempt()
 		if err == nil {
-			o.hangUp()
+			o.hangUp(false)
 			o.client.retries.earn(o.wasRetried)
 			return nil
 		}
@@ -175,12 +178,7 @@ func (o *operation) recover(err error) error {
 		// Otherwise a gateway that refuses everything at once would attract all requests.
 		o.load.Record(health.Longest, time.Now())
 	}
-	if o.hangUp() && !code.refused() && !code.failed() {
-		o.inDoubt = true
-	}
-	if code == ErrConditionFailed || (code == ErrKeyReused && !o.bodyMayChange) || (code == ErrNotFound && o.request.GetCopy() != nil) {
-		o.inDoubt = false // this is the key's recorded result (O-17)
-	}
+	o.hangUp(code.refused() || code.failed())
 	err = interpret(err)
 	if passing := lost || (answered && !code.failed()) || errors.Is(err, ErrCorrupt); !passing {
 		return o.fail(err)
@@ -229,7 +227,7 @@ func (o *operation) pause(pause time.Duration, cause error) error {
 }
 
 func (o *operation) fail(err error) error {
-	return &Error{Op: o.verb, Bucket: o.bucket, Name: o.name, Unknown: o.inDoubt, Key: keyFrom(o.key), Err: err}
+	return &Error{Op: o.verb, Bucket: o.bucket, Name: o.name, Unknown: !o.hadNoEffect(err), Key: keyFrom(o.key), Err: err}
 }
 
 // backoff has full jitter, so that clients which failed together do not come back together.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,8 +34,7 @@ func (c *Client) PutParallel(ctx context.Context, bucket, name string, body io.R
 	put.Size = &size
 	if leastParts*partUnit <= size && size <= maxObjectSize && c.config.Connections > 1 {
 		info, err := c.putInParts(ctx, bucket, name, body, &put)
-		// The upload has expired, or another process has the same key. A Put settles either.
-		if err != errPutInstead && !errors.Is(err, ErrUploadNotFound) && !errors.Is(err, ErrPartMismatch) {
+		if !isSettledByPut(err) {
 			return info, err
 		}
 	}
@@ -43,14 +43,22 @@ func (c *Client) PutParallel(ctx context.Context, bucket, name string, body io.R
 
 var errPutInstead = errors.New("the key has a result or a checkpoint already")
 
+// isSettledByPut reports whether a plain Put would get the catalog's word on the key, or succeed:
+// the upload may have expired, or another process may have the same key.
+func isSettledByPut(err error) bool {
+	causes := []error{errPutInstead, ErrUploadNotFound, ErrPartMismatch, ErrBucketNotFound, ErrKeyReused, ErrInvalid}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
 func (c *Client) putInParts(ctx context.Context, bucket, name string, body io.ReaderAt, options *PutOptions) (ObjectInfo, error) {
 	create := &pb.CreateMultipart{Bucket: bucket, Name: name, Key: options.Key.wire(), ForPut: true}
-	// Only the completion can write the object, so until then no outcome is in doubt.
+	// Only the completion writes the object, but an earlier call may have got that far.
+	keyIsOld := options.Key.ID != ""
 	failed := func(err error) (ObjectInfo, error) {
 		if step, ok := err.(*Error); ok {
 			err = step.Err
 		}
-		return ObjectInfo{}, &Error{Op: "put", Bucket: bucket, Name: name, Key: keyFrom(create.Key), Err: err}
+		return ObjectInfo{}, &Error{Op: "put", Bucket: bucket, Name: name, Unknown: keyIsOld && !isSettledByPut(err), Key: keyFrom(create.Key), Err: err}
 	}
 	upload, err := c.createMultipart(ctx, create)
 	if err != nil {
@@ -59,11 +67,11 @@ func (c *Client) putInParts(ctx context.Context, bucket, name string, body io.Re
 	if len(upload.id) == 0 { // O-68
 		return ObjectInfo{}, errPutInstead
 	}
-	parts, err := upload.sendParts(ctx, body, *options.Size, options.Key.ID != "")
+	parts, err := upload.sendParts(ctx, body, *options.Size, keyIsOld)
 	if err != nil {
 		return failed(err)
 	}
-	info, err := upload.Complete(ctx, parts, &CompleteOptions{If: options.If, Key: keyFrom(create.Key), Metadata: &options.Metadata})
+	info, err := upload.complete(ctx, parts, &CompleteOptions{If: options.If, Key: keyFrom(create.Key), Metadata: &options.Metadata}, keyIsOld)
 	if errors.Is(err, ErrConditionFailed) {
 		_ = upload.Abort(ctx, nil) // or else it expires within minutes
 	}

@@ -206,7 +206,7 @@ func (s *spool) skip(u *upload, saved checksum.Prefix) error {
 	case s.forgotten.Size == 0:
 		return errOtherBytes
 	}
-	return fmt.Errorf("%w: %v", ErrKeyReused, errOtherBytes)
+	return impossible{fmt.Errorf("%w: %v", ErrKeyReused, errOtherBytes)}
 }
 
 func (s *spool) next(u *upload) (piece, error) {

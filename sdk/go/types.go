@@ -32,6 +32,9 @@ type Metadata struct {
 
 // Key is an idempotency key: writes to one name that share one take effect at most once, and all
 // get the first one's result. With the zero Key, the client makes one for its own retries.
+//
+// The client cannot know what has been sent with a Key that it is given. So such a write fails for
+// certain only when the cluster has looked the key up, and any other error is ErrOutcomeUnknown.
 type Key struct {
 	// ID has 1 to 128 bytes.
 	ID string

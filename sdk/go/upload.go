@@ -105,11 +105,11 @@ func (u *upload) from(body io.Reader) (ObjectInfo, error) {
 func (u *upload) run(body source) (ObjectInfo, error) {
 	// Under the caller's own key, an earlier process may have left a checkpoint.
 	u.tried = len(u.key.Id) > 0 && body.rereadable()
-	u.bodyMayChange = body.rereadable()
+	u.doubt.bodyMayChange = body.rereadable()
 	err := u.operation.run(func() error {
 		err := u.attempt(body, u.tried, false)
 		if err == errOtherBytes { // O-30
-			u.hangUp()
+			u.hangUp(false)
 			err = u.attempt(body, false, true)
 		}
 		u.tried = true

@@ -12,14 +12,21 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// Why an operation ended without success, after whatever retries could help.
 #[derive(Clone, Debug)]
 pub struct Error {
+    /// What ended the operation.
     kind: ErrorKind,
+    is_in_doubt: bool,
     reason: String,
     cause: Option<Arc<io::Error>>,
 }
 
 impl Error {
     pub(crate) fn new(kind: ErrorKind, reason: impl Into<String>) -> Self {
-        Self { kind, reason: reason.into(), cause: None }
+        Self {
+            kind,
+            is_in_doubt: kind == ErrorKind::OutcomeUnknown,
+            reason: reason.into(),
+            cause: None,
+        }
     }
 
     pub(crate) fn source_failed(cause: io::Error) -> Self {
@@ -29,15 +36,14 @@ impl Error {
 
     /// This error, for a write that may have taken effect all the same.
     pub(crate) fn in_doubt(self) -> Self {
-        if self.is_outcome_unknown() {
-            return self;
-        }
-        Self { kind: ErrorKind::OutcomeUnknown, reason: self.to_string(), cause: self.cause }
+        Self { is_in_doubt: true, ..self }
     }
 
-    /// This error, from a step that leaves the object as it was whatever its outcome.
+    /// This error, from a step that leaves the object as it was, whatever the gateway made of it.
     pub(crate) fn without_effect(self) -> Self {
-        if self.is_outcome_unknown() { Self { kind: ErrorKind::Unavailable, ..self } } else { self }
+        let is_unknown = self.kind == ErrorKind::OutcomeUnknown;
+        let kind = if is_unknown { ErrorKind::Unavailable } else { self.kind };
+        Self { kind, is_in_doubt: false, ..self }
     }
 
     /// Whether another attempt would end the same way.
@@ -49,18 +55,27 @@ impl Error {
     /// `ConditionFailed` and `KeyReused`. After `Busy`, `Unavailable` or `TimedOut`, the same
     /// request may succeed later.
     pub fn kind(&self) -> ErrorKind {
+        if self.is_in_doubt { ErrorKind::OutcomeUnknown } else { self.kind }
+    }
+
+    /// The same as [`kind`](Self::kind), but if the outcome is unknown, what kept the library from
+    /// finding it out. That says nothing of whether the write took effect.
+    pub fn cause_kind(&self) -> ErrorKind {
         self.kind
     }
 
     /// Whether the write may have taken effect, or may yet. To find out, send it again with the
     /// same [`Key`](crate::Key). If this is false, the write had no effect and never will.
     pub fn is_outcome_unknown(&self) -> bool {
-        self.kind == ErrorKind::OutcomeUnknown
+        self.is_in_doubt
     }
 }
 
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.kind() != self.kind {
+            write!(f, "{}: ", self.kind())?;
+        }
         match self.reason.as_str() {
             "" => write!(f, "{}", self.kind),
             reason => write!(f, "{}: {reason}", self.kind),
@@ -76,7 +91,7 @@ impl std::error::Error for Error {
 
 impl From<Error> for io::Error {
     fn from(error: Error) -> Self {
-        let kind = match error.kind {
+        let kind = match error.kind() {
             ErrorKind::NotFound | ErrorKind::BucketNotFound | ErrorKind::VersionGone => {
                 io::ErrorKind::NotFound
             }
@@ -103,6 +118,8 @@ pub(crate) enum Fault {
     Garbled(&'static str),
     /// The operation cannot go on, whatever the gateway would say.
     Fatal(Error),
+    /// Nor can this request have been committed by any call with its key.
+    Impossible(Error),
 }
 
 impl Fault {
@@ -111,7 +128,7 @@ impl Fault {
             Self::Answered(error) => error.kind,
             Self::Lost(_) => ErrorKind::Unavailable,
             Self::Garbled(_) => ErrorKind::ChecksumMismatch,
-            Self::Fatal(error) => error.kind,
+            Self::Fatal(error) | Self::Impossible(error) => error.kind,
         }
     }
 
@@ -121,7 +138,7 @@ impl Fault {
             Self::Answered(error) => Error::new(kind, error.reason),
             Self::Lost(reason) => Error::new(kind, reason),
             Self::Garbled(reason) => Error::new(kind, reason),
-            Self::Fatal(error) => error,
+            Self::Fatal(error) | Self::Impossible(error) => error,
         }
     }
 }

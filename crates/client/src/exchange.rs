@@ -9,6 +9,7 @@ use bytes::Bytes;
 use keelhaul_model::{ErrorKind, Outcome};
 use keelhaul_mux::{Block, ClientStream, Repeatable};
 
+use crate::doubt::NoEffect;
 use crate::error::Fault;
 use crate::pool::{Link, Outstanding};
 use crate::{Attempt, AttemptOutcome, Key, Observer};
@@ -17,7 +18,7 @@ use crate::{Attempt, AttemptOutcome, Key, Observer};
 pub(crate) struct Exchange {
     pub(crate) stream: ClientStream,
     pub(crate) gateway: Arc<str>,
-    /// This is a write, and its end mark has been handed to the connection.
+    /// This is a write, and all that it needs to take effect has been handed to the connection.
     ended_write: bool,
     /// Set while this counts as a small operation that waits for its answer.
     outstanding: Option<Outstanding>,
@@ -107,20 +108,17 @@ impl Exchange {
         self.record(|attempt| attempt.outcome = AttemptOutcome::Success);
     }
 
-    /// Ends the attempt, and says whether it may have taken effect all the same.
-    pub(crate) fn fail(mut self, fault: &Fault) -> bool {
-        // An end mark that is still queued must not leave after we have looked.
+    /// Ends the attempt. `proof` is there if it is a write that had no effect.
+    pub(crate) fn fail(mut self, fault: &Fault, proof: Option<&NoEffect>) {
         self.stream.cancel();
         let is_final =
             matches!(fault, Fault::Answered(error) if error.outcome() == Outcome::Failed);
         if let Some(outstanding) = self.outstanding.take().filter(|_| !is_final) {
             outstanding.was_in_vain();
         }
-        let is_definite = matches!(fault, Fault::Answered(error) if matches!(error.outcome(), Outcome::Refused | Outcome::Failed));
-        let unknown = self.ended_write && !is_definite && self.stream.end_sent();
-        let outcome = if unknown { AttemptOutcome::Unknown } else { AttemptOutcome::Failed };
+        let is_unknown = self.ended_write && proof.is_none();
+        let outcome = if is_unknown { AttemptOutcome::Unknown } else { AttemptOutcome::Failed };
         self.record(|attempt| attempt.outcome = outcome(fault.kind()));
-        unknown
     }
 
     fn record(&mut self, change: impl FnOnce(&mut Attempt)) {

@@ -1,6 +1,9 @@
 //! Idempotency keys.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use keelhaul_model::object::IdempotencyKey;
@@ -10,10 +13,16 @@ use keelhaul_model::object::IdempotencyKey;
 /// A key is scoped to one identity (token subject and label), bucket and name. A write that is
 /// given none gets one from the library, so a key of your own is needed only to repeat a write
 /// yourself: after an unknown outcome, or after a restart.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+///
+/// The library cannot know what has been sent with a key from [`Key::new`]. So a write that has one,
+/// or any key that has been used before, fails for certain only when the cluster has looked that key
+/// up. After any other error, its [outcome is unknown](crate::Error::is_outcome_unknown).
+#[derive(Clone, Debug)]
 pub struct Key {
     id: Bytes,
     issued_ms: u64,
+    /// How many calls have had this key or a clone of it, as far as is known.
+    calls: Arc<AtomicU64>,
 }
 
 impl Key {
@@ -25,15 +34,47 @@ impl Key {
     ///
     /// [`Client::new_key`]: crate::Client::new_key
     pub fn new(id: impl Into<Bytes>) -> Self {
-        Self { id: id.into(), issued_ms: 0 }
+        // An earlier process may have had it.
+        Self { id: id.into(), issued_ms: 0, calls: Arc::new(1.into()) }
     }
 
     pub(crate) fn dated(id: [u8; 16], issued_ms: u64) -> Self {
-        Self { id: Bytes::copy_from_slice(&id), issued_ms }
+        Self { id: Bytes::copy_from_slice(&id), issued_ms, calls: Arc::default() }
+    }
+
+    /// The same key, for a step that writes no object, and so does not count as one of its calls.
+    pub(crate) fn for_step(&self) -> Self {
+        Self { calls: Arc::default(), ..self.clone() }
+    }
+
+    pub(crate) fn begin_call(&self) {
+        self.calls.fetch_add(1, SeqCst);
+    }
+
+    pub(crate) fn calls(&self) -> u64 {
+        self.calls.load(SeqCst)
+    }
+
+    pub(crate) fn is_dated(&self) -> bool {
+        self.issued_ms != 0
     }
 
     pub(crate) fn to_wire(&self) -> IdempotencyKey {
         IdempotencyKey { id: self.id.to_vec(), issued_ms: self.issued_ms }
+    }
+}
+
+impl PartialEq for Key {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.id, self.issued_ms) == (&other.id, other.issued_ms)
+    }
+}
+
+impl Eq for Key {}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.id, self.issued_ms).hash(state);
     }
 }
 

@@ -40,6 +40,7 @@
 
 mod client;
 mod config;
+mod doubt;
 mod download;
 mod error;
 mod exchange;

@@ -10,6 +10,7 @@ use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open, Repeatable};
 use prost::Message;
 use tokio::time::timeout_at;
 
+use crate::doubt::{Doubt, NoEffect};
 use crate::error::{Error, Fault, Result};
 use crate::exchange::Exchange;
 use crate::pool::{Link, Route};
@@ -22,12 +23,17 @@ pub(crate) struct Operation {
     pub(crate) retry: Retry,
     id: u64,
     effect: Effect,
+    doubt: Doubt,
+    /// This is a put, which can be taken back until its end mark has left.
+    is_put: bool,
     /// The gateway that turned the last attempt down.
     avoid: Option<Arc<str>>,
 }
 
 enum Effect {
     Read,
+    /// A write that has no key, since it may safely be made twice.
+    Change,
     /// A write whose key will be dated by the gateway that takes its first attempt. A date from
     /// another gateway could lie in that one's future.
     Undated([u8; 16]),
@@ -83,13 +89,31 @@ impl Operation {
         operation
     }
 
+    /// A write that the gateway acts on as soon as its request comes (O-4).
     pub(crate) fn write(client: &Client, key: Option<Key>) -> Self {
+        key.iter().for_each(Key::begin_call);
         Self::new(client, key.map_or_else(|| Effect::Undated(rand::random()), Effect::Write))
     }
 
+    pub(crate) fn put(client: &Client, key: Option<Key>) -> Self {
+        Self { is_put: true, ..Self::write(client, key) }
+    }
+
+    /// A change of settings. Having no key, it has no receipt that could settle a doubt.
+    pub(crate) fn change(client: &Client) -> Self {
+        Self::new(client, Effect::Change)
+    }
+
     fn new(client: &Client, effect: Effect) -> Self {
-        let retry = Retry::new(client.limits);
-        Self { client: client.clone(), retry, id: rand::random(), effect, avoid: None }
+        Self {
+            client: client.clone(),
+            retry: Retry::new(client.limits),
+            id: rand::random(),
+            effect,
+            doubt: Doubt::default(),
+            is_put: false,
+            avoid: None,
+        }
     }
 
     /// Starts an attempt, once a connection has a slot for it.
@@ -108,7 +132,7 @@ impl Operation {
             let request = Request { id: self.id, time_left_ms, operation: Some(request(key)) };
             if request.encoded_len() > MAX_MESSAGE {
                 let reason = "the name, key or metadata is too long";
-                return Err(Error::new(ErrorKind::Invalid, reason));
+                return Err(Fault::Impossible(Error::new(ErrorKind::Invalid, reason)));
             }
             Ok(Open {
                 request: request.encode_to_vec().into(),
@@ -127,7 +151,7 @@ impl Operation {
         };
         let (stream, link) = match self.client.pool().open(route, open, self.retry.limit()).await {
             Ok(opened) => opened,
-            Err(error) => return Err(self.give_up(error)),
+            Err(fault) => return Err(self.give_up(fault)),
         };
 
         // The request may have been made before the wait for a slot, with all the time that was left then.
@@ -146,10 +170,14 @@ impl Operation {
         if let Some(observer) = self.client.observer.clone() {
             exchange.trace(observer, &link, self.id, key.clone(), started);
         }
-        if let Some(key) = key {
+        if let (Effect::Undated(_), Some(key)) = (&self.effect, key) {
+            key.begin_call();
             self.effect = Effect::Write(key);
+        }
+        if !matches!(self.effect, Effect::Read) {
+            self.doubt.begin_attempt();
             exchange.count_sent(&opening.body);
-            if opening.end.is_some() {
+            if opening.end.is_some() || !self.is_put {
                 exchange.mark_ended(started);
             }
         }
@@ -158,7 +186,7 @@ impl Operation {
 
     fn key_for(&self, link: &Link, now: Instant) -> Option<Key> {
         match &self.effect {
-            Effect::Read => None,
+            Effect::Read | Effect::Change => None,
             Effect::Undated(id) => Some(Key::dated(*id, link.time_ms(now))),
             Effect::Write(key) => Some(key.clone()),
         }
@@ -197,18 +225,29 @@ impl Operation {
     /// Ends a failed attempt. Returns when it is time for the next, or with the operation's error.
     pub(crate) async fn recover(&mut self, exchange: Exchange, fault: Fault) -> Result<()> {
         let gateway = exchange.gateway.clone();
-        tracing::debug!(request = format_args!("{:016x}", self.id), %gateway, ?fault, "an attempt failed");
-        if exchange.fail(&fault) {
-            self.retry.doubt();
-        }
+        self.end_attempt(exchange, &fault);
         // A lost connection is replaced by the pool, which knows better where to go.
         self.avoid = (!matches!(fault, Fault::Lost(_))).then_some(gateway);
-        self.retry.wait(fault, &self.client.shared.retry_budget).await
+        let waited = self.retry.wait(fault, &self.client.shared.retry_budget).await;
+        waited.map_err(|fault| self.give_up(fault))
     }
 
-    /// The error for an operation that cannot start another attempt.
-    pub(crate) fn give_up(&self, error: Error) -> Error {
-        if self.retry.is_in_doubt() { error.in_doubt() } else { error }
+    /// Ends a failed attempt, for a caller that has its own reason to make another.
+    pub(crate) fn end_attempt(&mut self, exchange: Exchange, fault: &Fault) {
+        tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %exchange.gateway, ?fault, "an attempt failed");
+        let proof = match self.effect {
+            Effect::Read => None,
+            _ => NoEffect::by_answer(fault)
+                .or_else(|| self.is_put.then(|| NoEffect::by_cancelling_put(&exchange.stream))?),
+        };
+        exchange.fail(fault, proof.as_ref());
+        proof.into_iter().for_each(|proof| self.doubt.clear_attempt(proof));
+    }
+
+    /// The error for an operation that makes no more attempts.
+    pub(crate) fn give_up(&self, fault: Fault) -> Error {
+        let key = if let Effect::Write(key) = &self.effect { Some(key) } else { None };
+        self.doubt.verdict(fault, key)
     }
 }
 

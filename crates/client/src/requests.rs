@@ -189,16 +189,17 @@ impl Client {
     /// Makes a change to the revocations, the tenants' limits or the expiry rules, if one is given,
     /// and gives them all. It takes an admin token, and may safely be repeated.
     pub async fn admin_policy(&self, change: Option<Change>) -> Result<Policy> {
+        let begin = if change.is_some() { Operation::change } else { Operation::read };
         let change = PolicyChange { change }.encode_to_vec();
         let request = |_| Request::AdminPolicy(object::AdminPolicy { change: change.clone() });
-        Operation::read(self).call(request, Reply::Body, |_| None).await
+        begin(self).call(request, Reply::Body, |_| None).await
     }
 
     /// Tells the cluster which nodes it is to have. `roster` is the JSON that `keelhaul generate`
     /// writes. It takes an admin token, and may safely be repeated.
     pub async fn admin_apply(&self, cluster_id: &str, roster: &[u8]) -> Result<()> {
         let request = |_| Request::AdminApply(object::AdminApply { cluster_id: cluster_id.into() });
-        let mut operation = Operation::read(self);
+        let mut operation = Operation::change(self);
         loop {
             let exchange = operation.open(&request, Opening::default()).await?;
             match operation.wait("an answer", send_document(&exchange, roster)).await {

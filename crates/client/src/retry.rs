@@ -1,4 +1,4 @@
-//! The retry policy: whether to try again, when, and what to report if not.
+//! The retry policy: whether to try again, and when.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use keelhaul_model::{ErrorKind, Outcome, RetryBudget};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::error::{Error, Fault};
+use crate::error::Fault;
 use crate::timing::POLL_PERIOD;
 
 /// The longest pause between attempts. Longer would spare a cluster that is down, and service would
@@ -92,15 +92,13 @@ pub(crate) struct Retry {
     paused: Duration,
     garbled: u8,
     has_retried: bool,
-    /// An attempt sent its end mark, and its outcome never came back.
-    in_doubt: bool,
     /// Until then the gateway may rightly be silent, since it is waiting for a write.
     pub(crate) waits_until: Option<Instant>,
 }
 
 impl Retry {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (failures, paused, garbled, has_retried, in_doubt) = Default::default();
+        let (failures, paused, garbled, has_retried) = Default::default();
         Self {
             limits,
             progress_at: Instant::now(),
@@ -108,7 +106,6 @@ impl Retry {
             paused,
             garbled,
             has_retried,
-            in_doubt,
             waits_until: None,
         }
     }
@@ -136,14 +133,6 @@ impl Retry {
         self.garbled = 0;
     }
 
-    pub(crate) fn doubt(&mut self) {
-        self.in_doubt = true;
-    }
-
-    pub(crate) fn is_in_doubt(&self) -> bool {
-        self.in_doubt
-    }
-
     /// The operation has succeeded. A retry that succeeds pays for two more, so that when an
     /// overload ends, the operations that are waiting all go within a second or so.
     pub(crate) fn succeed(&self, budget: &SharedBudget) {
@@ -153,8 +142,8 @@ impl Retry {
         }
     }
 
-    /// Returns when it is time for the next attempt, or with the error that ends the operation.
-    pub(crate) async fn wait(&mut self, fault: Fault, budget: &SharedBudget) -> Result<(), Error> {
+    /// Returns when it is time for the next attempt, or with the fault that ends the operation.
+    pub(crate) async fn wait(&mut self, fault: Fault, budget: &SharedBudget) -> Result<(), Fault> {
         let least = match &fault {
             Fault::Answered(error) if error.outcome() != Outcome::Failed => error.retry_after,
             Fault::Lost(_) => Duration::ZERO,
@@ -162,7 +151,7 @@ impl Retry {
                 self.garbled += 1;
                 Duration::ZERO
             }
-            _ => return Err(self.verdict(fault)),
+            _ => return Err(fault),
         };
         let is_waiting = self.waits_until.is_some_and(|until| Instant::now() < until);
         if is_waiting {
@@ -186,7 +175,7 @@ impl Retry {
             self.paused += delay;
             let is_stuck = self.failures > MAX_FAILURES || self.paused >= self.limits.timeout;
             if is_stuck || Instant::now() + delay >= self.limit() {
-                return Err(self.verdict(fault));
+                return Err(fault);
             }
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
@@ -198,25 +187,6 @@ impl Retry {
                 return Ok(());
             }
             delay = at_least(MAX_BACKOFF / 2);
-        }
-    }
-
-    /// The error for an operation that ends with `fault`.
-    ///
-    /// While an earlier attempt is in doubt, only an answer that comes from a receipt is
-    /// definite: that attempt would meet the same receipt, however late it arrived.
-    fn verdict(&self, fault: Fault) -> Error {
-        // Of all writes, only a copy can end with `NotFound`, and that is its result (O-17).
-        use ErrorKind::{ConditionFailed, KeyReused, NotFound};
-        let has_receipt = matches!(fault, Fault::Answered(_))
-            && matches!(fault.kind(), KeyReused | ConditionFailed | NotFound);
-        match fault {
-            fault if self.in_doubt && !has_receipt => fault.into_error().in_doubt(),
-            Fault::Answered(error) if error.kind == ErrorKind::OutcomeUnknown => {
-                // No end mark was sent, so we know better than the gateway.
-                Error::new(ErrorKind::Unavailable, error.reason)
-            }
-            fault => fault.into_error(),
         }
     }
 }
@@ -249,22 +219,6 @@ mod tests {
     async fn a_definite_failure_is_not_retried() {
         let result = wait(&mut retry(), answer(ErrorKind::Forbidden), &SharedBudget::new()).await;
         assert_eq!(result, Err(ErrorKind::Forbidden));
-    }
-
-    #[tokio::test]
-    async fn p2_e_only_a_receipt_settles_an_attempt_in_doubt() {
-        let verdict = async |kind| {
-            let mut retry = retry();
-            retry.doubt();
-            wait(&mut retry, answer(kind), &SharedBudget::new()).await.unwrap_err()
-        };
-        for kind in [ErrorKind::StorageFull, ErrorKind::KeyExpired, ErrorKind::Unauthenticated] {
-            assert_eq!(verdict(kind).await, ErrorKind::OutcomeUnknown);
-        }
-        for kind in [ErrorKind::ConditionFailed, ErrorKind::KeyReused, ErrorKind::NotFound] {
-            assert_eq!(verdict(kind).await, kind);
-        }
-        assert_eq!(verdict(ErrorKind::BucketNotFound).await, ErrorKind::OutcomeUnknown);
     }
 
     #[tokio::test(start_paused = true)]

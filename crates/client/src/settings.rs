@@ -30,20 +30,28 @@ impl Client {
         self.change(bucket, Change::Lifecycle(Lifecycle { rules })).await
     }
 
-    /// Each round that fails is another change that has succeeded.
+    /// Each round that fails is another change that has succeeded, or this one's lost attempt.
     async fn change(&self, bucket: &str, change: Change) -> Result<()> {
+        let mut is_in_doubt = false;
         loop {
-            let revision = Some(self.bucket_settings(bucket).await?.revision);
-            let (bucket, change) = (bucket.to_owned(), Some(change.clone()));
-            match self.configure(ConfigureBucket { bucket, revision, change }).await {
-                Err(error) if error.kind() == ErrorKind::ConditionFailed => {}
+            let round = async {
+                let revision = Some(self.bucket_settings(bucket).await?.revision);
+                let (bucket, change) = (bucket.to_owned(), Some(change.clone()));
+                self.configure(ConfigureBucket { bucket, revision, change }).await
+            };
+            match round.await {
+                Err(error) if error.cause_kind() == ErrorKind::ConditionFailed => {
+                    is_in_doubt |= error.is_outcome_unknown();
+                }
+                Err(error) if is_in_doubt => return Err(error.in_doubt()),
                 result => return result.map(drop),
             }
         }
     }
 
     async fn configure(&self, request: ConfigureBucket) -> Result<BucketSettings> {
+        let begin = if request.change.is_some() { Operation::change } else { Operation::read };
         let request = |_| Request::ConfigureBucket(request.clone());
-        Operation::read(self).call(request, Reply::Body, |_| None).await
+        begin(self).call(request, Reply::Body, |_| None).await
     }
 }

@@ -9,7 +9,7 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul-sim");
 const FIXED: [u64; 6] = [0, 1, 2, 3, 4, 5];
 /// Every seed that has found a bug. Any change to the source gives a seed another history, so each
 /// of those bugs also has a mutant.
-const ONCE_FAILED: &[u64] = &[19, 50, 88, 115, 1115, 1393];
+const ONCE_FAILED: &[u64] = &[19, 50, 88, 115, 1115, 1393, 31001936, 47001794];
 
 fn simulate(seed: u64, level: &str, defect: &str) -> Output {
     let builder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-checker");

@@ -49,12 +49,14 @@ async fn p2_a_c_a_failed_source_or_a_dropped_upload_keeps_the_old_object() {
         gate.reached().await;
         gate.fail();
     };
-    let (put, ()) = tokio::join!(farm.client.put(BUCKET, "clip", source, keyed("k")), crash);
+    let key = Some(farm.client.new_key().await.unwrap());
+    let same_key = || PutOptions { key: key.clone(), ..PutOptions::default() };
+    let (put, ()) = tokio::join!(farm.client.put(BUCKET, "clip", source, same_key()), crash);
     let error = put.unwrap_err();
     assert!(!error.is_outcome_unknown());
     assert_eq!(std::error::Error::source(&error).unwrap().to_string(), "the encoder crashed");
 
-    let mut upload = farm.client.upload(BUCKET, "clip", None, keyed("k"));
+    let mut upload = farm.client.upload(BUCKET, "clip", None, same_key());
     for piece in 0..4 {
         upload.write(body.slice(piece * MIB..(piece + 1) * MIB)).await.unwrap();
     }
@@ -62,7 +64,7 @@ async fn p2_a_c_a_failed_source_or_a_dropped_upload_keeps_the_old_object() {
     farm.assert_holds("clip", OLD).await;
 
     // Had either been saved, even late, its receipt would refuse these other bytes (P3.d).
-    farm.client.put(BUCKET, "clip", Bytes::from("retry"), keyed("k")).await.unwrap();
+    farm.client.put(BUCKET, "clip", Bytes::from("retry"), same_key()).await.unwrap();
     farm.assert_holds("clip", b"retry").await;
 }
 
@@ -207,7 +209,10 @@ async fn a_missing_forged_or_expired_token_is_turned_away() {
         format!("{}.{}", good.rsplit_once('.').unwrap().0, other.rsplit_once('.').unwrap().1);
     for token in [String::new(), forged, expired] {
         let (client, _) = connect(&farm.cluster, |config| config.token = token);
-        assert_eq!(put_error(&client, "clip", keyed("k")).await, ErrorKind::Unauthenticated);
+        assert_eq!(
+            put_error(&client, "clip", PutOptions::default()).await,
+            ErrorKind::Unauthenticated
+        );
     }
     farm.assert_holds("clip", OLD).await;
 }

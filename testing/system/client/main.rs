@@ -5,6 +5,7 @@
 mod bad_input;
 mod bursts;
 mod commands;
+mod doubt;
 mod feeds;
 mod guides;
 mod memory;

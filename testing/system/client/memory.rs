@@ -105,7 +105,8 @@ async fn p5_j_with_every_slot_taken_callers_wait_in_order_or_are_told() {
     // These are too large for the slots that are reserved for small operations (P5.m).
     let size = 257 * KIB;
     let impatient = farm.client.with_timeout(Duration::from_millis(200));
-    let error = impatient.put(BUCKET, "x", random_bytes(4, size), keyed("k")).await.unwrap_err();
+    let error =
+        impatient.put(BUCKET, "x", random_bytes(4, size), Default::default()).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Busy);
     assert!(error.to_string().contains("slot"), "{error}");
 

@@ -9,7 +9,7 @@ use keelhaul_client::{
     BLOCK_SIZE, CompleteOptions, Condition, CopyOptions, ErrorKind, GetOptions, Key, Multipart,
     Pages, PartInfo, PutOptions, Source, Tag,
 };
-use keelhaul_lab::farm::{BUCKET, Farm, Gated, keyed};
+use keelhaul_lab::farm::{BUCKET, Farm, Gated};
 use keelhaul_lab::{Cluster, MIB, TIMEOUT, random_bytes};
 
 async fn begin(farm: &Farm, name: &str) -> Multipart {
@@ -168,7 +168,8 @@ impl Source for Dying {
 async fn p3_d_a_parallel_put_resumes_and_replays_as_a_put_does() {
     let farm = Farm::on(Cluster::builder().serve(), |config| config.connections = 2).await;
     let body = random_bytes(1, 150 * MIB + 1);
-    let options = || PutOptions { resume: true, ..keyed("k") };
+    let key = Some(farm.client.new_key().await.unwrap());
+    let options = || PutOptions { resume: true, key: key.clone(), ..PutOptions::default() };
     let bytes_sent = || farm.log.take_attempts().iter().map(|it| it.bytes_sent).sum::<u64>();
 
     // Four parts go at a time, so one has been saved when the fifth begins.

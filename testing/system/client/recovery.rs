@@ -141,10 +141,12 @@ async fn p2_b_e_only_a_write_whose_end_mark_left_is_unknown() {
     let farm = Farm::single().await;
     let client = farm.client.with_timeout(Duration::from_secs(2));
     let (small, large) = (random_bytes(4, KIB), random_bytes(5, 32 * MIB));
+    let key = Some(client.new_key().await.unwrap());
+    let same_key = || PutOptions { key: key.clone(), ..PutOptions::default() };
     farm.cluster.pause("serve");
     let (ended, unended, read) = tokio::join!(
-        client.put(BUCKET, "ended", small.clone(), keyed("k")),
-        client.put(BUCKET, "unended", large, keyed("k")),
+        client.put(BUCKET, "ended", small.clone(), same_key()),
+        client.put(BUCKET, "unended", large, PutOptions::default()),
         client.head(BUCKET, "ended", None),
     );
     assert!(ended.unwrap_err().is_outcome_unknown());
@@ -152,7 +154,7 @@ async fn p2_b_e_only_a_write_whose_end_mark_left_is_unknown() {
     assert_eq!(read.unwrap_err().kind(), ErrorKind::TimedOut);
 
     farm.cluster.resume("serve");
-    farm.client.put(BUCKET, "ended", small.clone(), keyed("k")).await.unwrap();
+    farm.client.put(BUCKET, "ended", small.clone(), same_key()).await.unwrap();
     farm.assert_holds("ended", &small).await;
     assert_eq!(farm.read("unended").await, Err(ErrorKind::NotFound));
     assert_eq!(farm.log.connections_made(), 4, "with one gateway there is nowhere to move");

@@ -286,7 +286,8 @@ fn p3_g_a_retry_whose_receipt_was_purged_is_refused_and_not_applied_again() {
         client.delete(BUCKET, "once", Default::default()).await.unwrap();
         // The receipts of the bucket, the put and the delete, and the tombstone.
         wait_until("all are purged", || cluster.keeper_metric("purged_records_total") >= 4.0);
-        assert_eq!(put().await.unwrap_err().kind(), ErrorKind::KeyExpired);
+        let error = put().await.unwrap_err();
+        assert!(error.cause_kind() == ErrorKind::KeyExpired && error.is_outcome_unknown());
         assert_eq!(
             client.head(BUCKET, "once", None).await.unwrap_err().kind(),
             ErrorKind::NotFound

@@ -67,7 +67,7 @@ async fn a_restore_repeats_no_version_counts_its_losses_and_destroys_nothing_unt
 
     // Neither a retry nor a condition from before the restore can take effect.
     let retry = farm.client.put(BUCKET, "later", body(1), keyed()).await;
-    assert_eq!(retry.unwrap_err().kind(), ErrorKind::KeyExpired);
+    assert_eq!(retry.unwrap_err().cause_kind(), ErrorKind::KeyExpired);
     let old = Some(Condition::Version(1));
     let head = farm.client.head(BUCKET, "kept/0", old).await;
     assert_eq!(head.unwrap_err().kind(), ErrorKind::ConditionFailed);

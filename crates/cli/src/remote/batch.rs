@@ -51,6 +51,7 @@ where
 
 fn dooms_the_rest(error: &anyhow::Error) -> bool {
     use ErrorKind::{BucketNotFound, StorageFull, TimedOut, Unauthenticated, Unavailable};
-    let kind = error.downcast_ref::<keelhaul_client::Error>().map(keelhaul_client::Error::kind);
+    let kind =
+        error.downcast_ref::<keelhaul_client::Error>().map(keelhaul_client::Error::cause_kind);
     matches!(kind, Some(BucketNotFound | StorageFull | TimedOut | Unauthenticated | Unavailable))
 }

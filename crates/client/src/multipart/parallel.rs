@@ -8,7 +8,7 @@ use keelhaul_model::checksum::BodySum;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_OBJECT_BYTES, MAX_PARTS, MAX_TRANSFER_BLOCKS};
 
 use crate::{
-    Client, CompleteOptions, Error, ErrorKind, Multipart, MultipartOptions, Pages, PartInfo,
+    Client, CompleteOptions, Error, ErrorKind, Key, Multipart, MultipartOptions, Pages, PartInfo,
     PutOptions, Result, Source, Written,
 };
 
@@ -42,15 +42,7 @@ impl Client {
             match Box::pin(self.put_in_parts(bucket, name, &source, size, &options)).await {
                 Ok(Some(written)) => return Ok(written),
                 Ok(None) => options.resume = true,
-                // The upload expired, or another process has the same key. A put settles both.
-                Err(error)
-                    if matches!(
-                        error.kind(),
-                        ErrorKind::UploadNotFound | ErrorKind::PartMismatch
-                    ) =>
-                {
-                    options.resume = options.key.is_some();
-                }
+                Err(error) if is_settled_by_put(&error) => options.resume = options.key.is_some(),
                 Err(error) => return Err(error),
             }
         }
@@ -66,9 +58,16 @@ impl Client {
         size: u64,
         options: &PutOptions,
     ) -> Result<Option<Written>> {
-        let begin = MultipartOptions { key: options.key.clone(), ..MultipartOptions::default() };
+        // Only the completion writes the object, but an earlier call may have got that far.
+        let step_failed = |error: Error| {
+            let (error, key) = (error.without_effect(), options.key.as_ref());
+            let is_doubtful = key.is_some_and(|key| key.calls() > 0) && !is_settled_by_put(&error);
+            if is_doubtful { error.in_doubt() } else { error }
+        };
+        let key = options.key.as_ref().map(Key::for_step);
+        let begin = MultipartOptions { key, ..MultipartOptions::default() };
         let upload = self.begin_multipart(bucket, name, begin, true).await;
-        let Some(upload) = upload.map_err(Error::without_effect)? else { return Ok(None) };
+        let Some(upload) = upload.map_err(step_failed)? else { return Ok(None) };
         let parts = upload.send_parts(source, size, options.resume).await;
         let complete = CompleteOptions {
             key: options.key.clone(),
@@ -77,13 +76,20 @@ impl Client {
             tag: source.tag(),
             based_on: None,
         };
-        let result = upload.complete(&parts.map_err(Error::without_effect)?, complete).await;
+        let result = upload.complete(&parts.map_err(step_failed)?, complete).await;
         if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConditionFailed) {
             // If this fails, the upload expires in a few minutes.
             _ = upload.abort(None).await;
         }
         result.map(Some)
     }
+}
+
+/// Whether a plain put would get the catalog's word on the key, or succeed: the upload may have
+/// expired, or another process may have the same key.
+fn is_settled_by_put(error: &Error) -> bool {
+    use ErrorKind::{BucketNotFound, Invalid, KeyReused, PartMismatch, UploadNotFound};
+    matches!(error.kind(), UploadNotFound | PartMismatch | BucketNotFound | KeyReused | Invalid)
 }
 
 impl Multipart {

@@ -160,7 +160,9 @@ impl Refusal {
             Fault::Answered(error) => (error.kind, error.reason, error.retry_after),
             Fault::Lost(reason) => (ErrorKind::Unavailable, reason, Duration::ZERO),
             Fault::Garbled(reason) => (ErrorKind::Unavailable, reason.to_owned(), Duration::ZERO),
-            Fault::Fatal(error) => return Self { error, retry_after: Duration::ZERO },
+            Fault::Fatal(error) | Fault::Impossible(error) => {
+                return Self { error, retry_after: Duration::ZERO };
+            }
         };
         Self { error: Error::new(kind, format!("connecting to {address}: {reason}")), retry_after }
     }

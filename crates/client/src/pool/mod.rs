@@ -31,6 +31,7 @@ pub(crate) use self::load::Outstanding;
 use self::monitor::Status;
 use self::route::Candidate;
 pub(crate) use self::route::Route;
+use crate::error::Fault;
 use crate::upload::StripeSize;
 use crate::{Config, Error, Observer, Result};
 
@@ -188,11 +189,11 @@ impl Pool {
     pub(crate) async fn open(
         &self,
         route: Route<'_>,
-        open: impl Fn(&Link) -> Result<Open>,
+        open: impl Fn(&Link) -> Result<Open, Fault>,
         limit: Instant,
-    ) -> Result<(ClientStream, Arc<Link>)> {
+    ) -> Result<(ClientStream, Arc<Link>), Fault> {
         if Instant::now() >= limit {
-            return Err(Error::new(ErrorKind::TimedOut, "before the request was sent"));
+            return Err(Error::new(ErrorKind::TimedOut, "before the request was sent").into());
         }
         if let Some(link) = self.best_link(route)
             && let Some(Ok(stream)) = link.open(open(&link)?, route.is_small).now_or_never()
@@ -201,7 +202,7 @@ impl Pool {
         }
         // Boxed, so that the many streams that never wait do not carry room for waiting.
         let opened = Box::pin(timeout_at(limit, self.wait_and_open(route, open))).await;
-        opened.unwrap_or_else(|_| Err(self.why_no_slot(route.subchannel)))
+        opened.unwrap_or_else(|_| Err(self.why_no_slot(route.subchannel).into()))
     }
 
     /// The connection to try without waiting, if that would pass nobody in the queue.
@@ -241,8 +242,8 @@ impl Pool {
     async fn wait_and_open(
         &self,
         route: Route<'_>,
-        open: impl Fn(&Link) -> Result<Open>,
-    ) -> Result<(ClientStream, Arc<Link>)> {
+        open: impl Fn(&Link) -> Result<Open, Fault>,
+    ) -> Result<(ClientStream, Arc<Link>), Fault> {
         let (subchannel, queue, began) = (route.subchannel, self.queue(route), Instant::now());
         // An attempt that has a connection of its own waits in that connection's queue.
         let _waiting = subchannel.is_none().then(|| Waiting::join(&queue.waiting));

@@ -64,7 +64,7 @@ impl Client {
         options: PutOptions,
     ) -> Result<Written> {
         let size = source.size();
-        let mut operation = Operation::write(self, options.key);
+        let mut operation = Operation::put(self, options.key);
         let mut body = Body::new(source, self, options.resume);
         let mut is_small = false;
         loop {
@@ -85,8 +85,7 @@ impl Client {
                 })
             };
             let opening = if resume { Ok(Opening::default()) } else { body.open(salt, size).await };
-            let mut opening =
-                opening.map_err(|stop| operation.give_up(stop.into_fault().into_error()))?;
+            let mut opening = opening.map_err(|stop| operation.give_up(stop.into_fault()))?;
             // Blocks that are not the whole body begin its first stripe.
             let first_blocks = opening.end.is_none().then(|| mem::take(&mut opening.body));
             // A retry may hold its body back (O-78), but is no larger for that.
@@ -101,9 +100,14 @@ impl Client {
                     operation.succeed(exchange);
                     return Ok(written);
                 }
-                Err(Stop::SourceChanged) if resume && body.backlog.is_none() => {
+                Err(stop @ Stop::SourceChanged) if resume && body.backlog.is_none() => {
+                    operation.end_attempt(exchange, &stop.into_fault());
                     body.checkpoint = Checkpoint::Useless;
                     continue;
+                }
+                // A pipe's bytes cannot have changed, so it is the key that has other bytes.
+                Err(stop @ Stop::SourceChanged) if resume => {
+                    Fault::Impossible(stop.into_fault().into_error())
                 }
                 Err(stop) => stop.into_fault(),
             };

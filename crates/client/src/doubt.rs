@@ -1,0 +1,126 @@
+//! Whether a write that ends with an error may have taken effect all the same (O-14). No I/O.
+//!
+//! It may have, unless there is proof that it has not. So an attempt counts from the moment that it
+//! has a stream, and a way out of it that nobody thought of leaves the outcome unknown.
+
+use keelhaul_model::ErrorKind;
+
+use crate::Key;
+use crate::error::{Error, Fault};
+
+/// What a write's attempts may have done.
+#[derive(Default)]
+pub(crate) struct Doubt {
+    /// The attempts of this call that are not known to have had no effect.
+    attempts: u32,
+}
+
+/// Proof that one attempt had no effect, and never will.
+pub(crate) struct NoEffect(());
+
+impl NoEffect {
+    /// The gateway has said so (O-12).
+    pub(crate) fn by_answer(fault: &Fault) -> Option<Self> {
+        use keelhaul_model::Outcome::{Failed, Refused};
+        matches!(fault, Fault::Answered(error) if matches!(error.outcome(), Refused | Failed))
+            .then_some(Self(()))
+    }
+
+    /// Cancels a put's stream, and looks whether that was before its end mark had left (O-22). No
+    /// other write needs an end mark, so no other can be taken back.
+    pub(crate) fn by_cancelling_put(stream: &keelhaul_mux::ClientStream) -> Option<Self> {
+        stream.cancel();
+        (!stream.end_sent()).then_some(Self(()))
+    }
+}
+
+/// What the end of a write's last attempt says of its key.
+#[derive(PartialEq)]
+enum Word {
+    /// The key has this result, which any attempt that is still on its way will meet too (O-17).
+    Result,
+    /// No attempt at this request had been committed when the catalog looked.
+    NotCommitted,
+    Nothing,
+}
+
+impl Doubt {
+    pub(crate) fn begin_attempt(&mut self) {
+        self.attempts += 1;
+    }
+
+    pub(crate) fn clear_attempt(&mut self, _: NoEffect) {
+        self.attempts -= 1;
+    }
+
+    /// The error for a write that ends with `fault`. A change of settings has no `key`.
+    pub(crate) fn verdict(&self, fault: Fault, key: Option<&Key>) -> Error {
+        let is_definite = match key.map_or(Word::Nothing, |key| word(&fault, key)) {
+            Word::Result => true,
+            Word::NotCommitted => self.attempts == 0,
+            Word::Nothing => self.attempts == 0 && key.is_none_or(|key| key.calls() <= 1),
+        };
+        let error = fault.into_error();
+        if is_definite { error.without_effect() } else { error.in_doubt() }
+    }
+}
+
+fn word(fault: &Fault, key: &Key) -> Word {
+    use ErrorKind as Kind;
+    match fault {
+        Fault::Answered(error) => match error.kind {
+            // Of all writes, only a copy can end with `NotFound`.
+            Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => Word::Result,
+            // The key's result is looked for before any of these is given.
+            Kind::BucketNotFound
+            | Kind::BucketExists
+            | Kind::BucketNotEmpty
+            | Kind::UploadNotFound
+            | Kind::PartMismatch
+            | Kind::SourceChanged => Word::NotCommitted,
+            // It was never valid, unless the trouble is its key's date, by this gateway's clock.
+            Kind::Invalid if !key.is_dated() => Word::NotCommitted,
+            _ => Word::Nothing,
+        },
+        Fault::Impossible(_) => Word::NotCommitted,
+        Fault::Lost(_) | Fault::Garbled(_) | Fault::Fatal(_) => Word::Nothing,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ErrorKind::*;
+
+    use super::*;
+
+    fn verdict(attempts: u32, key: Key, kind: ErrorKind) -> ErrorKind {
+        key.begin_call();
+        let error = Doubt { attempts }.verdict(Fault::Answered(kind.into()), Some(&key));
+        assert_eq!(error.cause_kind(), kind);
+        error.kind()
+    }
+
+    #[test]
+    fn p2_e_only_a_receipt_settles_an_attempt_in_doubt() {
+        let verdict = |kind| verdict(1, Key::dated([0; 16], 1), kind);
+        for kind in [StorageFull, KeyExpired, Unauthenticated, BucketNotFound] {
+            assert_eq!(verdict(kind), OutcomeUnknown);
+        }
+        for kind in [ConditionFailed, KeyReused, NotFound] {
+            assert_eq!(verdict(kind), kind);
+        }
+    }
+
+    #[test]
+    fn o_14_only_the_catalog_settles_a_key_that_another_call_may_have_had() {
+        for kind in [Busy, Unavailable, Forbidden, Unauthenticated, KeyExpired, SizeMismatch] {
+            let made = Key::dated([0; 16], 1);
+            assert_eq!(verdict(0, made.clone(), kind), kind);
+            assert_eq!(verdict(0, made, kind), OutcomeUnknown);
+            assert_eq!(verdict(0, Key::new("job"), kind), OutcomeUnknown);
+        }
+        for kind in [ConditionFailed, KeyReused, BucketNotFound, Invalid] {
+            assert_eq!(verdict(0, Key::new("job"), kind), kind);
+        }
+    }
+}

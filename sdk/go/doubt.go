@@ -1,0 +1,41 @@
+package keelhaul
+
+import "errors"
+
+// doubt is what a write may have done. Its outcome is unknown unless there is proof that it had no
+// effect (O-14).
+type doubt struct {
+	// attempts counts those of this call that are not known to have had no effect.
+	attempts int
+	// keyIsOld is set if the caller brought the key, which an earlier call may have sent.
+	keyIsOld bool
+	// bodyMayChange is set if each attempt reads the body anew. The key's result may then be an
+	// earlier attempt's, although this one is told that the key was used for other bytes.
+	bodyMayChange bool
+}
+
+// impossible is an error by which the client can tell that no call with this key has committed
+// this request.
+type impossible struct{ error }
+
+func (i impossible) Unwrap() error { return i.error }
+
+// hadNoEffect reports whether an operation that ends with err has definitely failed.
+func (o *operation) hadNoEffect(err error) bool {
+	var code Code
+	if answer, ok := err.(*verdict); ok {
+		code = answer.code
+	}
+	switch code {
+	case ErrConditionFailed, ErrNotFound: // the key's result, which a late attempt will meet too (O-17)
+		return true
+	case ErrKeyReused:
+		return o.doubt.attempts == 0 || !o.doubt.bodyMayChange
+	case ErrBucketNotFound, ErrBucketExists, ErrBucketNotEmpty, ErrUploadNotFound, ErrPartMismatch:
+		return o.doubt.attempts == 0 // the key's result was looked for first
+	}
+	// An invalid request was never valid, unless the trouble is its key's date, by this gateway's clock.
+	_, neverCommitted := errors.AsType[impossible](err)
+	neverCommitted = neverCommitted || (code == ErrInvalid && o.key.GetIssuedMs() == 0)
+	return o.doubt.attempts == 0 && (neverCommitted || !o.doubt.keyIsOld)
+}
