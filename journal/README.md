@@ -283,6 +283,9 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 
 - [A delete that was reported as a definite failure took effect later](bug-delete-reported-as-failed-takes-effect.md)
 - [The resend of a saved write was reported as having had no effect](bug-resend-of-a-saved-write-is-called-a-failure.md)
+- [The Go CDK's `Upload` replaced a good object with a partial one](bug-go-cdk-upload-saves-a-partial-object.md)
+- [One Go CDK reader gave bytes of two versions](bug-go-cdk-reader-mixes-two-versions.md)
+- [Go's `Put` saved a prefix of a file that shrank](bug-go-put-saves-a-file-that-shrinks.md)
 
 ### In the tests
 

@@ -35,6 +35,8 @@ var (
 	// ErrCannotResume means that an upload was interrupted, and that neither the cluster nor the
 	// source still has all that was sent.
 	ErrCannotResume = errors.New("the upload's checkpoint is gone, and its source cannot be read again")
+	// ErrFileChanged means that an upload's source changed while it was being read.
+	ErrFileChanged = errors.New("the file changed while it was being read")
 )
 
 var errEndlessPage = fmt.Errorf("%w: an empty page has more after it", ErrCorrupt)

@@ -24,21 +24,22 @@ const (
 	partsPerConnection = 2
 )
 
-// PutParallel stores the first size bytes of body, which must not change meanwhile. A large one goes
-// over all the client's connections at once.
+// PutParallel stores the first size bytes of body, which must not change meanwhile: if it is a file, that
+// fails the upload. A large one goes over all the client's connections at once.
 //
 // In every other way it is Put, and either can replay the other. Under the Key of a call that was
 // cut short, it sends only the parts that are missing. Size in the options is ignored.
 func (c *Client) PutParallel(ctx context.Context, bucket, name string, body io.ReaderAt, size int64, options *PutOptions) (ObjectInfo, error) {
 	put := *orDefault(options)
 	put.Size = &size
+	whole := section{io.NewSectionReader(body, 0, size), watchFile(body)}
 	if leastParts*partUnit <= size && size <= maxObjectSize && c.config.Connections > 1 {
-		info, err := c.putInParts(ctx, bucket, name, body, &put)
+		info, err := c.putInParts(ctx, bucket, name, whole, &put)
 		if !isSettledByPut(err) {
 			return info, err
 		}
 	}
-	return c.Put(ctx, bucket, name, io.NewSectionReader(body, 0, size), &put)
+	return c.Put(ctx, bucket, name, whole, &put)
 }
 
 var errPutInstead = errors.New("the key has a result or a checkpoint already")
@@ -50,7 +51,7 @@ func isSettledByPut(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-func (c *Client) putInParts(ctx context.Context, bucket, name string, body io.ReaderAt, options *PutOptions) (ObjectInfo, error) {
+func (c *Client) putInParts(ctx context.Context, bucket, name string, body section, options *PutOptions) (ObjectInfo, error) {
 	create := &pb.CreateMultipart{Bucket: bucket, Name: name, Key: options.Key.wire(), ForPut: true}
 	// Only the completion writes the object, but an earlier call may have got that far.
 	keyIsOld := options.Key.ID != ""
@@ -68,6 +69,9 @@ func (c *Client) putInParts(ctx context.Context, bucket, name string, body io.Re
 		return ObjectInfo{}, errPutInstead
 	}
 	parts, err := upload.sendParts(ctx, body, *options.Size, keyIsOld)
+	if err == nil {
+		err = body.watched.expectUnchanged()
+	}
 	if err != nil {
 		return failed(err)
 	}

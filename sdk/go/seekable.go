@@ -12,10 +12,11 @@ import (
 
 // seekable is a source that can be read again, so it holds only the piece that is being sent.
 type seekable struct {
-	file   io.ReadSeeker
-	memory *budget.Budget
-	origin int64  // where the body begins in file
-	length uint64 // as it seemed at first; only the end of the file ends the body
+	file    io.ReadSeeker
+	memory  *budget.Budget
+	origin  int64  // where the body begins in file
+	length  uint64 // as it seemed at first; one in /proc says 0, so the body may be longer
+	watched watchedFile
 
 	read    checksum.Prefix
 	atEnd   bool
@@ -29,6 +30,7 @@ func newSeekable(body io.Reader, memory *budget.Budget) *seekable {
 	if !ok {
 		return nil
 	}
+	watched := watchFile(body)
 	origin, err := file.Seek(0, io.SeekCurrent)
 	if err != nil {
 		return nil
@@ -37,7 +39,7 @@ func newSeekable(body io.Reader, memory *budget.Budget) *seekable {
 	if err != nil {
 		return nil
 	}
-	return &seekable{file: file, memory: memory, origin: origin, length: uint64(max(end-origin, 0))}
+	return &seekable{file: file, memory: memory, origin: origin, length: uint64(max(end-origin, 0)), watched: watched}
 }
 
 func (s *seekable) rereadable() bool { return true }
@@ -98,9 +100,22 @@ func (s *seekable) fill(u *upload, most int) (piece, error) {
 			s.read = s.read.Add(page[:n])
 		}
 	}
+	if s.atEnd {
+		if err := s.expectWhole(); err != nil {
+			return piece{}, err
+		}
+	}
 	next.through, next.last = s.read, s.atEnd
 	next.more = blocksIn(s.length - min(s.read.Size, s.length))
 	return next, nil
+}
+
+// expectWhole fails unless the end of the file, which has been reached, is the end of the body.
+func (s *seekable) expectWhole() error {
+	if s.read.Size < s.length {
+		return fmt.Errorf("%w: the source ended after %d of %d bytes", ErrSizeMismatch, s.read.Size, s.length)
+	}
+	return s.watched.expectUnchanged()
 }
 
 func (s *seekable) rewind() error {

@@ -30,7 +30,8 @@ type PutOptions struct {
 // Put stores all that is left of body. When it returns nil, the object is durable; until then
 // readers see the old one, or none.
 //
-// A body that can seek is read again if an attempt fails. Any other is treated as by Create.
+// A body that can seek is read again if an attempt fails, and is not saved if it gets shorter, or is
+// a file that changes. Any other is treated as by Create.
 func (c *Client) Put(ctx context.Context, bucket, name string, body io.Reader, options *PutOptions) (ObjectInfo, error) {
 	return c.newUpload(ctx, bucket, name, options).from(body)
 }

@@ -5,7 +5,7 @@
 // buckets, use [OpenBucket].
 //
 // Keys and metadata are stored as they are, with no escaping. There is no stored MD5, and there are
-// no signed URLs.
+// no signed URLs. A reader stays on one version, wherever it seeks.
 //
 // # As
 //
@@ -21,6 +21,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"net/url"
@@ -145,7 +146,23 @@ func (b *bucket) NewRangeReader(ctx context.Context, key string, offset, length 
 	if err != nil {
 		return nil, err
 	}
+	if version := r.Info().Version; options.Version != version {
+		pin(opts, version)
+	}
 	return reader{r}, nil
+}
+
+// pin keeps a reader on its version. After a seek the CDK opens another of ours, and all that the
+// two have in common is opts, which it made for that reader.
+func pin(opts *driver.ReaderOptions, version uint64) {
+	hook := opts.BeforeRead
+	opts.BeforeRead = func(as func(any) bool) error {
+		var options *keelhaul.GetOptions
+		as(&options)
+		err := before(hook, options)
+		options.Version, options.Wait = version, 0
+		return err
+	}
 }
 
 type reader struct{ *keelhaul.Reader }
@@ -176,7 +193,18 @@ func (b *bucket) NewTypedWriter(ctx context.Context, key, contentType string, op
 	if err := before(opts.BeforeWrite, options); err != nil {
 		return nil, err
 	}
-	return b.client.Create(ctx, b.name, key, options), nil
+	return writer{b.client.Create(ctx, b.name, key, options)}, nil
+}
+
+type writer struct{ *keelhaul.Writer }
+
+// Upload implements driver.Uploader. Without it, the CDK would commit what a failing source had given.
+func (w writer) Upload(source io.Reader) error {
+	_, err := io.Copy(w.Writer, source)
+	if err != nil {
+		w.Abort()
+	}
+	return err
 }
 
 func (b *bucket) Copy(ctx context.Context, key, sourceKey string, opts *driver.CopyOptions) error {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/driver"
@@ -70,6 +72,39 @@ func TestURLs(t *testing.T) {
 		if _, err := blob.OpenBucket(t.Context(), url+query); err == nil {
 			t.Errorf("%s was accepted", query)
 		}
+	}
+}
+
+func TestP2cAnUploadWhoseSourceFailsKeepsTheOldObject(t *testing.T) {
+	h, broken := newHarness(t), errors.New("the source broke")
+	b, options := OpenBucket(h.client, h.bucket), &blob.WriterOptions{ContentType: "a/b"}
+	if err := b.Upload(t.Context(), "a", strings.NewReader("old"), options); err != nil {
+		t.Fatal(err)
+	}
+	if err := b.Upload(t.Context(), "a", io.MultiReader(strings.NewReader("half"), iotest.ErrReader(broken)), options); !errors.Is(err, broken) {
+		t.Errorf("got %v", err)
+	}
+	if found, err := b.ReadAll(t.Context(), "a"); string(found) != "old" {
+		t.Errorf("the object holds %q: %v", found, err)
+	}
+}
+
+func TestP4eAReaderKeepsItsVersionWhenItSeeks(t *testing.T) {
+	h := newHarness(t)
+	b := OpenBucket(h.client, h.bucket)
+	for _, newer := range []string{"NEWER BYTES", "N"} {
+		first := b.WriteAll(t.Context(), "a", []byte("older bytes"), nil)
+		r, err := b.NewReader(t.Context(), "a", nil)
+		if err := errors.Join(first, err, b.WriteAll(t.Context(), "a", []byte(newer), nil)); err != nil {
+			t.Fatal(err)
+		}
+		for _, offset := range []int64{6, 11, 2} {
+			r.Seek(offset, io.SeekStart)
+			if rest, err := io.ReadAll(r); err != nil || string(rest) != "older bytes"[offset:] {
+				t.Errorf("from %d, read %q: %v", offset, rest, err)
+			}
+		}
+		r.Close()
 	}
 }
 
