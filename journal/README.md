@@ -286,6 +286,7 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [The Go CDK's `Upload` replaced a good object with a partial one](bug-go-cdk-upload-saves-a-partial-object.md)
 - [One Go CDK reader gave bytes of two versions](bug-go-cdk-reader-mixes-two-versions.md)
 - [Go's `Put` saved a prefix of a file that shrank](bug-go-put-saves-a-file-that-shrinks.md)
+- [One call of `get_ranges` gave bytes of two versions](bug-get-ranges-mixes-two-versions.md)
 
 ### In the tests
 

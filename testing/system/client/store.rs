@@ -1,7 +1,11 @@
 //! The `object_store` adapter, held to that crate's own suite.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use futures::TryStreamExt;
 use keelhaul_client::store::Store;
+use keelhaul_client::{Attempt, Observer};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::random_bytes;
 use object_store::path::Path;
@@ -73,4 +77,30 @@ async fn what_the_suite_leaves_out() {
     }
     let listed: Vec<_> = store.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
     assert_eq!(listed, [path]);
+}
+
+/// Replaces the object as soon as the first stream of a read has ended.
+struct Overwriter(parking_lot::Mutex<Option<Box<dyn FnOnce() + Send>>>);
+
+impl Observer for Overwriter {
+    fn attempt_ended(&self, _: &Attempt) {
+        self.0.lock().take().into_iter().for_each(tokio::task::block_in_place);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_e_all_the_ranges_of_one_call_are_of_one_version() {
+    let (farm, size) = (Farm::single().await, 24 << 20);
+    farm.put("table", &vec![1; size].into()).await;
+    let (client, runtime) = (farm.client.clone(), tokio::runtime::Handle::current());
+    let overwrite = move || {
+        let put = client.put(BUCKET, "table", Bytes::from(vec![2; size]), Default::default());
+        runtime.block_on(put).unwrap();
+    };
+    let observer = Arc::new(Overwriter(Some(Box::new(overwrite) as _).into()));
+    let store = Store::new(farm.client.with_observer(observer), BUCKET);
+    // They are too far apart to be joined, and too many to be asked for at once.
+    let ranges: Vec<_> = (0..12).map(|n| n << 21..(n << 21) + 1).collect();
+    let pieces = store.get_ranges(&Path::from("table"), &ranges).await.unwrap();
+    assert_eq!(pieces.concat(), [1; 12]);
 }

@@ -7,18 +7,21 @@ mod convert;
 mod multipart;
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
     CopyMode, CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
-    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
-    RenameOptions, RenameTargetMode, Result,
+    OBJECT_STORE_COALESCE_DEFAULT, ObjectMeta, ObjectStore, PutMode, PutMultipartOptions,
+    PutOptions, PutPayload, PutResult, RenameOptions, RenameTargetMode, Result, coalesce_ranges,
 };
+use tokio::sync::OnceCell;
 
 use self::convert::{Payload, error, write_error};
 use crate::{Client, Condition, DeleteOptions, ErrorKind, ListOptions};
@@ -37,6 +40,28 @@ impl Store {
     /// A store on `bucket`, which must exist.
     pub fn new(client: Client, bucket: &str) -> Self {
         Self { client, bucket: bucket.into() }
+    }
+
+    /// The first of the calls that share `version` chooses it, and the others wait for its head.
+    async fn get_range_of(
+        &self,
+        path: &Path,
+        range: Range<u64>,
+        version: &OnceCell<u64>,
+    ) -> crate::Result<Bytes> {
+        let get = |version| {
+            let range = Some(range.clone().into());
+            let options = crate::GetOptions { range, version, ..Default::default() };
+            self.client.get(&self.bucket, path.as_ref(), options)
+        };
+        let mut first = None;
+        let choose =
+            async { crate::Result::<_>::Ok(first.insert(get(None).await?).info().version) };
+        let version = *version.get_or_try_init(|| choose).await?;
+        match first {
+            Some(download) => download.bytes().await,
+            None => get(Some(version)).await?.bytes().await,
+        }
     }
 
     fn objects(
@@ -104,6 +129,14 @@ impl ObjectStore for Store {
         let attributes = convert::attributes(object.metadata.unwrap_or_default());
         let payload = GetResultPayload::Stream(body);
         Ok(GetResult { payload, meta, range, attributes, extensions: Default::default() })
+    }
+
+    /// The trait's own would ask for each range of whatever version is there by then.
+    async fn get_ranges(&self, path: &Path, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let version = OnceCell::new();
+        let fetch = |range| self.get_range_of(path, range, &version);
+        let pieces = coalesce_ranges(ranges, fetch, OBJECT_STORE_COALESCE_DEFAULT).await;
+        pieces.map_err(|e| error(e, path))
     }
 
     fn delete_stream(

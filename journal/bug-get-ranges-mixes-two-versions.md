@@ -1,0 +1,15 @@
+# One call of `get_ranges` gave bytes of two versions
+
+**How it showed.** With an overwrite during the call, ranges that were over 1 MiB apart came from
+different versions.
+
+**Cause.** The store kept the trait's default, which makes an unrelated get for each range.
+
+**Fix.** The store has its own. The first range's head chooses the version, and the others name it.
+
+**Test.** `p4_e_all_the_ranges_of_one_call_are_of_one_version` printed `left: [1, 1, 1, 1, 1, 1, 1, 1,
+1, 1, 2, 2]`. The patch's test passes.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** A call with several distant ranges takes one more round trip.
