@@ -287,6 +287,13 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [One Go CDK reader gave bytes of two versions](bug-go-cdk-reader-mixes-two-versions.md)
 - [Go's `Put` saved a prefix of a file that shrank](bug-go-put-saves-a-file-that-shrinks.md)
 - [One call of `get_ranges` gave bytes of two versions](bug-get-ranges-mixes-two-versions.md)
+- [`sync --delete --include` deleted a folder that it could not list](bug-sync-delete-empties-a-folder-it-cannot-read.md)
+- [An edit that kept a file's time was saved torn, and `mv` removed the file](bug-edit-that-keeps-the-mtime-is-lost-by-mv.md)
+- [Python's `put_file` saved a file in `/proc` as empty](bug-python-put-file-saves-a-proc-file-as-empty.md)
+- [`mv` of two objects kept only one, if one name in DEST was a link to the other](bug-mv-lands-two-objects-on-one-file.md)
+- [`mv -r` followed a link among its sources](bug-mv-removes-files-through-a-link.md)
+- [`mv` of a source that changed had two exit codes](bug-mv-of-a-changing-file-exits-with-1.md)
+- [`rm -r --idempotency-key`, run again, deleted newer objects](bug-rm-r-with-a-key-is-applied-again.md)
 
 ### In the tests
 

@@ -1,11 +1,10 @@
 //! Where an upload's bytes come from.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use bytes::{Buf, Bytes, BytesMut};
 use keelhaul_model::BLOCK_SIZE;
@@ -120,11 +119,13 @@ impl Source for Bytes {
 }
 
 /// A regular file. If it changes during the upload, the upload fails.
+///
+/// A program can set a file's time of modification back, so any change of its inode counts, such as
+/// a new mode or a renaming. Only gaining or losing a link does not.
 #[derive(Clone)]
 pub struct FileSource {
     file: Arc<File>,
-    size: u64,
-    modified: SystemTime,
+    before: Arc<Metadata>,
 }
 
 impl FileSource {
@@ -140,13 +141,28 @@ impl FileSource {
         if !metadata.is_file() {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file"));
         }
-        Ok(Self { file: Arc::new(file), size: metadata.len(), modified: metadata.modified()? })
+        Ok(Self { file: Arc::new(file), before: Arc::new(metadata) })
+    }
+
+    /// The last moment at which a part of the file, or a mix of two of its states, can be kept out.
+    fn expect_whole(&self) -> io::Result<()> {
+        let (before, now) = (&self.before, self.file.metadata()?);
+        let changed_at = |it: &Metadata| (it.ctime(), it.ctime_nsec());
+        let was_touched = changed_at(before) != changed_at(&now) && before.nlink() == now.nlink();
+        if was_touched || (before.len(), before.modified()?) != (now.len(), now.modified()?) {
+            return Err(io::Error::other("the file changed while it was being read"));
+        }
+        // What is in /proc says that it is empty.
+        match self.file.read_at(&mut [0], before.len())? {
+            0 => Ok(()),
+            _ => Err(io::Error::other("the file has more bytes than its size says")),
+        }
     }
 }
 
 impl Source for FileSource {
     fn size(&self) -> Option<u64> {
-        Some(self.size)
+        Some(self.before.len())
     }
 
     fn is_replayable(&self) -> bool {
@@ -154,14 +170,11 @@ impl Source for FileSource {
     }
 
     async fn ready(&mut self, offset: u64) -> io::Result<u64> {
-        if offset >= self.size {
-            // The last moment at which a mix of two states of the file can be kept out.
-            let now = self.file.metadata()?;
-            if (now.len(), now.modified()?) != (self.size, self.modified) {
-                return Err(io::Error::other("the file changed while it was being read"));
-            }
+        let left = self.before.len().saturating_sub(offset);
+        if left == 0 {
+            self.expect_whole()?;
         }
-        Ok(self.size.saturating_sub(offset))
+        Ok(left)
     }
 
     async fn fill(&mut self, mut offset: u64, mut pages: Pages) -> io::Result<Pages> {

@@ -81,6 +81,35 @@ async fn p2_c_a_file_that_changes_is_not_saved() {
     farm.assert_holds("clip", OLD).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_c_a_file_that_is_edited_and_keeps_its_time_is_not_saved() {
+    let farm = farm_with_old_object().await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "first").unwrap();
+    let modified = file.as_file().metadata().unwrap().modified().unwrap();
+    let source = FileSource::open(file.path()).await.unwrap();
+    // A file's times move in ticks.
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    std::fs::write(&file, "other").unwrap();
+    file.as_file().set_modified(modified).unwrap();
+    farm.client.put(BUCKET, "clip", source, PutOptions::default()).await.unwrap_err();
+    farm.assert_holds("clip", OLD).await;
+
+    // Losing a name changes no byte.
+    let source = FileSource::open(file.path()).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    drop(file);
+    farm.client.put(BUCKET, "clip", source, PutOptions::default()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_c_a_file_that_has_more_than_its_size_says_is_not_saved_short() {
+    let farm = farm_with_old_object().await;
+    let source = FileSource::open("/proc/cpuinfo").await.unwrap();
+    farm.client.put(BUCKET, "clip", source, PutOptions::default()).await.unwrap_err();
+    farm.assert_holds("clip", OLD).await;
+}
+
 /// A one-block upload that the library would refuse to send, by way of the bare transport.
 struct RawPut {
     declared: Option<u64>,

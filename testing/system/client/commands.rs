@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::Stdio;
 
@@ -116,7 +116,7 @@ fn a_move_removes_only_what_it_has_saved() {
         shell.write(name, name);
     }
     let files = shell.tree("in");
-    std::os::unix::fs::symlink("../outside", shell.path("in/link")).unwrap();
+    symlink("../outside", shell.path("in/link")).unwrap();
     shell.fails("mv -r in kh://farm/one", 1, "not a regular file");
     assert_eq!(shell.tree("outside").len(), 1);
     fs::remove_file(shell.path("in/link")).unwrap();
@@ -157,8 +157,53 @@ fn a_move_keeps_a_source_that_was_replaced_meanwhile() {
     pipe.read_exact(&mut [0; 1]).unwrap();
     shell.ok("cp new kh://farm/clip");
     assert_eq!(std::io::copy(&mut pipe, &mut std::io::sink()).unwrap(), MIB as u64 - 1);
-    assert_eq!(moving.wait().unwrap().code(), Some(4));
+    assert_eq!(moving.wait().unwrap().code(), Some(1), "4 would mean that DEST exists");
     assert_eq!(shell.ok("cat kh://farm/clip"), "newer");
+}
+
+#[test]
+fn a_move_leaves_a_source_that_is_a_link_to_a_folder() {
+    let shell = Shell::new();
+    shell.write("library/master", "frames");
+    symlink("library", shell.path("link")).unwrap();
+    for source in ["link", "link/", "link/."] {
+        shell.fails(&format!("mv -r {source} kh://farm/in"), 1, "link");
+        assert_eq!(shell.tree("library").len(), 1, "{source}");
+    }
+    shell.ok("cp -r link kh://farm/in");
+}
+
+#[test]
+fn a_move_takes_all_the_names_of_one_file() {
+    let shell = Shell::new();
+    shell.write("in/0", random_bytes(6, MIB));
+    (1..20)
+        .for_each(|n| fs::hard_link(shell.path("in/0"), shell.path(&format!("in/{n}"))).unwrap());
+    shell.ok("mv -r in kh://farm/in");
+    assert!(shell.tree("in").is_empty() && shell.names("ls -r kh://farm").len() == 20);
+}
+
+#[test]
+fn no_two_sources_land_on_one_file_through_a_link() {
+    let shell = Shell::new();
+    shell.write("in/take", "first");
+    shell.write("in/latest", "second");
+    shell.ok("cp -r in kh://farm");
+    fs::create_dir(shell.path("out")).unwrap();
+    // It leads nowhere until the first source has been copied.
+    symlink("take", shell.path("out/latest")).unwrap();
+    shell.fails("mv -j1 kh://farm/take kh://farm/latest out", 1, "link");
+    assert_eq!(shell.names("ls -r kh://farm"), ["latest", "take"]);
+}
+
+#[test]
+fn a_key_that_could_not_be_honoured_is_refused() {
+    let shell = Shell::new();
+    shell.write("in/a", "a");
+    shell.ok("cp -r in kh://farm/in");
+    shell.fails("rm -r kh://farm/in --idempotency-key k", 2, "--idempotency-key");
+    shell.fails("cp kh://farm/in/a out --idempotency-key k", 1, "--idempotency-key");
+    assert!(shell.names("ls -r kh://farm") == ["in/a"] && !shell.path("out").exists());
 }
 
 #[test]
@@ -248,7 +293,7 @@ fn no_name_makes_a_download_write_outside_its_folder() {
     assert_eq!(files, [Path::new("bait"), Path::new("deep/out/fine")]);
 
     // Nor through a link that is there already.
-    std::os::unix::fs::symlink("../..", shell.path("deep/out/link")).unwrap();
+    symlink("../..", shell.path("deep/out/link")).unwrap();
     shell.ok("cp bait kh://farm/linked/link/escaped");
     shell.fails("cp -r kh://farm/linked deep/out", 1, "is a link");
     assert!(!shell.path("escaped").exists());

@@ -128,3 +128,17 @@ fn a_flag_outranks_the_environment_and_a_file_outranks_a_profile() {
     assert!(works(&format!("profile add default {file}"), "", "") && works("ls", "", ""));
     assert!(works("profile rm default", "", "") && !works("ls", "", ""));
 }
+
+#[test]
+fn sync_deletes_nothing_under_a_link_that_it_could_not_follow() {
+    let shell = Shell::new();
+    write_all(&shell, &["in/intro.ts", "in/old.ts", "disk/0.ts"]);
+    symlink("../disk", shell.path("in/hd")).unwrap();
+    let sync = "sync in kh://farm --delete --include *.ts";
+    shell.ok(sync);
+    fs::rename(shell.path("disk"), shell.path("unmounted")).unwrap();
+    fs::rename(shell.path("in/old.ts"), shell.path("in/new.ts")).unwrap();
+    shell.fails(sync, 1, "in/hd");
+    assert_eq!(shell.names("ls -r kh://farm"), ["hd/0.ts", "intro.ts", "new.ts", "old.ts"]);
+    assert_eq!(shell.ok(&format!("{sync} --exclude hd/*")), "delete old.ts\n");
+}

@@ -29,7 +29,8 @@ pub(crate) async fn run(Args { job }: Args) -> anyhow::Result<()> {
 
 /// A folder stays if a file has come into it meanwhile.
 fn remove_empty_folders(root: &Path) {
-    let entries = WalkDir::new(root).contents_first(true).into_iter().flatten();
+    let entries =
+        WalkDir::new(root).follow_root_links(false).contents_first(true).into_iter().flatten();
     for folder in entries.filter(|entry| entry.file_type().is_dir()) {
         _ = std::fs::remove_dir(folder.path());
     }

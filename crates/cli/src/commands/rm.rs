@@ -18,7 +18,8 @@ pub(crate) struct Args {
     #[arg(short, long)]
     force: bool,
     /// Take effect at most once, however often the command is run with this key
-    #[arg(long, value_name = "K")]
+    // A key is for one name, and a repeat of -r would list names that the first run never saw.
+    #[arg(long, value_name = "K", conflicts_with = "recursive")]
     idempotency_key: Option<String>,
     /// Only if the object has this version
     #[arg(long, value_name = "V", conflicts_with = "recursive")]
@@ -35,13 +36,13 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     args.patterns.expect_folder(args.recursive)?;
     let (client, url) = (args.cluster.connect()?, args.url.clone());
+    if args.recursive {
+        return remove_folder(&client, &args).await;
+    }
     let options = DeleteOptions {
-        key: args.idempotency_key.clone().map(Key::new),
+        key: args.idempotency_key.map(Key::new),
         condition: args.if_version.map(Condition::Version),
     };
-    if args.recursive {
-        return remove_folder(&client, &args, &options).await;
-    }
     url.expect_object()?;
     match client.delete(&url.bucket, &url.name, options).await.with_context(|| url.clone())? {
         None if !args.force => Err(keelhaul_model::Error::from(ErrorKind::NotFound)).context(url),
@@ -49,11 +50,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-async fn remove_folder(
-    client: &Client,
-    args: &Args,
-    options: &DeleteOptions,
-) -> anyhow::Result<()> {
+async fn remove_folder(client: &Client, args: &Args) -> anyhow::Result<()> {
     let (url, folder, patterns) = (&args.url, args.url.folder(), &args.patterns);
     let inside = client.list(&url.bucket, folder.as_prefix()).try_filter(|entry| {
         future::ready(entry.name.strip_prefix(&folder.name).is_some_and(|it| patterns.admit(it)))
@@ -68,7 +65,8 @@ async fn remove_folder(
         return names.try_for_each(print).await;
     }
     let jobs = names.map_ok(|name| {
-        let (client, url, options) = (client.clone(), url.with_name(name), options.clone());
+        let (client, url, options) =
+            (client.clone(), url.with_name(name), DeleteOptions::default());
         async move { client.delete(&url.bucket, &url.name, options).await.map(drop).context(url) }
     });
 

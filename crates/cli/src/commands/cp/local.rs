@@ -1,19 +1,22 @@
 //! The local end of a copy: files, and the standard streams.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, IoSlice, Write};
+use std::io::{self, BufRead, BufReader, IoSlice, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use indicatif::ProgressBar;
 use keelhaul_client::{Download, ErrorKind};
+use keelhaul_model::checksum::BodySum;
 use keelhaul_node::files;
 use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
 
 /// The most chunks in one write. They hold the download's credit until it returns.
 const WRITE_CHUNKS: usize = 32;
+
+const READ_BYTES: usize = 128 << 10;
 
 /// Where a download is written, until it is whole.
 pub(super) enum Staged<'a> {
@@ -100,6 +103,18 @@ fn write_all(mut file: &File, mut slices: &mut [IoSlice]) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// The checksum that a file would have as an object.
+pub(crate) fn checksum(path: &Path) -> io::Result<u64> {
+    let mut file = BufReader::with_capacity(READ_BYTES, File::open(path)?);
+    let mut sum = BodySum::default();
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        sum.update(bytes);
+        let read = bytes.len();
+        file.consume(read);
+    }
+    Ok(sum.checksum)
 }
 
 /// Standard input, without the standard library's buffer.

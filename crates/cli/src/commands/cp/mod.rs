@@ -30,8 +30,8 @@ use crate::remote::{Cluster, Location, Patterns, batch};
 pub(crate) struct Args {
     #[command(flatten)]
     job: Job,
-    /// Take effect at most once, however often the command is run with this key. An upload from
-    /// a file that was interrupted goes on from where it had got to
+    /// Write each object at most once, however often the command is run with this key. An upload
+    /// from a file that was interrupted goes on from where it had got to
     #[arg(long, value_name = "K")]
     idempotency_key: Option<String>,
     /// Save nothing unless SOURCE has exactly this size. A pipe cannot otherwise tell that its
@@ -106,6 +106,7 @@ impl Job {
             !(is_download && has_metadata),
             "a download has no content type or attributes to set"
         );
+        ensure!(!(is_download && key.is_some()), "--idempotency-key is not for a download");
         let is_single = sources.len() == 1;
         ensure!(is_single || self.if_version.is_none(), "--if-version is for one SOURCE");
         ensure!(is_single || size.is_none(), "--size is for one SOURCE");

@@ -1,12 +1,14 @@
 //! The source of a move, which may be removed only if it is still what was copied.
 
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::{fs, io};
 
-use anyhow::bail;
-use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind};
+use anyhow::{bail, ensure};
+use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, ObjectInfo};
+use tokio::task::block_in_place;
 
+use super::local;
 use crate::remote::{Location, Url};
 
 /// A source as it was before its copy began.
@@ -15,9 +17,13 @@ pub(super) enum Original<'a> {
     File { path: &'a Path, stamp: Stamp },
 }
 
-/// A file's inode, size and time of change. Any write to the file changes it.
-#[derive(PartialEq)]
-pub(super) struct Stamp(u64, u64, i64, i64);
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Stamp {
+    /// The inode, the size and the time of modification, which a program can set back.
+    outward: (u64, u64, i64, i64),
+    /// Any write moves this, but so does the removal of another of the file's names.
+    changed_at: (i64, i64),
+}
 
 impl<'a> Original<'a> {
     pub(super) async fn find(client: &Client, source: &'a Location) -> anyhow::Result<Self> {
@@ -33,16 +39,22 @@ impl<'a> Original<'a> {
         })
     }
 
-    pub(super) async fn remove(self, client: &Client) -> anyhow::Result<()> {
+    /// Removes it, if its `copy` is of what it holds now.
+    pub(super) async fn remove(self, client: &Client, copy: &ObjectInfo) -> anyhow::Result<()> {
+        // That is no failed condition of the caller's, whose exit code says that DEST exists.
+        const CHANGED: &str = "it has changed";
         match self {
             Self::Object { url, version } => {
                 let condition = Some(Condition::Version(version));
                 let options = DeleteOptions { condition, ..DeleteOptions::default() };
-                client.delete(&url.bucket, &url.name, options).await?;
+                match client.delete(&url.bucket, &url.name, options).await {
+                    Err(error) if error.kind() == ErrorKind::ConditionFailed => bail!(CHANGED),
+                    deleted => _ = deleted?,
+                }
             }
-            Self::File { path, stamp } if Stamp::of(path)? == stamp => fs::remove_file(path)?,
-            Self::File { .. } => {
-                bail!(keelhaul_model::Error::new(ErrorKind::ConditionFailed, "it has changed"))
+            Self::File { path, stamp } => {
+                ensure!(block_in_place(|| stamp.holds(path, copy))?, CHANGED);
+                fs::remove_file(path)?;
             }
         }
         Ok(())
@@ -50,8 +62,19 @@ impl<'a> Original<'a> {
 }
 
 impl Stamp {
-    fn of(path: &Path) -> std::io::Result<Self> {
+    fn of(path: &Path) -> io::Result<Self> {
         let file = fs::metadata(path)?;
-        Ok(Self(file.ino(), file.size(), file.mtime(), file.mtime_nsec()))
+        Ok(Self {
+            outward: (file.ino(), file.size(), file.mtime(), file.mtime_nsec()),
+            changed_at: (file.ctime(), file.ctime_nsec()),
+        })
+    }
+
+    /// Whether the file that had this stamp still has the bytes of its `copy`.
+    fn holds(self, path: &Path, copy: &ObjectInfo) -> io::Result<bool> {
+        let now = Self::of(path)?;
+        let has_same_bytes =
+            now == self || (now.outward == self.outward && local::checksum(path)? == copy.checksum);
+        Ok(has_same_bytes && Self::of(path)?.outward == self.outward)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures::stream::{self, BoxStream, StreamExt};
 use futures::{TryStreamExt, future};
 use keelhaul_client::{Client, Entry, ErrorKind, ListOptions};
@@ -50,7 +50,10 @@ pub(super) fn roots(mut sources: Vec<Location>, dest: Location) -> anyhow::Resul
         let dest = match &dest {
             Remote(url) => Remote(url.folder().join(name)),
             Local(path) if path.is_dir() || !path.exists() => {
-                Location::under(path, name).with_context(|| source.to_string())?
+                let dest = Location::under(path, name).with_context(|| source.to_string())?;
+                // It could lead to where another source goes, now or once that has been copied.
+                ensure!(!path.join(name).is_symlink(), "cannot copy {source} to {dest}, a link");
+                dest
             }
             _ => bail!("several sources need a folder to go into, and {dest} is not one"),
         };
@@ -118,6 +121,11 @@ async fn expand(client: Client, root: Pair, tree: Option<Tree>) -> anyhow::Resul
     let Some(Tree { patterns, follows_links }) = tree else { return alone(root) };
     match (&root.source, &root.dest) {
         (Local(folder), Remote(url)) if folder.is_dir() => {
+            // With a slash or a dot at its end, a link would pass for its folder.
+            if !follows_links && folder.components().as_path().is_symlink() {
+                let refusal = anyhow!("{} is a link, and is left where it is", root.source);
+                return Ok(stream::iter([Ok(Err(refusal))]).boxed());
+            }
             Ok(walk(folder.clone(), url.folder(), patterns, follows_links))
         }
         (Remote(url), dest @ (Local(_) | Remote(_))) => match look_at(&client, url).await? {

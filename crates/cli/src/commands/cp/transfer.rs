@@ -73,7 +73,7 @@ impl Copier {
         };
         let object = object.with_context(|| format!("copying {source} to {dest}"))?;
         if let Some(original) = original {
-            let removed = original.remove(&self.client).await;
+            let removed = original.remove(&self.client, &object).await;
             removed.with_context(|| format!("{dest} is saved, but {source} is not removed"))?;
         }
         if self.json {

@@ -2,6 +2,7 @@
 
 mod side;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
@@ -75,9 +76,18 @@ struct Synchronizer {
     args: Args,
 }
 
+/// What the two sides hold, of the names that the patterns choose.
+struct Stock {
+    wanted: Inventory,
+    found: Inventory,
+    /// What SOURCE has and could not look into, whatever the patterns say. A link that leads nowhere
+    /// now may be to a folder on a disk that is not mounted.
+    unseen: HashSet<String>,
+}
+
 impl Synchronizer {
     async fn run(self: Arc<Self>) -> anyhow::Result<()> {
-        let (wanted, found) = self.take_stock().await?;
+        let Stock { wanted, found, unseen } = self.take_stock().await?;
         let (mut blockers, mut extras) = (Vec::new(), Vec::new());
         for (name, item) in found.iter().filter(|_| self.args.delete) {
             if matches!(self.dest, Side::Disk(_)) && is_in_the_way(name, item, &wanted) {
@@ -92,11 +102,18 @@ impl Synchronizer {
         });
         self.each(blockers, Self::remove).await?;
         self.each(pairs, Self::update).await?;
+        for name in &extras {
+            let mut folders = name.match_indices('/').map(|(end, _)| &name[..end]);
+            if let Some(folder) = folders.find(|folder| unseen.contains(*folder)) {
+                let (folder, name) = (self.source.locate(folder)?, output::printable(name));
+                bail!("nothing is deleted, since {folder} cannot be listed, and may hold {name}");
+            }
+        }
         self.each(extras, Self::remove).await
     }
 
     /// Lists both sides in full first, so that a list that fails cannot pass for a short one.
-    async fn take_stock(&self) -> anyhow::Result<(Inventory, Inventory)> {
+    async fn take_stock(&self) -> anyhow::Result<Stock> {
         let client = &self.copier.client;
         let (mut wanted, mut found) =
             tokio::try_join!(self.source.list_source(client), self.dest.list_dest(client))?;
@@ -107,6 +124,8 @@ impl Synchronizer {
         {
             return Err(keelhaul_model::Error::from(ErrorKind::NotFound)).context(url.clone());
         }
+        let unseen = wanted.iter().filter(|(_, item)| item.size().is_none());
+        let unseen = unseen.map(|(name, _)| name.clone()).collect();
         // Other tools mark a folder with an empty object. On a disk, files make their folders.
         let has_disk = [&self.source, &self.dest].iter().any(|it| matches!(it, Side::Disk(_)));
         for inventory in [&mut wanted, &mut found] {
@@ -114,7 +133,7 @@ impl Synchronizer {
                 self.args.patterns.admit(name) && !(has_disk && item.is_marker(name))
             });
         }
-        Ok((wanted, found))
+        Ok(Stock { wanted, found, unseen })
     }
 
     async fn each<T, Job>(

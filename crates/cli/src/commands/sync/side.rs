@@ -1,20 +1,17 @@
 //! One side of a sync: a folder on a disk, or in a bucket.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use futures::{TryStreamExt, future};
 use keelhaul_client::{Client, DeleteOptions, Entry};
-use keelhaul_model::checksum::BodySum;
 use tokio::task::{block_in_place, spawn_blocking};
 use walkdir::WalkDir;
 
+use crate::commands::cp::local;
 use crate::remote::{Location, Url};
-
-const READ_BYTES: usize = 128 << 10;
 
 pub(super) enum Side {
     Disk(PathBuf),
@@ -109,22 +106,13 @@ impl Item {
         match (*self, at.clone()) {
             (Self::Object { checksum, .. }, _) => Ok(checksum),
             (Self::File { .. }, Location::Local(path)) => {
-                spawn_blocking(move || sum(&path)).await?.with_context(|| at.to_string())
+                spawn_blocking(move || local::checksum(&path))
+                    .await?
+                    .with_context(|| at.to_string())
             }
             _ => bail!("{at} is not a regular file"),
         }
     }
-}
-
-fn sum(path: &Path) -> io::Result<u64> {
-    let mut file = BufReader::with_capacity(READ_BYTES, File::open(path)?);
-    let mut sum = BodySum::default();
-    while let bytes @ [_, ..] = file.fill_buf()? {
-        sum.update(bytes);
-        let read = bytes.len();
-        file.consume(read);
-    }
-    Ok(sum.checksum)
 }
 
 async fn list(client: &Client, folder: &Url) -> anyhow::Result<Inventory> {

@@ -1,0 +1,19 @@
+# An edit that kept a file's time was saved torn, and `mv` removed the file
+
+**How it showed.** A file was edited in place during its upload, and its time of modification put back.
+The object mixed both states, and `mv` removed the file.
+
+**Cause.** `FileSource` and `mv` compared only the size and `mtime`.
+
+**Fix.** `FileSource` compares `ctime` too, which cannot be set back, unless the count of links has
+changed. Before `mv` removes a file whose `ctime` has moved for any reason, it reads the file again and
+compares its checksum with the copy's. The Go client has the first check too, on Linux.
+
+**Test.** `p2_c_a_file_that_is_edited_and_keeps_its_time_is_not_saved` printed ``called
+`Result::unwrap_err()` on an `Ok` value``. `a_move_takes_all_the_names_of_one_file` guards the exception
+for links. The script exits with 0.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** A file that is renamed, or given a new mode or owner, during its upload now fails it. `cp`
+still misses an edit that keeps the size and time if the file also gains or loses a link meanwhile.
