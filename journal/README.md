@@ -294,6 +294,13 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [`mv -r` followed a link among its sources](bug-mv-removes-files-through-a-link.md)
 - [`mv` of a source that changed had two exit codes](bug-mv-of-a-changing-file-exits-with-1.md)
 - [`rm -r --idempotency-key`, run again, deleted newer objects](bug-rm-r-with-a-key-is-applied-again.md)
+- [A compressed write through fsspec ended cleanly, and saved nothing](bug-fsspec-compressed-write-saves-nothing.md)
+- [fsspec's `mv` copied several sources onto one name, and deleted them all](bug-fsspec-mv-destroys-sources-with-one-name.md)
+- [`fs.open(path, version=V)` ended at the size of the current version](bug-fsspec-pinned-version-is-cut-short.md)
+- [fsspec's `glob` left out folders that it could not list](bug-fsspec-glob-is-short-after-an-outage.md)
+- [In an `ExitStack`, a wrapped Python writer was saved although the job raised](bug-python-exit-stack-saves-a-partial-object.md)
+- [Ctrl-C during a wrapper's last flush saved a short object](bug-python-ctrl-c-in-a-wrappers-close-saves-a-short-object.md)
+- [Python's `get_file` kept the setuid bit of the file that it replaced](bug-python-get-file-keeps-the-setuid-bit.md)
 
 ### In the tests
 

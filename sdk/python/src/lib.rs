@@ -10,6 +10,7 @@ mod bell;
 mod call;
 mod client;
 mod convert;
+mod guard;
 mod process;
 mod streams;
 
@@ -21,6 +22,8 @@ mod native {
     use crate::call::Call;
     #[pymodule_export]
     use crate::client::Client;
+    #[pymodule_export]
+    use crate::guard::AbortsOnError;
     #[pymodule_export]
     use crate::streams::{Download, Upload};
 }

@@ -3,8 +3,10 @@
 import os
 import pickle
 import posixpath
+import re
 
 import fsspec
+import keelhaul
 import pytest
 from conftest import noise
 from fsspec.tests import abstract
@@ -132,3 +134,81 @@ def test_a_copy_to_a_missing_bucket_fails(fs, bucket):
     fs.pipe(f"{bucket}/in/a", b"")
     with pytest.raises(OSError, match="bucket not found"):
         fs.copy(f"{bucket}/in", "nowhere/out", recursive=True)
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip"])
+@pytest.mark.parametrize(("mode", "data"), [("b", b"new"), ("t", "new")])
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_p2_c_a_compressed_write_is_saved_if_it_ends_well(fs, bucket, compression, mode, data):
+    def opened(name):
+        return fs.open(f"{bucket}/{name}", f"w{mode}", compression=compression)
+
+    with opened("plain") as file:
+        file.write(data)
+    with fs.transaction, opened("deferred") as file:
+        file.write(data)
+    with pytest.raises(ZeroDivisionError), opened("raised") as file:
+        file.write(data)
+        raise ZeroDivisionError
+    assert fs.find(bucket) == [f"{bucket}/deferred", f"{bucket}/plain"]
+    with pytest.warns(RuntimeWarning, match="aborted"):
+        opened("dropped").write(data)
+    assert not fs.exists(f"{bucket}/dropped")
+    for name in fs.find(bucket):
+        with fs.open(name, f"r{mode}", compression=compression) as file:
+            assert file.read() == data
+
+
+@pytest.mark.parametrize("sources", [["hd/1", "sd/1"], ["hd", "sd"], ["done/1", "hd/1"]])
+def test_a_move_refuses_two_sources_with_one_destination(fs, bucket, sources):
+    before = {f"{bucket}/{folder}/1": folder.encode() for folder in ["done", "hd", "sd"]}
+    fs.pipe(before)
+    with pytest.raises(ValueError, match="both"):
+        fs.mv([f"{bucket}/{it}" for it in sources], f"{bucket}/done/", recursive=True)
+    assert fs.cat(fs.find(bucket)) == before
+
+
+def test_p4_g_a_version_has_its_own_size(fs, bucket):
+    path = f"{bucket}/a"
+    fs.pipe(path, b"0123456789")
+    version = fs.info(path)["version"]
+    for replace in [lambda: fs.pipe(path, b"new"), lambda: fs.rm(path)]:
+        replace()
+        with fs.open(path, version=version) as file:
+            assert (file.read(), file.details["version"]) == (b"0123456789", version)
+        assert fs.cat_file(path, -4, -1, version=version) == b"678"
+
+
+@pytest.mark.parametrize(
+    "search",
+    [
+        lambda fs, top: fs.glob(f"{top}/*/*"),
+        lambda fs, top: fs.du(top, maxdepth=2),
+        lambda fs, top: list(fs.walk(top)),
+    ],
+)
+def test_p4_a_a_folder_that_cannot_be_listed_is_not_an_empty_one(cluster, fs, bucket, search):
+    fs.pipe({f"{bucket}/{folder}/a": b"" for folder in ["early", "late"]})
+
+    class Unlucky(type(fs)):
+        """No gateway can be reached while it lists one of the folders."""
+
+        async def _ls(self, path, **options):
+            self.client = unreachable if path.endswith("late") else fs.client
+            try:
+                return await super()._ls(path, **options)
+            finally:
+                self.client = fs.client
+
+    config = cluster.folder / "unreachable.toml"
+    config.write_text(re.sub(r"127\.0\.0\.1:\d+", "127.0.0.1:1", cluster.config.read_text()))
+    unreachable = keelhaul.AsyncClient(config, timeout=0.1)
+    with pytest.raises(keelhaul.Unavailable):
+        search(Unlucky(skip_instance_cache=True), bucket)
+
+
+def test_p2_c_a_transaction_does_not_save_a_file_that_is_still_open(fs, bucket):
+    with pytest.raises(ValueError, match="closed"), fs.transaction:
+        file = fs.open(f"{bucket}/a", "w")
+        file.write("held back by the wrapper")
+    assert fs.ls(bucket) == []

@@ -162,3 +162,11 @@ def test_the_guide_runs(cluster, tmp_path):
     examples = re.findall("```python\n(.*?)```", guide, re.DOTALL)
     assert examples
     run(sys.executable, "-W", "error", "-c", "\n".join(examples), cwd=tmp_path)
+
+
+def test_a_download_does_not_keep_the_setuid_bit(client, bucket, tmp_path):
+    client.put(bucket, "a", b"anyone's program")
+    (path := tmp_path / "a").touch()
+    path.chmod(0o6750)
+    client.get_file(bucket, "a", path)
+    assert path.stat().st_mode & 0o7777 == 0o750

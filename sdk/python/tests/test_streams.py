@@ -1,12 +1,15 @@
 """Bodies as files, and every way in which an upload can be cut short."""
 
 import asyncio
+import contextlib
 import gzip
 import io
+import itertools
 import signal
 import subprocess
 import sys
 
+import fsspec
 import keelhaul
 import pytest
 from conftest import MIB, TIMEOUT_S, noise
@@ -57,6 +60,70 @@ def test_p2_c_an_exception_or_a_dropped_handle_aborts(client, old, wrap):
         raise ZeroDivisionError
     with pytest.warns(RuntimeWarning, match="aborted"):
         wrap(client.writer(*old))
+
+
+@contextlib.contextmanager
+def encoder():
+    """It shows only at its end that it has failed."""
+    yield
+    raise ZeroDivisionError
+
+
+def test_p2_c_an_exception_from_another_exit_in_a_stack_aborts(client, old):
+    def outputs():
+        yield io.TextIOWrapper(client.writer(*old))
+        yield contextlib.closing(client.writer(*old))
+        yield fsspec.open("kh://{}/{}".format(*old), "w")
+
+    async def stack_asynchronously(output):
+        async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(output)
+            stack.enter_context(encoder())
+
+    for output in outputs():
+        with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
+            stack.enter_context(output)
+            stack.enter_context(encoder())
+    for output in outputs():
+        with pytest.raises(ZeroDivisionError):
+            asyncio.run(stack_asynchronously(output))
+
+
+def test_a_stack_can_still_save(client, bucket):
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(io.TextIOWrapper(client.writer(bucket, "excused")))
+        stack.enter_context(contextlib.suppress(ZeroDivisionError))
+        stack.enter_context(encoder())
+    with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
+        stack.callback(lambda: client.writer(bucket, "report").close())
+        stack.enter_context(encoder())
+    assert [it.name for it in client.list(bucket)] == ["excused", "report"]
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(client, bucket):
+    """A signal's handler can raise on entering any Python function, and between its lines."""
+
+    def interrupt(*_):
+        if next(steps) == point:
+            raise KeyboardInterrupt
+        return interrupt
+
+    for point in itertools.count():
+        file, steps = io.TextIOWrapper(client.writer(bucket, str(point))), itertools.count()
+        file.write("head")
+        file.flush()
+        file.write("tail")
+        sys.settrace(interrupt)
+        try:
+            file.close()
+            break
+        except KeyboardInterrupt:
+            pass
+        finally:
+            sys.settrace(None)
+    assert point > 10 and {it.info.size for it in client.list(bucket)} == {8}
 
 
 def test_a_handler_can_still_save(client, bucket):

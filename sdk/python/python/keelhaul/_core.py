@@ -221,7 +221,8 @@ class Staged:
         """Puts it in place, durably. This waits for the disk."""
         with self.part.open("r+b") as file:
             if self.path.exists():
-                self.part.chmod(self.path.stat().st_mode)
+                # Not setuid or setgid: the new file may have another owner.
+                self.part.chmod(self.path.stat().st_mode & 0o777)
             # Or a power cut could leave an empty or partial file where a whole one was.
             os.fsync(file.fileno())
         self.part.replace(self.path)

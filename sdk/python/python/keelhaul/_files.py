@@ -1,15 +1,15 @@
 """Objects as blocking binary files."""
 
+import inspect
 import io
 import sys
 import warnings
-from types import TracebackType
-from typing import Any, TypeVar
+from collections.abc import Iterator
+from types import FrameType, TracebackType
+from typing import Any
 
 from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
-
-_T = TypeVar("_T")
 
 
 class _RawReader(io.RawIOBase):
@@ -100,7 +100,7 @@ class Writer(io.BufferedIOBase):
     def __init__(self, upload: _native.Upload):
         self._upload, self._gatherer, self._size = upload, _core.Gatherer(), 0
         self._failure: BaseException | None = None
-        self._handling_at_start = sys.exception()
+        self._under_way_at_start = list(_exceptions_under_way())
 
     def writable(self) -> bool:
         return True
@@ -108,21 +108,22 @@ class Writer(io.BufferedIOBase):
     def tell(self) -> int:
         return self._size
 
+    @_native.AbortsOnError
     def write(self, data: Buffer, /) -> int:
         if self.closed:
             raise ValueError("write to a closed upload")
         data = _core.frozen(data)
-        if piece := self._gatherer.add(data):
-            self._wait(self._upload.write(piece))
+        self._send(data)
         self._size += len(data)
         return len(data)
 
+    @_native.AbortsOnError
     def commit(self) -> Written:
         """Ends the body, and waits until the object is durable."""
         if self.written is None:
             if rest := self._gatherer.take():
-                self._wait(self._upload.write(rest))
-            self.written = _core.written(self._wait(self._upload.finish()))
+                self._upload.write(rest).wait()
+            self.written = _core.written(self._upload.finish().wait())
             self.abort()
         return self.written
 
@@ -136,17 +137,18 @@ class Writer(io.BufferedIOBase):
 
         `TextIOWrapper`, `GzipFile` and `finally` close a file whether or not all was written.
         """
-        if failure := self._failure:
-            self._failure = None
+        failure, self._failure = self._failure, None
+        if failure is not None and self.written is None:
             raise failure
         if self.closed:
             return
-        if (error := sys.exception()) and error is not self._handling_at_start:
-            self.abort()
-            error.add_note(
-                "An upload was closed meanwhile, and is aborted. commit() would save it."
-            )
-            raise error
+        for error in _exceptions_under_way():
+            if not any(error is earlier for earlier in self._under_way_at_start):
+                self.abort()
+                error.add_note(
+                    "An upload was closed meanwhile, and is aborted. commit() would save it."
+                )
+                raise error
         self._close_cleanly()
 
     def __exit__(
@@ -169,13 +171,29 @@ class Writer(io.BufferedIOBase):
         # A wrapper from `io` calls this when it is dropped, just before it closes us.
         self.__del__()
 
+    def _send(self, data: bytes) -> None:
+        if piece := self._gatherer.add(data):
+            self._upload.write(piece).wait()
+
     def _close_cleanly(self) -> None:
         self.commit()
 
-    def _wait(self, call: "_native.Call[_T]") -> _T:
-        try:
-            return call.wait()
-        except BaseException as failure:
-            self._failure = failure
-            self.abort()
-            raise
+
+def _exceptions_under_way() -> Iterator[BaseException]:
+    """The one that is being handled, and those that a `with` block on this stack is ending with.
+
+    An `ExitStack` catches what one exit raises, and only passes it to the next as an argument. A
+    wrapper ignores that and closes us, so the stack's own frame is the one place where it shows.
+    """
+    if (error := sys.exception()) is not None:
+        yield error
+    frame: FrameType | None = sys._getframe()
+    while frame is not None:
+        code = frame.f_code
+        if code.co_name in ("__exit__", "__aexit__"):
+            count = code.co_argcount + bool(code.co_flags & inspect.CO_VARARGS)
+            for name in code.co_varnames[:count]:
+                value = frame.f_locals.get(name)
+                values = value if type(value) is tuple else (value,)
+                yield from (it for it in values if isinstance(it, BaseException))
+        frame = frame.f_back

@@ -4,15 +4,19 @@ A folder exists while there are names under it. Nothing is cached, so no answer 
 """
 
 import errno
+import io
 import os
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 from fsspec import asyn
 from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile
 
 from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound, Writer
 from ._core import Options, create_folder
+from ._native import AbortsOnError
 
 
 class KeelhaulFileSystem(asyn.AsyncFileSystem):
@@ -46,13 +50,22 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         bucket, _, name = self._strip_protocol(path).lstrip("/").partition("/")
         return bucket, name
 
-    async def _info(self, path, **_):
+    async def _info(self, path, version=None, **_):
         bucket, name = self._split(path)
+        if version is not None:
+            return _describe(bucket, Entry(name, await self._head(bucket, name, version)))
         if name and (info := await self._object(bucket, name)):
             return _describe(bucket, Entry(name, info))
         if bucket and not await self._has_entries(bucket, name) and name:
             raise _missing(path)
         return _describe(bucket, Entry(name, None))
+
+    async def _head(self, bucket, name, version):
+        if version is None:
+            return await self.client.head(bucket, name)
+        # Only a get can name a version. Even an empty object has a last byte to ask for.
+        async with self.client.reader(bucket, name, start=-1, version=version) as reader:
+            return reader.info
 
     async def _has_entries(self, bucket, folder):
         async with aclosing(self.client.list(bucket, _inside(folder), page_size=1)) as entries:
@@ -82,6 +95,13 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             found = [_describe(it, Entry("", None)) for it in await self.client.list_buckets()]
         return found if detail else [info["name"] for info in found]
 
+    async def _walk(self, path, maxdepth=None, topdown=True, on_error="omit", **options):
+        """The base class takes any error for an empty folder, and comes back here for each one."""
+        if on_error == "omit":
+            on_error = _raise_unless_missing
+        async for folder in super()._walk(path, maxdepth, topdown, on_error, **options):
+            yield folder
+
     async def _find(self, path, maxdepth=None, withdirs=False, detail=False, **options):
         bucket, name = self._split(path)
         if maxdepth is not None or not bucket:
@@ -108,9 +128,9 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         bucket, name = self._split(path)
         start = start or 0
         if end is not None and (start < 0 or end < 0 or end <= start):
-            info = await self.client.head(bucket, name)
+            info = await self._head(bucket, name, version)
             start, end, _ = slice(start, end).indices(info.size)
-            version = version or info.version
+            version = info.version
             if end <= start:
                 return b""
         try:
@@ -164,12 +184,18 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         """The base class copies, and then removes all that `path1` matches: even the copies."""
         plan = []
         await self._copy(path1, path2, recursive=recursive, maxdepth=maxdepth, only_plan=plan)
-        plan = [(source, dest) for source, dest in plan if source[1] and source != dest]
+        plan = [(source, dest) for source, dest in dict.fromkeys(plan) if source[1]]
         found = await self._each(self._object(*source) for source, _ in plan)
         moves = [(*pair, info.version) for pair, info in zip(plan, found, strict=True) if info]
+        _expect_apart(("/".join(source), "/".join(dest)) for source, dest, _ in moves)
+        moves = [(source, dest, version) for source, dest, version in moves if source != dest]
         if {source for source, _, _ in moves} & {dest for _, dest, _ in moves}:
             raise ValueError(f"moving {path1} to {path2} would replace some of what is moved")
-        folders = [source for (source, _), info in zip(plan, found, strict=True) if not info]
+        folders = [
+            source
+            for (source, dest), info in zip(plan, found, strict=True)
+            if not info and source != dest
+        ]
         for bucket, name in folders:
             if not await self._has_entries(bucket, name):
                 raise _missing(f"{bucket}/{name}")
@@ -247,6 +273,16 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
     def modified(self, path):
         return self.info(path)["mtime"]
 
+    def open(
+        self, path, mode="rb", block_size=None, cache_options=None, compression=None, **options
+    ):
+        # The base class comes back here for the binary file under a text one.
+        if "r" in mode or "b" not in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        compression = get_compression(self._strip_protocol(path), compression)
+        file = super().open(path, mode, block_size, cache_options, **options)
+        return _CompressingWriter(file, compr[compression]) if compression else file
+
     def _open(self, path, mode="rb", block_size=None, autocommit=True, **options):
         if mode == "rb":
             return _File(self, path, mode, block_size or "default", **options)
@@ -264,11 +300,10 @@ class _File(AbstractBufferedFile):
     """Reads every range from the version that was there when it was opened."""
 
     def __init__(self, fs, path, mode, block_size, version=None, size=None, **options):
-        if version is None:
-            self.details = fs.info(path)
-            if self.details["type"] != "file":
-                raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
-            version, size = self.details["version"], self.details["size"]
+        self.details = fs.info(path, version=version)
+        if self.details["type"] != "file":
+            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+        version, size = self.details["version"], self.details["size"]
         # The base class keeps `version` among the options that a pickled file is reopened with.
         super().__init__(fs, path, mode, block_size, version=version, size=size, **options)
 
@@ -280,14 +315,50 @@ class _DeferredWriter(Writer):
     """In a transaction, which commits or discards it later."""
 
     discard = Writer.abort
-    _is_complete = False
 
-    @property
-    def closed(self):
-        return self._is_complete or super().closed
+    @AbortsOnError
+    def commit(self):
+        # A wrapper that is still open may hold the last bytes.
+        if not self.closed:
+            raise ValueError("a file must be closed before its transaction is committed")
+        return super().commit()
 
     def _close_cleanly(self):
-        self._is_complete = True
+        io.BufferedIOBase.close(self)
+
+
+class _CompressingWriter(Writer):
+    """A codec and the upload under it, as one file. Most codecs leave open what they write to."""
+
+    def __init__(self, file, codec):
+        super().__init__(file._upload)
+        self._file, self._codec = file, None
+        self._codec = codec(file, mode="w")
+
+    def abort(self):
+        self._file.abort()
+        super().abort()
+        # Or else it would try to write its trailer when it is collected.
+        with suppress(Exception):
+            self._codec.close()
+
+    def _send(self, data):
+        self._codec.write(data)
+
+    @AbortsOnError
+    def commit(self):
+        self._codec.close()
+        self.written = self._file.commit()
+        self.abort()
+        return self.written
+
+    @AbortsOnError
+    def _close_cleanly(self):
+        self._codec.close()
+        self._file.close()
+        # In a transaction, the upload has yet to be committed.
+        self.written = self._file.written
+        io.BufferedIOBase.close(self)
 
 
 def _describe(bucket, entry):
@@ -298,12 +369,25 @@ def _describe(bucket, entry):
     return {"name": name, "size": info.size, "type": "file"} | details
 
 
+def _expect_apart(pairs):
+    """From a list of sources, fsspec takes every file of every tree straight into one folder."""
+    sources = {}
+    for source, dest in pairs:
+        if (other := sources.setdefault(dest, source)) != source:
+            raise ValueError(f"{other} and {source} would both become {dest}")
+
+
 def _inside(folder):
     return f"{folder}/" if folder else ""
 
 
 def _missing(path):
     return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+
+
+def _raise_unless_missing(error):
+    if not isinstance(error, FileNotFoundError):
+        raise error
 
 
 def _writing(if_absent, options):

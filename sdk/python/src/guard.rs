@@ -1,0 +1,53 @@
+//! Aborts an upload when a method of its writer ends with an exception.
+//!
+//! A signal's handler can raise as a Python function is entered, before any `try`. If that is the
+//! `write` of a wrapper's last flush, the wrapper sets the exception aside and closes the writer all
+//! the same, which would save all but those bytes. Only code that is not Python sees every exception.
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyTuple, PyType};
+
+/// A decorator for the methods of `Writer`.
+#[pyclass(frozen, module = "keelhaul._native")]
+pub(crate) struct AbortsOnError(Py<PyAny>);
+
+#[pymethods]
+impl AbortsOnError {
+    #[new]
+    fn new(method: Py<PyAny>) -> Self {
+        Self(method)
+    }
+
+    /// Binds it to a writer, as a function would be.
+    fn __get__<'py>(
+        this: Bound<'py, Self>,
+        writer: Option<Bound<'py, PyAny>>,
+        _class: Option<Bound<'py, PyAny>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        static METHOD: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        match writer {
+            Some(writer) => METHOD.import(this.py(), "types", "MethodType")?.call1((this, writer)),
+            None => Ok(this.into_any()),
+        }
+    }
+
+    #[pyo3(signature = (*arguments, **keywords))]
+    fn __call__<'py>(
+        &self,
+        arguments: &Bound<'py, PyTuple>,
+        keywords: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let py = arguments.py();
+        self.0.bind(py).call(arguments, keywords).or_else(|error| {
+            let writer = arguments.get_item(0)?;
+            if writer.getattr("_failure")?.is_none() {
+                writer.setattr("_failure", error.value(py))?;
+            }
+            // This runs no Python code, so a second signal cannot keep it from happening.
+            writer.getattr("_upload")?.call_method0("close")?;
+            writer.call_method0("abort")?;
+            Err(error)
+        })
+    }
+}
