@@ -279,6 +279,8 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 
 ### In gateways and the S3 front
 
+- [A stranger at a metrics port could take all of a node's memory](bug-abandoned-scrapes-fill-memory.md)
+
 ### In the clients and commands
 
 - [A delete that was reported as a definite failure took effect later](bug-delete-reported-as-failed-takes-effect.md)

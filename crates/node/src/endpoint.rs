@@ -28,32 +28,70 @@ pub(crate) struct EndpointState {
 
 /// Serves until it is dropped.
 pub(crate) async fn serve(listener: TcpListener, endpoint_state: Arc<EndpointState>) {
+    let turn = Arc::new(tokio::sync::Mutex::new(()));
     let answer = move |request: http::Request, permit: Arc<keelhaul_mux::Permit>| {
-        let endpoint_state = endpoint_state.clone();
+        let (endpoint_state, turn) = (endpoint_state.clone(), turn.clone());
         async move {
-            // Some metrics are worked out when they are asked for, which must not hold up any stream.
-            let page = move || endpoint_state.page(request.uri().path());
-            let page = permit.protect(tokio::task::spawn_blocking(page)).await;
-            page.unwrap_or_else(|_| response(StatusCode::INTERNAL_SERVER_ERROR, TEXT, "failed\n"))
+            match request.uri().path() {
+                "/metrics" => permit.protect(endpoint_state.metrics(turn)).await,
+                "/healthz" => response(StatusCode::OK, TEXT, "alive\n"),
+                "/readyz" if endpoint_state.ready.get() == 1 => {
+                    response(StatusCode::OK, TEXT, "ready\n")
+                }
+                "/readyz" => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, "not ready\n"),
+                _ => response(StatusCode::NOT_FOUND, TEXT, "try /metrics, /healthz or /readyz\n"),
+            }
         }
     };
     http::serve(listener, CONNECTION_LIFETIME, answer).await;
 }
 
 impl EndpointState {
-    fn page(&self, path: &str) -> Response {
-        match path {
-            "/metrics" => {
-                let mut text = String::new();
-                match prometheus_client::encoding::text::encode(&mut text, &self.registry.lock()) {
-                    Ok(()) => response(StatusCode::OK, OPEN_METRICS, text),
-                    Err(_) => response(StatusCode::INTERNAL_SERVER_ERROR, TEXT, "bad metric\n"),
-                }
-            }
-            "/healthz" => response(StatusCode::OK, TEXT, "alive\n"),
-            "/readyz" if self.ready.get() == 1 => response(StatusCode::OK, TEXT, "ready\n"),
-            "/readyz" => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, "not ready\n"),
-            _ => response(StatusCode::NOT_FOUND, TEXT, "try /metrics, /healthz or /readyz\n"),
+    /// Some metrics are worked out when they are asked for, which must not hold up any stream. A
+    /// blocking job cannot be cancelled, so it keeps the `turn` itself. Scrapes whose peers hang up
+    /// then leave one job behind at most.
+    async fn metrics(self: Arc<Self>, turn: Arc<tokio::sync::Mutex<()>>) -> Response {
+        let turn = turn.lock_owned().await;
+        let encode = move || {
+            let (_turn, mut text) = (turn, String::new());
+            prometheus_client::encoding::text::encode(&mut text, &self.registry.lock())
+                .map(|()| text)
+        };
+        match tokio::task::spawn_blocking(encode).await {
+            Ok(Ok(text)) => response(StatusCode::OK, OPEN_METRICS, text),
+            _ => response(StatusCode::INTERNAL_SERVER_ERROR, TEXT, "bad metric\n"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{Ipv4Addr, TcpStream};
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[test]
+    fn s_8_abandoned_scrapes_leave_no_work_behind() {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime =
+            runtime.worker_threads(1).max_blocking_threads(2).enable_all().build().unwrap();
+        let _context = runtime.enter();
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into(), 128).unwrap();
+        let (address, state) = (listener.local_addr().unwrap(), Arc::<EndpointState>::default());
+        runtime.spawn(serve(listener, state.clone()));
+        let is_alive = || http::get(address, "/healthz", Duration::from_secs(60)).is_ok();
+
+        // No scrape can end while this is held, so each job that is left behind keeps a thread.
+        let _registry = state.registry.lock();
+        for _ in 0..20 {
+            let mut stranger = TcpStream::connect(address).unwrap();
+            stranger.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+            assert!(is_alive(), "/healthz waits behind the scrapes");
+        }
+        let other_work = timeout(Duration::from_secs(60), tokio::task::spawn_blocking(|| ()));
+        assert!(runtime.block_on(other_work).is_ok(), "the scrapes have taken every thread");
     }
 }
