@@ -280,6 +280,7 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 ### In gateways and the S3 front
 
 - [A stranger at a metrics port could take all of a node's memory](bug-abandoned-scrapes-fill-memory.md)
+- [Puts that stalled inside a block stopped every other request](bug-stalled-puts-stop-the-front.md)
 
 ### In the clients and commands
 

@@ -227,7 +227,7 @@ impl<S: Source> Body<S> {
             // keep pages from the streams that would free one.
             let lease =
                 self.try_lease(ready, OPENING_BLOCKS.saturating_sub(opening.body.len() as u32));
-            if ready > 0 && lease.is_none() && !self.reader.has_room() {
+            if lease.is_none() && self.reader.needs_page(ready) {
                 break;
             }
             opening.body.extend(self.read(ready, lease).await?);

@@ -9,14 +9,15 @@ pub(super) struct Reader<S> {
     source: S,
     /// Of the next byte to read.
     offset: u64,
-    /// The bytes just before `offset`, while they fall short of a block.
-    partial: Option<Page>,
+    /// The bytes just before `offset`, while they fall short of a block. They are not kept in a page,
+    /// because no checkpoint could free it, and sources that stall would come to have all the pages.
+    partial: Vec<u8>,
     has_ended: bool,
 }
 
 impl<S: Source> Reader<S> {
     pub(super) fn new(source: S) -> Self {
-        Self { source, offset: 0, partial: None, has_ended: false }
+        Self { source, offset: 0, partial: Vec::new(), has_ended: false }
     }
 
     pub(super) fn tag(&self) -> Option<Tag> {
@@ -26,7 +27,7 @@ impl<S: Source> Reader<S> {
     /// Only for a source that is replayable.
     pub(super) fn seek(&mut self, offset: u64) {
         self.offset = offset;
-        self.partial = None;
+        self.partial = Vec::new();
         self.has_ended = false;
     }
 
@@ -62,22 +63,18 @@ impl<S: Source> Reader<S> {
 
     /// Whether `ready` more bytes would fill a block.
     pub(super) fn fills_block(&self, ready: u64) -> bool {
-        ready >= (BLOCK_SIZE - self.partial_len()) as u64
+        ready >= (BLOCK_SIZE - self.partial.len()) as u64
     }
 
-    /// How many new pages it takes to read `ready` more bytes, into `max_blocks` blocks at most.
+    /// How many pages it takes to read `ready` more bytes, into `max_blocks` blocks at most.
     pub(super) fn pages_needed(&self, ready: u64, max_blocks: u32) -> u32 {
-        let blocks = ready.saturating_add(self.partial_len() as u64).div_ceil(BLOCK_SIZE as u64);
-        (blocks.min(max_blocks.into()) as u32).saturating_sub(self.has_room().into())
+        let blocks = ready.saturating_add(self.partial.len() as u64).div_ceil(BLOCK_SIZE as u64);
+        blocks.min(max_blocks.into()) as u32
     }
 
-    /// Whether it can read some bytes with no new page.
-    pub(super) fn has_room(&self) -> bool {
-        self.partial.is_some()
-    }
-
-    fn partial_len(&self) -> usize {
-        self.partial.as_ref().map_or(0, |page| page.len())
+    /// Whether there is anything left to read, if `ready` is what the source has.
+    pub(super) fn needs_page(&self, ready: u64) -> bool {
+        self.pages_needed(ready, 1) > 0
     }
 
     /// Reads as many of the `ready` bytes as fit in `lease`, and returns the pages that are
@@ -85,16 +82,18 @@ impl<S: Source> Reader<S> {
     ///
     /// It must not be cancelled, or bytes that cannot be read again would be lost.
     pub(super) async fn read(&mut self, ready: u64, mut lease: Option<Lease>) -> Result<Vec<Page>> {
-        let mut pages = Vec::from_iter(self.partial.take());
+        let mut pages = Vec::from_iter(std::iter::from_fn(|| lease.as_mut()?.page()));
+        if let Some(first) = pages.first_mut() {
+            first.extend(&std::mem::take(&mut self.partial));
+        }
         if ready == 0 {
             return Ok(pages);
         }
-        pages.extend(std::iter::from_fn(|| lease.as_mut()?.page()));
         let pages = self.source.fill(self.offset, Pages::new(pages, ready)).await;
         let pages = pages.map_err(Error::source_failed)?;
         self.offset += pages.len() as u64;
         let mut pages = pages.into_filled();
-        self.partial = pages.pop_if(|page| !page.is_full());
+        self.partial = pages.pop_if(|page| !page.is_full()).map_or_else(Vec::new, |it| it.to_vec());
         Ok(pages)
     }
 }

@@ -222,7 +222,7 @@ impl<'a, S: Source> Sender<'a, S> {
     async fn lease(&mut self, ready: u64, max_blocks: u32) -> Result<Option<Lease>, Fault> {
         loop {
             let lease = self.body.try_lease(ready, max_blocks);
-            if lease.is_some() || ready == 0 || self.body.reader.has_room() {
+            if lease.is_some() || !self.body.reader.needs_page(ready) {
                 return Ok(lease);
             }
             // A stripe is cut short only if nothing else that this upload holds can be freed.
