@@ -281,6 +281,19 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 
 - [A stranger at a metrics port could take all of a node's memory](bug-abandoned-scrapes-fill-memory.md)
 - [Puts that stalled inside a block stopped every other request](bug-stalled-puts-stop-the-front.md)
+- [A condition on a multipart upload was ignored](bug-condition-on-multipart-upload-ignored.md)
+- [Over HTTPS, ffmpeg lost segments and exited with 0](bug-ffmpeg-over-https-loses-segments.md)
+- [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bug-lifecycle-days-and-prefix-misread.md)
+- [A stranger could make the S3 front hold gigabytes](bug-stranger-exhausts-front-memory.md)
+- [One forged S3 request allocated over a gigabyte](bug-repeated-signed-header-takes-a-gigabyte.md)
+- [Honest chunked uploads deadlocked in the S3 front](bug-honest-chunked-uploads-deadlock.md)
+- [A forged signature took the S3 front's shared memory](bug-forged-signature-takes-shared-memory.md)
+- [A body that failed its digest was saved](bug-payload-hash-not-checked.md)
+- [An S3 request that was refused had taken effect](bug-refused-request-takes-effect.md)
+- [A policy with CR LF came back as text that was not JSON](bug-policy-with-crlf-comes-back-corrupt.md)
+- [A stolen owner's token outlived its revocation, through S3](bug-stolen-token-outlives-revocation-through-s3.md)
+- [`presign --revoke` succeeded, and the URL still worked](bug-revoke-succeeds-and-url-lives.md)
+- [An `Idempotency-Key` was unknown at another front](bug-idempotency-key-unknown-at-another-front.md)
 
 ### In the clients and commands
 

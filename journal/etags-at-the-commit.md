@@ -19,7 +19,7 @@ refused as a different request.
 showed what it leaves to us:
 
 - It holds a whole `aws-chunked` chunk, of up to 4 GiB, and a whole POST form, before the signature
-  is known to be good for it. `crates/s3/src/body_limit.rs` bounds what it may take from a
+  is known to be good for it. `crates/s3/src/intake.rs` bounds what it may take from a
   connection.
 - It accepts `x-amz-` headers that were not signed. A presigned PUT plus `x-amz-copy-source` would
   have read any object.

@@ -62,5 +62,4 @@ plain HTTP. A stalled client cost 134, 132 and 138 KiB with its sockets. A small
 1.64 and 1.46 ms alone, and 1.54, 1.60 and 1.50 ms beside the 4,000. HTTPS has not been measured.
 
 **Not measured:** HTTPS, where rustls may hold 32 KiB more for each client. **Not bounded so
-tightly:** a client that stalls inside one `aws-chunked` chunk holds that chunk for up to 20 s, and
-one that sends or reads very slowly keeps its pages until the budget runs short.
+tightly:** a client that sends or reads very slowly keeps its pages until the budget runs short.

@@ -8,6 +8,7 @@ import json
 import os
 import random
 import shutil
+import socket
 import subprocess
 import tempfile
 import unittest
@@ -88,6 +89,10 @@ class Front:
             config=Config(**settings),
             verify=False,
         )
+
+    def memory(self, measure: str = "RssAnon") -> int:
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        return int(status.split(f"{measure}:")[1].split()[0]) * 1024
 
     def stop(self):
         self.process.kill()
@@ -181,6 +186,23 @@ class RawCase(Case):
         return self.tool(
             "keelhaul", "presign", f"kh://{self.bucket}/{name}", "--method", method
         ).strip()
+
+    def use_front(self, *options):
+        """Gives the test a front of its own."""
+        self.front = Front(*options)
+        self.addCleanup(self.front.stop)
+        self.s3 = self.front.client()
+
+    def start(self, url: str, method: str, headers: str = "") -> socket.socket:
+        """A connection on which a request's head has been sent."""
+        parts = urllib.parse.urlsplit(url)
+        connection = socket.create_connection((parts.hostname, parts.port), TIMEOUT_S)
+        self.addCleanup(connection.close)
+        head = (
+            f"{method} {parts.path}?{parts.query} HTTP/1.1\r\nHost: {parts.netloc}\r\n{headers}\r\n"
+        )
+        connection.sendall(head.encode())
+        return connection
 
     def sign(
         self, method, target, headers=None, payload="UNSIGNED-PAYLOAD", region="us-east-1"

@@ -141,6 +141,11 @@ class Lifecycle(RawCase):
         self.assert_error(self.signed("PUT", "?lifecycle", in_cdata), 501, "NotImplemented")
         bare = document("<Filter>tmp/</Filter>")
         self.assert_error(self.signed("PUT", "?lifecycle", bare), 400, "MalformedXML")
+        for narrowing in ['<Filter Prefix="tmp/"/>', "<Filter><Prefix/>tmp/</Filter>", "tmp/", ""]:
+            answer = self.signed("PUT", "?lifecycle", document(narrowing))
+            self.assert_error(answer, 400, "MalformedXML")
+        astray = document("<Filter/>").replace(b"<Rule>", b"<Prefix>tmp/</Prefix><Rule>")
+        self.assert_error(self.signed("PUT", "?lifecycle", astray), 501, "NotImplemented")
         sound = document("<Filter>\n <Prefix>tmp/</Prefix>\n</Filter>")
         digest = {"Content-MD5": base64.b64encode(hashlib.md5(sound).digest()).decode()}
         damaged = sound.replace(b"tmp/", b"t")
@@ -148,6 +153,12 @@ class Lifecycle(RawCase):
         self.assertEqual(self.expiring(), [])
         self.assertEqual(self.signed("PUT", "?lifecycle", sound, digest)[0], 200)
         self.assertEqual(self.expiring(), ["tmp"])
+
+    def test_no_number_of_days_is_read_as_smaller_than_it_was_written(self):
+        for days in ["1,825", "7 years", "1&#44;825", "1<!-- -->e3"]:
+            rule = f"<Status>Enabled</Status><Filter/><Expiration><Days>{days}</Days></Expiration>"
+            xml = f"<LifecycleConfiguration><Rule>{rule}</Rule></LifecycleConfiguration>"
+            self.assert_error(self.signed("PUT", "?lifecycle", xml.encode()), 400, "MalformedXML")
 
     def test_a_rule_is_refused_if_its_filter_would_be_lost(self):
         for narrower in [

@@ -2,10 +2,22 @@
 
 import base64
 import socket
+import ssl
 import time
 import urllib.parse
 
-from .harness import TIMEOUT_S, Front, RawCase, exchange, fetch, needs_ffmpeg, noise, run
+from .harness import (
+    TIMEOUT_S,
+    Front,
+    RawCase,
+    cluster,
+    exchange,
+    fetch,
+    key_entry,
+    needs_ffmpeg,
+    noise,
+    run,
+)
 
 
 class PrefixCase(RawCase):
@@ -69,6 +81,46 @@ class Use(PrefixCase):
                 self.assertLess(time.monotonic(), deadline, f"{folder}: {self.names(folder)}")
             count = ["-count_frames", "-show_entries", "stream=nb_read_frames", "-of", "csv=p=0"]
             self.assertIn("300", run("ffprobe", "-v", "error", *count, playlist))
+
+    def use_front_with_tls(self):
+        node = next(cluster().rglob("gateway-0/node.pem")).parent
+        self.front = Front("--tls-certificate", node / "node.pem", "--tls-key", node / "node.key")
+        self.addCleanup(self.front.stop)
+
+    @needs_ffmpeg
+    def test_ffmpeg_loses_no_segment_over_https(self):
+        self.use_front_with_tls()
+        source = ["-f", "lavfi", "-i", "testsrc2=duration=5:size=640x480:rate=10"]
+        self.tool(
+            "ffmpeg",
+            "-v",
+            "error",
+            *source,
+            "-c:v",
+            "mpeg2video",
+            "-q:v",
+            "1",
+            "-g",
+            "1",
+            "master.ts",
+        )
+        hls = ["-c", "copy", "-f", "hls", "-hls_time", "1", "-hls_list_size", "0", "-method", "PUT"]
+        url, streams = self.prefix_url("", "PUT"), 20
+        for stream in range(streams):
+            self.tool("ffmpeg", "-v", "error", "-i", "master.ts", *hls, f"{url}{stream}/index.m3u8")
+        deadline = time.monotonic() + 60
+        while (saved := len(self.names())) < streams * 6:
+            self.assertLess(time.monotonic(), deadline, f"{saved} files of {streams * 6}")
+            time.sleep(0.1)
+
+    def test_nothing_follows_a_handshake_that_could_reset_a_client_that_has_closed(self):
+        self.use_front_with_tls()
+        context, url = ssl.create_default_context(), urllib.parse.urlsplit(self.front.endpoint)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        with context.wrap_socket(socket.create_connection((url.hostname, url.port))) as client:
+            client.sendall(b"GET / HTTP/1.1\r\n\r\n")
+            self.assertEqual(client.recv(12), b"HTTP/1.1 403")
+            self.assertFalse(client.session.has_ticket)
 
 
 class Attacks(PrefixCase):
@@ -162,6 +214,20 @@ class Attacks(PrefixCase):
             self.assert_denied("GET", url)
             self.assert_denied("PUT", url)
         self.assertEqual(fetch("GET", spared + "own")[0], 200)
+
+    def test_it_is_revoked_in_the_bucket_of_its_own_tenant_or_not_at_all(self):
+        (self.folder / "keys.toml").write_text(
+            key_entry("guest", "--tenant=revoker", "--grant=all:*")
+        )
+        self.front = Front("--keys", self.folder / "keys.toml")
+        self.addCleanup(self.front.stop)
+        self.front.client().create_bucket(Bucket=self.bucket)
+        url = self.prefix_url("", "PUT", "--keys=keys.toml")
+        self.assertEqual(fetch("PUT", url + "a", b"x")[0], 200)
+        self.tool("keelhaul", "presign", "--revoke", url, "--keys=keys.toml")
+        self.assert_denied("PUT", url + "a")
+        with self.assertRaisesRegex(AssertionError, "not among the keys"):
+            self.tool("keelhaul", "presign", "--revoke", url)
 
     def test_a_put_that_was_held_open_saves_nothing_once_it_is_revoked(self):
         url = urllib.parse.urlsplit(self.all + "own")

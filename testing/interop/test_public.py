@@ -141,6 +141,11 @@ class Attacks(PublicCase):
             self.assertEqual(answer.status, 200)
             self.assertIsNone(answer.headers["Access-Control-Allow-Origin"], claim)
 
+    def test_a_policy_comes_back_as_it_was_put(self):
+        policy = '{\r\n "Statement": []\r\n}'
+        self.s3.put_bucket_policy(Bucket=self.bucket, Policy=policy)
+        self.assertEqual(self.s3.get_bucket_policy(Bucket=self.bucket)["Policy"], policy)
+
     def test_a_later_bucket_of_the_same_name_is_private(self):
         self.publish()
         self.tool("aws", "s3", "rm", "--recursive", f"s3://{self.bucket}")

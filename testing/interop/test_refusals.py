@@ -68,6 +68,86 @@ class Refusals(RawCase):
         zipped = {"Transfer-Encoding": "gzip, chunked"}
         self.assert_refused(fetch("PUT", self.url("a", "PUT"), b"1\r\nx\r\n0\r\n\r\n", zipped))
 
+    def test_a_condition_is_refused_wherever_it_would_be_ignored_or_misread(self):
+        upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]
+        other, own = {"If-Match": '"other"'}, self.s3.head_object(**self.at("a"))["ETag"]
+        doom = b"<Delete><Object><Key>a</Key></Object></Delete>"
+        for method, target, body, headers in [
+            ("POST", "?delete", doom, other),
+            ("PUT", "/a?tagging", b"<Tagging><TagSet/></Tagging>", other),
+            ("PUT", f"/a?partNumber=1&uploadId={upload}", b"new", other),
+            ("PUT", "/a", b"new", {"If-Match": f"W/{own}"}),
+            ("PUT", "/a", b"new", {"x-amz-if-match-size": "9"}),
+            ("PUT", "/a?content-range=1", b"new", {}),
+            ("PUT", "/a", b"", self.copy | {"x-amz-copy-source-if-match": ""}),
+            ("DELETE", "/a", b"", {"x-amz-if-match-size": "3,000"}),
+        ]:
+            with self.subTest(method=method, target=target, headers=headers):
+                self.put("a", b"old")
+                self.assert_refused(self.signed(method, target, body, headers))
+
+    def completion(self, upload: str) -> bytes:
+        """Puts a small part, and gives the XML that completes `upload` with it."""
+        part = self.s3.upload_part(**self.at("a"), UploadId=upload, PartNumber=1, Body=b"new")
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{part['ETag']}</ETag></Part>"
+        return f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+
+    def test_a_condition_that_begins_an_upload_is_tested_when_it_completes(self):
+        own = self.s3.head_object(**self.at("a"))["ETag"]
+        for headers, status in [
+            ({"If-None-Match": "*"}, 412),
+            ({"If-Match": '"other"'}, 412),
+            ({"If-Match": own}, 200),
+        ]:
+            self.assert_holds("a", b"old")
+            begun = ElementTree.fromstring(self.signed("POST", "/a?uploads", b"", headers)[1])
+            upload = begun.findtext("{*}UploadId")
+            listed = self.s3.list_multipart_uploads(Bucket=self.bucket)["Uploads"]
+            self.assertIn(upload, [it["UploadId"] for it in listed])
+            parts = self.completion(upload)
+            for _ in range(2):
+                self.assertEqual(self.signed("POST", f"/a?uploadId={upload}", parts)[0], status)
+        self.assert_holds("a", b"new")
+
+    def test_nothing_in_a_document_is_passed_over(self):
+        upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]
+        parts, end = self.completion(upload), b"</CompleteMultipartUpload>"
+        allow = '"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject"'
+        allow += f', "Resource": "arn:aws:s3:::{self.bucket}/*"'
+        for method, target, body in [
+            ("POST", f"/a?uploadId={upload}", parts.replace(end, b"<part>2</part>" + end)),
+            ("POST", "?delete", b"<Delete><Object><Key>a</Key></Object><ETag>0</ETag></Delete>"),
+            ("POST", "?delete", b"<Delete><Object><Key>a</Key><Size>3,0</Size></Object></Delete>"),
+            ("PUT", "?policy", f'{{"Statement": {{"Effect": "Deny", {allow}}}}}'.encode()),
+            ("PUT", "?policy", f'{{"Statement": {{{allow}}}, "Condition": {{}}}}'.encode()),
+        ]:
+            with self.subTest(body=body):
+                self.put("a", b"old")
+                self.assert_refused(self.signed(method, target, body))
+
+    def test_p2_c_every_digest_is_checked_however_the_request_is_signed(self):
+        sha256 = {"x-amz-content-sha256": hashlib.sha256(b"other").hexdigest()}
+        md5 = {"Content-MD5": b64(hashlib.md5(b"other"))}
+        by_prefix = ["presign", f"kh://{self.bucket}", "--prefix", "--method=PUT"]
+        url = self.tool("keelhaul", *by_prefix).strip()
+        self.assert_error(fetch("PUT", url + "a", b"new", sha256), 400, "XAmzContentSHA256Mismatch")
+        request = AWSRequest("PUT", f"{self.front.endpoint}/{self.bucket}/a", sha256)
+        self.sign_as_version_2(request)
+        self.assert_refused(fetch("PUT", request.url, b"new", dict(request.headers)))
+        self.assert_refused(fetch("PUT", self.presigned(f"/a?Content-MD5={'A' * 22}=="), b"new"))
+        upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]
+        self.assert_refused(
+            self.signed("POST", f"/a?uploadId={upload}", self.completion(upload), md5)
+        )
+        self.assert_refused(self.signed("PUT", "?policy", b'{"Statement": []}', md5))
+
+    def test_p2_a_bucket_that_could_not_be_published_is_not_made(self):
+        maker = self.front_with_grants("manage,write:*").client(("key-0", "secret"))
+        with self.refused(403, "AccessDenied"):
+            maker.create_bucket(Bucket=f"{self.bucket}-public", ACL="public-read")
+        with self.refused(404, "NoSuchBucket"):
+            self.s3.list_objects_v2(Bucket=f"{self.bucket}-public")
+
     def test_a_name_in_cdata_is_not_taken_for_a_shorter_one(self):
         doom = b"<Delete><Object><Key>a<![CDATA[&b]]></Key></Object></Delete>"
         self.assert_refused(self.signed("POST", "?delete", doom))
@@ -139,6 +219,11 @@ class Refusals(RawCase):
             {"Content-MD5": b64(hashlib.md5(b"other"))},
             {"x-amz-object-lock-legal-hold": "ON"},
             {"x-amz-write-offset-bytes": "3"},
+            {"success_action_redirect": ""},
+            {"redirect": "/done"},
+            {"x-amz-checksum-sha512": "AAAA"},
+            {"Idempotency-Key": "job"},
+            {"acl": "public-read"},
         ]:
             with self.subTest(fields=fields):
                 self.put("a", b"old")

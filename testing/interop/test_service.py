@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 import unittest
 import urllib.parse
 
@@ -83,7 +84,13 @@ class Service(RawCase):
             for step in ["begin", "switch", "finish"]:
                 run("keelhaul", "rotate", kind, folder, step)
         run("keelhaul", "cluster", "down", folder)
-        run("keelhaul", "cluster", "up", folder, "--detach")
+        former, environment = (
+            environment,
+            exported(run("keelhaul", "cluster", "up", folder, "--detach")),
+        )
+        # Whoever has the owner's former token can work out the pair that went with it.
+        with self.assertRaisesRegex(AssertionError, "InvalidAccessKeyId"):
+            self.tool("aws", "s3", "ls", env=former)
         self.assertEqual(self.tool("aws", "s3", "cp", "s3://videos/a", "-", env=environment), "x")
         self.assertEqual(fetch("GET", environment["AWS_ENDPOINT_URL"] + "/videos/a"), (200, b"x"))
         self.assertNotIn(environment["AWS_SECRET_ACCESS_KEY"], (home / "log").read_text())
@@ -93,6 +100,41 @@ class Service(RawCase):
         os.kill(gateway["pid"], signal.SIGKILL)
         ready = front["metrics"].replace("metrics", "readyz")
         eventually(lambda: fetch("GET", ready)[0] == 503, "it is not ready with no gateway")
+
+    def own_cluster(self) -> dict:
+        """The environment for a new cluster and its front, whose keys the test's requests now have."""
+        folder = self.folder / "cluster"
+        self.addCleanup(run, "keelhaul", "cluster", "down", folder)
+        shape = ["--gateways=1", "--storage=3", "--s3", "--detach"]
+        environment = exported(run("keelhaul", "cluster", "up", folder, *shape))
+        config = tomllib.loads((folder / "client.toml").read_text())
+        (folder / "other.toml").write_text(
+            'label = "other"\n' + (folder / "client.toml").read_text()
+        )
+        self.use_front("--config", folder / "other.toml")
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.front.endpoint = environment["AWS_ENDPOINT_URL"]
+        return environment | {"TOKEN": config["token"]}
+
+    def test_the_owners_pair_of_keys_is_revoked_with_its_token(self):
+        environment = self.own_cluster()
+        self.assertEqual(self.signed("PUT", "/a", b"A")[0], 200)
+        operator = run(
+            "keelhaul", "token", self.folder / "cluster", "--admin", "--subject=operator"
+        )
+        config = self.folder / "cluster" / "client.toml"
+        config.write_text(config.read_text().replace(environment["TOKEN"], operator.strip()))
+        run("keelhaul", "admin", "revoke", environment["TOKEN"], env=environment)
+        eventually(lambda: self.signed("GET", "/a")[0] == 403, "the pair is refused")
+
+    def test_p3_a_a_key_is_known_at_a_front_with_another_config(self):
+        self.own_cluster()
+        key = {"Idempotency-Key": "job"}
+        self.assertEqual(self.signed("PUT", "/a", b"A", key)[0], 200)
+        self.put("a", b"B")
+        self.front.endpoint = self.s3.meta.endpoint_url
+        self.assertEqual(self.signed("PUT", "/a", b"A", key)[0], 200)
+        self.assert_holds("a", b"B")
 
     def test_one_process_serves_s3_too(self):
         command = ["keelhaul", "serve", self.folder / "store", "--s3=127.0.0.1:0"]

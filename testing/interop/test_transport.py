@@ -2,26 +2,14 @@
 
 import base64
 import socket
-import urllib.parse
 import warnings
 import zlib
 from pathlib import Path
 
-from .harness import MIB, TIMEOUT_S, Front, RawCase, cluster, fetch, noise
+from .harness import MIB, Front, RawCase, cluster, fetch, noise
 
 
 class Transport(RawCase):
-    def start(self, url: str, method: str, headers: str = "") -> socket.socket:
-        """A connection on which a request's head has been sent."""
-        parts = urllib.parse.urlsplit(url)
-        connection = socket.create_connection((parts.hostname, parts.port), TIMEOUT_S)
-        self.addCleanup(connection.close)
-        head = (
-            f"{method} {parts.path}?{parts.query} HTTP/1.1\r\nHost: {parts.netloc}\r\n{headers}\r\n"
-        )
-        connection.sendall(head.encode())
-        return connection
-
     def test_a_form_may_be_cut_anywhere(self):
         # Wherever a read ends in this, it ends in what may be the start of a boundary.
         body, form = b"\r" * (4 * MIB), self.s3.generate_presigned_post(self.bucket, "form")
@@ -223,7 +211,7 @@ class Transport(RawCase):
 
         status = Path(f"/proc/{self.front.process.pid}/status").read_text()
         self.assertLess(int(status.split("RssAnon:")[1].split()[0]) * 1024, 96 * MIB)
-        # A chunk is held whole until it has been checked, so there is a limit on its size.
+        # There is a limit on the size of a chunk.
         headers = {
             "x-amz-decoded-content-length": str(len(body)),
             "x-amz-trailer": "x-amz-checksum-crc32",

@@ -8,16 +8,16 @@ use http::{Method, Request, Uri};
 use keelhaul_mux::Permit;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
-use s3s::dto::{ListObjectsInput, ListObjectsV2Input};
+use s3s::dto::{ListObjectsInput, ListObjectsV2Input, PostObjectInput};
 use s3s::path::S3Path;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use crate::accounts::{Account, Accounts};
-use crate::body_limit::BODY_LIMIT;
+use crate::intake::{INTAKE, Intake};
 use crate::overwrites::{Overwrite, Overwrites};
 use crate::prefix_url::{PrefixUrl, has_dot_segment};
 use crate::unsupported::{pairs, parameters};
-use crate::{signed, unsupported};
+use crate::{body, signed, unsupported, xml_body};
 
 /// All that a URL for a prefix can do. Its methods narrow that.
 const BY_PREFIX_URL: &[&str] = &["GetObject", "HeadObject", "PutObject", "DeleteObject"];
@@ -152,10 +152,9 @@ impl Access {
 #[async_trait::async_trait]
 impl S3Auth for Access {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        // `s3s` checks the signature next, and reads no further if that is wrong. It has no hook
-        // between that check and its reading of a form's file.
-        BODY_LIMIT.with(|limit| limit.note_signature());
-        Ok(self.accounts.get(access_key)?.key.secret_key.clone().into())
+        let account = self.accounts.get(access_key)?;
+        INTAKE.with(|intake| intake.note_signer(account.clone()));
+        Ok(account.key.secret_key.clone().into())
     }
 }
 
@@ -163,8 +162,23 @@ impl S3Auth for Access {
 impl S3Access for Access {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         let account = self.account(request).await?;
+        unsupported::check(request)?;
+        let is_object = ["PostObject", "PutObject", "UploadPart"].contains(&request.s3_op().name());
+        if [Method::POST, Method::PUT].contains(request.method()) && !is_object {
+            read_document(request, &account).await?;
+        }
         request.extensions_mut().insert(account);
-        unsupported::check(request)
+        Ok(())
+    }
+
+    /// `s3s` looks at where a form is to redirect only after its object has been saved.
+    async fn post_object(&self, request: &mut S3Request<PostObjectInput>) -> S3Result<()> {
+        match &request.input.success_action_redirect {
+            Some(url) if url.contains(char::is_control) || url::Url::parse(url).is_err() => {
+                Err(s3_error!(InvalidArgument, "A form can only redirect to an absolute URL."))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn list_objects(&self, request: &mut S3Request<ListObjectsInput>) -> S3Result<()> {
@@ -176,6 +190,16 @@ impl S3Access for Access {
         let ListObjectsV2Input { bucket, prefix, .. } = &request.input;
         self.check_list(request.credentials.is_some(), bucket, prefix.as_deref()).await
     }
+}
+
+/// Reads and checks the body of a write that is not an object's bytes, before `s3s` parses it.
+async fn read_document(request: &mut S3AccessContext<'_>, account: &Account) -> S3Result<()> {
+    let document = Intake::of(request.extensions_mut())?.read_document(account).await?;
+    let operation = request.s3_op().name();
+    // A completion's checksum is that of the object.
+    let has_own_checksum = operation != "CompleteMultipartUpload";
+    body::check_whole((request.headers(), request.uri()), has_own_checksum, &document)?;
+    if operation == "PutBucketPolicy" { Ok(()) } else { xml_body::check(&document) }
 }
 
 /// A stranger is not told which buckets exist, or what the front's token grants.

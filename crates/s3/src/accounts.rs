@@ -9,11 +9,12 @@ use keelhaul_client::{Budget, Client};
 use keelhaul_model::limits::is_bucket_name;
 use parking_lot::RwLock;
 use s3s::{S3Result, s3_error};
+use tokio::sync::Semaphore;
 
 use crate::clients::{ClientLease, Clients};
 use crate::error::to_s3;
 use crate::settings::{Settings, SettingsCache};
-use crate::{AccessKey, Error};
+use crate::{AccessKey, Error, intake};
 
 /// The keys that a front accepts. They can be replaced while it serves.
 pub(crate) struct Accounts {
@@ -27,6 +28,8 @@ pub(crate) struct Accounts {
 /// One access key, with its own connections to the cluster.
 pub(crate) struct Account {
     pub(crate) key: AccessKey,
+    /// Bytes, for its share of the memory for bodies that are read whole.
+    pub(crate) allowance: Arc<Semaphore>,
     clients: Clients,
     settings: SettingsCache,
 }
@@ -94,10 +97,12 @@ impl Account {
         if let Some(token) = &key.token {
             (config.token, config.token_file) = (token.clone(), None);
         }
-        // Access keys that share a token must not see each other's idempotency keys (P3.f).
-        config.label = format!("{}/s3/{}", config.label, key.access_key);
+        // Access keys that share a token must not see each other's idempotency keys (P3.f). The
+        // config's own label is left out, because every front must know a key's earlier writes.
+        config.label = format!("/s3/{}", key.access_key);
+        let allowance = Arc::new(Semaphore::new(intake::allowance_of_a_key(config.memory)));
         let clients = Clients::new(config, budget.clone());
-        Arc::new(Self { key, clients, settings: SettingsCache::default() })
+        Arc::new(Self { key, allowance, clients, settings: SettingsCache::default() })
     }
 
     /// This waits for one connection, so a gateway that is down delays nothing.

@@ -3,27 +3,27 @@
 //! Every digest is checked when the body ends, and a source that fails never sends its end mark. So
 //! a body that is damaged, cut short or wrongly signed is never committed (P2.c).
 
-use std::sync::Arc;
-use std::{io, mem};
+use std::io;
+use std::sync::{Arc, OnceLock};
 
 use aws_lc_rs::digest;
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
-use http::{HeaderMap, Method, Request, StatusCode, Uri};
+use http::{HeaderMap, Method, StatusCode, Uri};
 use keelhaul_client::{Download, Pages, Source, Tag};
 use md5::{Digest, Md5};
-use parking_lot::Mutex;
 use s3s::dto::StreamingBlob;
-use s3s::{S3Error, S3Request, S3Result, StdError, TrailingHeaders, s3_error};
+use s3s::{S3Error, S3Request, S3Result, s3_error};
 
 use crate::access::ByPrefixUrl;
-use crate::body_limit::BodyLimit;
+use crate::accounts::Account;
+use crate::aws_chunked::{self, Trailer, bad_trailer};
 use crate::checksum::{self, Algorithm, Checksum, Hasher};
 use crate::detail::Detail;
 use crate::error::{custom, to_s3};
+use crate::intake::Intake;
 use crate::keys::hex;
 use crate::overwrites::{CommitPermit, Overwrite};
 use crate::unsupported::parameters;
@@ -32,31 +32,33 @@ use crate::unsupported::parameters;
 #[derive(Default)]
 pub(crate) struct Claims {
     md5: Option<Vec<u8>>,
-    /// In hexadecimal, with the hash so far. `s3s` checks it unless the body was set aside.
+    /// In hexadecimal, with the hash so far.
     sha256: Option<(String, digest::Context)>,
     checksum: Option<Checksum>,
     /// The checksum to compute. It may be one that no header has given a value for.
     algorithm: Option<Algorithm>,
     /// A trailer is to give that value.
-    trailer: Option<TrailingHeaders>,
+    trailer: Option<Arc<Trailer>>,
 }
 
 impl Claims {
     pub(crate) fn new<T>(request: &S3Request<T>, checksum: Option<Checksum>) -> S3Result<Self> {
         let text = |name| request.headers.get(name).and_then(|value| value.to_str().ok());
         let checksum = checksum.map_or_else(|| in_query(&request.uri), |it| Ok(Some(it)))?;
-        let mut claims = Self::from_headers(&request.headers, checksum)?;
+        let mut claims = Self::from_request((&request.headers, &request.uri), checksum)?;
         if let Some(name) = text("x-amz-trailer") {
             let algorithm = Algorithm::parse(name.trim_start_matches("x-amz-checksum-"))?;
             claims.require(algorithm)?;
-            claims.trailer = Some(request.trailing_headers.clone().ok_or_else(no_trailer)?);
+            request.trailing_headers.as_ref().ok_or_else(bad_trailer)?;
+            let trailer = Trailer { name: algorithm.header(), value: OnceLock::new() };
+            claims.trailer = Some(Arc::new(trailer));
         }
         if let Some(name) =
             text("x-amz-sdk-checksum-algorithm").or(text("x-amz-checksum-algorithm"))
         {
             claims.require(Algorithm::parse(name)?)?;
         }
-        // `s3s` decodes only what is signed as chunked. Framing must never be stored as content.
+        // Only what is signed as chunked is decoded. Framing must never be stored as content.
         let is_chunked = text("x-amz-content-sha256")
             .is_some_and(|it| it.starts_with("STREAMING-"))
             || text("content-encoding").is_some_and(|it| it.contains("aws-chunked"))
@@ -67,13 +69,24 @@ impl Claims {
         Ok(claims)
     }
 
-    fn from_headers(headers: &HeaderMap, checksum: Option<Checksum>) -> S3Result<Self> {
-        let md5 = headers.get("content-md5").map(|text| {
-            let md5 = BASE64.decode_to_vec(text.as_bytes()).ok().filter(|md5| md5.len() == 16);
+    fn from_request(
+        (headers, uri): (&HeaderMap, &Uri),
+        checksum: Option<Checksum>,
+    ) -> S3Result<Self> {
+        // Some SDKs move headers into the query of a presigned URL.
+        let given = |name: &str| match headers.get(name) {
+            Some(value) => Some(String::from_utf8_lossy(value.as_bytes()).into_owned()),
+            None => parameters(uri).find(|it| it.0 == name).map(|it| it.1),
+        };
+        let md5 = given("content-md5").map(|text| {
+            let md5 = BASE64.decode_to_vec(text).ok().filter(|md5| md5.len() == 16);
             md5.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not valid."))
         });
+        let sha256 = given("x-amz-content-sha256")
+            .filter(|it| it != "UNSIGNED-PAYLOAD" && !it.starts_with("STREAMING-"))
+            .map(|it| (it.to_ascii_lowercase(), digest::Context::new(&digest::SHA256)));
         let algorithm = checksum.as_ref().map(Checksum::algorithm);
-        Ok(Self { md5: md5.transpose()?, sha256: None, checksum, algorithm, trailer: None })
+        Ok(Self { md5: md5.transpose()?, sha256, checksum, algorithm, trailer: None })
     }
 
     /// No claims, about a body whose checksum may be wanted all the same.
@@ -101,10 +114,8 @@ impl Claims {
         }
         let Some(checksum) = checksum else { return Ok(()) };
         if let Some(trailer) = &self.trailer {
-            let algorithm = checksum.algorithm();
-            let value = trailer.read(|fields| fields.get(algorithm.header()).cloned()).flatten();
-            let value = value.ok_or_else(no_trailer)?;
-            checksum.verify(Some(&Checksum::parse(algorithm, value.to_str().unwrap_or(""))?))?;
+            let value = trailer.value.get().ok_or_else(bad_trailer)?;
+            checksum.verify(Some(&Checksum::parse(checksum.algorithm(), value)?))?;
         }
         checksum.verify(self.checksum.as_ref())
     }
@@ -118,43 +129,25 @@ fn in_query(uri: &Uri) -> S3Result<Option<Checksum>> {
     Ok(checksum.filter(|it| *it != Hasher::new(it.algorithm()).checksum()))
 }
 
-fn no_trailer() -> S3Error {
-    let message = "The trailer that x-amz-trailer names is missing.".into();
-    custom(StatusCode::BAD_REQUEST, "MalformedTrailerError", message)
-}
-
-/// Checks a body that is in memory against its request's headers.
-pub(crate) fn check_whole(headers: &HeaderMap, body: &[u8]) -> S3Result<()> {
-    let value = |algorithm: Algorithm| headers.get(algorithm.header())?.to_str().ok();
-    let claims = Claims::from_headers(headers, checksum::only(Algorithm::ALL.map(value))?)?;
-    let mut hasher = claims.algorithm.map(Hasher::new);
-    hasher.iter_mut().for_each(|hasher| hasher.update(body));
-    claims.verify(&Md5::digest(body), hasher.map(|hasher| hasher.checksum()).as_ref())
-}
-
-/// The body of a put or a part that `s3s` has been told is empty.
-#[derive(Clone)]
-struct SetAside {
-    body: Arc<Mutex<Option<s3s::Body>>>,
-    sha256: Option<String>,
-}
-
-/// `s3s` refuses a body of unknown length that has `x-amz-content-sha256`, unless it is `aws-chunked`.
-/// So such a body goes round it. The signature covers only that header, and is checked as ever.
-pub(crate) fn set_aside_if_chunked(request: &mut Request<s3s::Body>) {
-    let payload = request.headers().get("x-amz-content-sha256").and_then(|it| it.to_str().ok());
-    let Some(payload) = payload.filter(|it| !it.starts_with("STREAMING-")) else { return };
-    let is_of_put =
-        |name: &str| name.starts_with("x-") || ["partnumber", "uploadid"].contains(&name);
-    if request.method() == Method::PUT
-        && request.headers().contains_key(TRANSFER_ENCODING)
-        && !request.headers().contains_key(CONTENT_LENGTH)
-        && parameters(request.uri()).all(|(name, _)| is_of_put(&name))
-    {
-        let sha256 = (payload != "UNSIGNED-PAYLOAD").then(|| payload.to_ascii_lowercase());
-        let body = Arc::new(Mutex::new(Some(mem::take(request.body_mut()))));
-        request.extensions_mut().insert(SetAside { body, sha256 });
-    }
+/// Checks a body that is in memory against its request's digests. Unless it `has_own_checksum`, a
+/// checksum in a header is about something else.
+pub(crate) fn check_whole(
+    (headers, uri): (&HeaderMap, &Uri),
+    has_own_checksum: bool,
+    body: &[u8],
+) -> S3Result<()> {
+    let value = |algorithm: Algorithm| {
+        let header = headers.get(algorithm.header()).filter(|_| has_own_checksum);
+        header.map(|it| it.to_str().unwrap_or_default())
+    };
+    let checksum = checksum::only(Algorithm::ALL.map(value))?.or(in_query(uri)?);
+    let mut whole = Body::new(
+        futures::stream::empty().boxed(),
+        None,
+        Claims::from_request((headers, uri), checksum)?,
+    );
+    whole.digest(body);
+    whole.verify()
 }
 
 /// A body on its way to the cluster.
@@ -187,13 +180,9 @@ impl Body {
     /// The body that came with `request`.
     pub(crate) fn received<T>(
         request: &S3Request<T>,
-        (mut blob, size): (Option<StreamingBlob>, Option<i64>),
-        mut claims: Claims,
+        (blob, size): (Option<StreamingBlob>, Option<i64>),
+        claims: Claims,
     ) -> S3Result<Self> {
-        if let Some(SetAside { body, sha256 }) = request.extensions.get() {
-            blob = body.lock().take().map(StreamingBlob::from);
-            claims.sha256 = sha256.clone().map(|it| (it, digest::Context::new(&digest::SHA256)));
-        }
         if size.is_none() && !request.headers.contains_key("transfer-encoding") {
             return Err(s3_error!(MissingContentLength, "Content-Length is missing."));
         }
@@ -205,10 +194,22 @@ impl Body {
         if size > Some(keelhaul_model::limits::MAX_OBJECT_BYTES) {
             return Err(s3_error!(EntityTooLarge, "An object may not exceed 1 TiB."));
         }
-        let limit = request.extensions.get::<Arc<BodyLimit>>().cloned();
-        let pieces = futures::stream::iter(blob).flatten().map_err(undecodable);
-        let pieces = pieces.inspect_ok(move |it| limit.iter().for_each(|m| m.release(it.len())));
-        Ok(Self::new(pieces.boxed(), size, claims))
+        let mut pieces = if request.method == Method::POST {
+            // A form's file, which `s3s` has read whole.
+            futures::stream::iter(blob)
+                .flatten()
+                .map_err(|it| s3_error!(IncompleteBody, "{it}"))
+                .boxed()
+        } else {
+            Intake::of(&request.extensions)?.pieces()
+        };
+        // `s3s` gives these to a request whose headers it has verified to be signed as chunked.
+        if request.trailing_headers.is_some() {
+            let account = request.extensions.get::<Arc<Account>>();
+            let key = &account.ok_or_else(|| s3_error!(AccessDenied))?.key;
+            pieces = aws_chunked::decode(pieces, (&request.headers, key), claims.trailer.clone())?;
+        }
+        Ok(Self::new(pieces, size, claims))
     }
 
     /// Some or all of another object.
@@ -256,6 +257,10 @@ impl Body {
         self.hasher.iter_mut().for_each(|hasher| hasher.update(piece));
     }
 
+    fn verify(&self) -> S3Result<()> {
+        self.claims.verify(&self.md5.clone().finalize(), self.checksum().as_ref())
+    }
+
     fn describe(&self) -> Tag {
         let mut detail = Detail::new(self.checksum(), &[]);
         detail.based_on = self.based_on;
@@ -295,10 +300,7 @@ impl Source for &mut Body {
                     self.current = piece;
                 }
                 Some(Err(error)) => self.end = Some(Err(error)),
-                None => {
-                    let md5 = self.md5.clone().finalize();
-                    self.end = Some(self.claims.verify(&md5, self.checksum().as_ref()));
-                }
+                None => self.end = Some(self.verify()),
             }
         }
         if let (Some(Ok(())), Some(url)) = (&self.end, &self.url) {
@@ -319,15 +321,6 @@ impl Source for &mut Body {
 
     fn tag(&self) -> Option<Tag> {
         Some(self.describe())
-    }
-}
-
-/// The types of these errors are private to `s3s`, so only their text tells them apart.
-fn undecodable(error: StdError) -> S3Error {
-    match error.to_string() {
-        text if text.ends_with("Sha256Mismatch") => sha256_mismatch(),
-        text if text.ends_with("SignatureMismatch") => s3_error!(SignatureDoesNotMatch),
-        text => s3_error!(IncompleteBody, "{text}"),
     }
 }
 

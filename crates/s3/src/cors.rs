@@ -14,6 +14,8 @@ use wildmatch::WildMatch;
 
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
 const MAX_RULES: usize = 100;
+/// No request can have more, and each one that a preflight names is tried against every rule.
+const MAX_HEADERS: usize = 100;
 
 /// What a page wants to do. A *preflight* is an OPTIONS request that asks before the real one.
 pub(crate) struct CrossOrigin {
@@ -37,7 +39,8 @@ impl CrossOrigin {
         let headers = text(ACCESS_CONTROL_REQUEST_HEADERS).unwrap_or_default().split(',');
         let headers = headers.map(|it| it.trim().to_ascii_lowercase()).filter(|it| !it.is_empty());
         let method = text(ACCESS_CONTROL_REQUEST_METHOD)?.to_owned();
-        Some(Self { origin, method, headers: headers.collect() })
+        let headers: Vec<_> = headers.take(MAX_HEADERS + 1).collect();
+        (headers.len() <= MAX_HEADERS).then_some(Self { origin, method, headers })
     }
 
     /// The headers for the answer, by the first rule that allows the request.

@@ -22,6 +22,9 @@ pub(crate) struct Detail {
     /// completion must replace no other, or it would undo the write that came in between.
     #[prost(uint64, optional, tag = "4")]
     pub(crate) based_on: Option<u64>,
+    /// Of an upload that was begun with a condition: how its id ends. See [`crate::upload_id`].
+    #[prost(string, tag = "5")]
+    pub(crate) id_suffix: String,
 }
 
 /// Neighbouring parts of one size.
@@ -37,7 +40,7 @@ impl Detail {
     pub(crate) fn new(checksum: Option<Checksum>, parts: &[PartInfo]) -> Self {
         let runs = parts.chunk_by(|a, b| a.size == b.size);
         let runs = runs.map(|run| Run { size: run[0].size, count: run.len() as u32 }).collect();
-        Self { checksum, parts: parts.len() as u32, runs, based_on: None }
+        Self { checksum, parts: parts.len() as u32, runs, ..Self::default() }
     }
 
     /// Other writers may keep anything in a tag, so what cannot be read counts as empty.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use http::header::{
-    ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_RANGE, EXPECT, HOST, ORIGIN,
-    RANGE, SERVER, VARY,
+    ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_RANGE, CONTENT_TYPE, EXPECT,
+    HOST, ORIGIN, RANGE, SERVER, VARY,
 };
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use hyper::body::{Body as _, Incoming};
@@ -19,17 +19,13 @@ use tokio::time::Instant;
 use crate::access::Access;
 use crate::accounts::Accounts;
 use crate::api::Api;
-use crate::body_limit::{BODY_LIMIT, BodyLimit, MAX_HELD_BYTES};
 use crate::cors::CrossOrigin;
 use crate::error::{self, custom};
+use crate::intake::{self, INTAKE, Intake, MAX_DOCUMENT_BYTES, UnsignedForms};
 use crate::metrics::Metrics;
 use crate::prefix_url::{self, PrefixUrl};
 use crate::unsupported::parameters;
-use crate::xml_body::{self, MAX_XML_BYTES};
-use crate::{Config, MAX_PRESIGN_TIME, body, region};
-
-/// `s3s` refuses a form if a piece of 64 KiB follows one that ends as a boundary might begin.
-const MAX_FORM_PIECE_BYTES: usize = 32 << 10;
+use crate::{Config, MAX_PRESIGN_TIME, region, signed};
 
 pub(crate) struct Handler {
     service: S3Service,
@@ -44,16 +40,17 @@ impl Handler {
     pub(crate) fn new(accounts: Arc<Accounts>, metrics: Metrics, config: &Config) -> Self {
         let (access, domain) = (Access::new(accounts), Domain(format!(".{}", config.domain)));
         let mut limits = S3Config::default();
-        limits.xml_max_body_size = MAX_XML_BYTES;
+        limits.xml_max_body_size = MAX_DOCUMENT_BYTES;
         // `s3s` would hold a form to this too, whatever its policy says. `signed` has the true limit.
         limits.presigned_url_max_skew_time_secs = MAX_PRESIGN_TIME.as_secs() as u32;
         let mut service = S3ServiceBuilder::new(Api);
         service.set_auth(access.clone());
         service.set_access(access.clone());
+        service.set_route(UnsignedForms);
         service.set_validation(BucketNames);
         service.set_host(domain.clone());
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
-        let memory = MAX_HELD_BYTES.max((config.client.memory / 4) as usize);
+        let memory = intake::allowance(config.client.memory);
         Self {
             service: service.build(),
             access,
@@ -71,7 +68,9 @@ impl Handler {
             (request.method().clone(), request.uri().clone(), Instant::now());
         let waits_to_send = request.headers().contains_key(EXPECT);
         let is_empty = request.body().is_end_stream();
-        let limit = Arc::new(BodyLimit::new(self.memory.clone()));
+        let (head, body) = request.into_parts();
+        let intake = Intake::new(body, self.memory.clone());
+        let request = Request::from_parts(head, ());
 
         let has_capability =
             uri.path().starts_with(prefix_url::START) && self.domain.bucket_of(&request).is_none();
@@ -98,19 +97,19 @@ impl Handler {
         let outcome = match method {
             Method::OPTIONS => preflight(request.headers(), cors.is_some()),
             Method::GET | Method::HEAD | Method::PUT | Method::POST | Method::DELETE => {
-                self.call(request, url, &limit).await
+                self.call(request, url, &intake).await
             }
             _ => Err(s3_error!(MethodNotAllowed)),
         };
         // `s3s` does not know why a body failed, and would blame the wrong party.
-        let answer = limit.take_failure().map_or(outcome, Err).or_else(|it| it.to_http_response());
+        let answer = intake.take_failure().map_or(outcome, Err).or_else(|it| it.to_http_response());
         let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
 
         let id: u64 = rand::random();
         amend(&mut answer, &uri, (id, &path));
         answer.headers_mut().extend(cors.unwrap_or_default());
         // A client that sends no body, or not all of it, may lose track of where answers begin.
-        let is_out_of_step = if is_empty { waits_to_send } else { !limit.has_ended() };
+        let is_out_of_step = if is_empty { waits_to_send } else { !intake.has_ended() };
         if is_out_of_step {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -121,23 +120,19 @@ impl Handler {
 
     async fn call(
         &self,
-        mut request: Request<Incoming>,
+        mut request: Request<()>,
         url: Option<S3Result<PrefixUrl>>,
-        limit: &Arc<BodyLimit>,
+        intake: &Arc<Intake>,
     ) -> S3Result<HttpResponse> {
         if let Some(url) = url.transpose()? {
             self.access.admit(&url, &mut request).await?;
-            limit.note_signature();
         }
+        signed::check_cost(request.headers(), request.uri())?;
         region::normalize(&mut request, &self.access.accounts)?;
         ignore_bad_range(request.headers_mut());
-        let is_post = request.method() == Method::POST;
-        let max_piece = if is_post { MAX_FORM_PIECE_BYTES } else { usize::MAX };
-        let mut request = request.map(|body| limit.clone().wrap(body, max_piece));
-        request.extensions_mut().insert(limit.clone());
-        request = xml_body::checked(request, limit.clone());
-        body::set_aside_if_chunked(&mut request);
-        let answer = BODY_LIMIT.scope(limit.clone(), self.service.call(request)).await;
+        request.extensions_mut().insert(intake.clone());
+        let body = intake.clone().stand_in(request.method());
+        let answer = INTAKE.scope(intake.clone(), self.service.call(request.map(|()| body))).await;
         answer.map_err(|_| s3_error!(InternalError))
     }
 }
@@ -178,13 +173,14 @@ fn amend(answer: &mut HttpResponse, uri: &Uri, (id, path): (u64, &str)) {
     // An object's bytes are always a stream, so this is never one of those.
     let Some(xml) = answer.body().bytes() else { return };
     let xml = String::from_utf8_lossy(&xml);
+    let is_xml = answer.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/xml");
     if status.is_client_error() || status.is_server_error() {
         let (status, xml) = error::complete(status, &xml, (id, path));
         (*answer.status_mut(), *answer.body_mut()) = (status, xml.into());
     } else if has_parameter(uri, "attributes") {
         *answer.body_mut() =
             xml.replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>").into();
-    } else if xml.contains('\r') {
+    } else if is_xml && xml.contains('\r') {
         // A parser would read it as a line feed, and the name as another object's.
         *answer.body_mut() = xml.replace('\r', "&#13;").into();
     }

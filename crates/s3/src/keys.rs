@@ -4,12 +4,12 @@ use std::fmt;
 use std::path::Path;
 
 use aws_lc_rs::hmac;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
 /// A pair of S3 credentials.
-#[derive(Clone, PartialEq, Eq, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct AccessKey {
     /// Who signs.
@@ -22,14 +22,15 @@ pub struct AccessKey {
 
 impl AccessKey {
     /// The pair that goes with `token`. Every front that has the token comes to the same pair, and
-    /// the pair does not give the token away.
+    /// the pair does not give the token away. Whoever has the token can work out the pair, so it
+    /// stands for that very token, and ends with it.
     pub fn derived_from(token: &str) -> Self {
         let key = hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes());
         let derive = |purpose: &str| hex(hmac::sign(&key, purpose.as_bytes()).as_ref());
         Self {
             access_key: format!("KH{}", derive("S3 access key")[..18].to_uppercase()),
             secret_key: derive("S3 secret key")[..40].to_owned(),
-            token: None,
+            token: Some(token.to_owned()),
         }
     }
 

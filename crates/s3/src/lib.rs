@@ -10,8 +10,8 @@
 mod access;
 mod accounts;
 mod api;
+mod aws_chunked;
 mod body;
-mod body_limit;
 mod checksum;
 mod clients;
 mod conditions;
@@ -23,6 +23,7 @@ mod error;
 mod etag;
 mod ffmpeg;
 mod handler;
+mod intake;
 mod keys;
 mod metadata;
 mod metrics;
@@ -37,6 +38,7 @@ mod signed;
 mod tags;
 mod unsupported;
 mod upkeep;
+mod upload_id;
 mod xml_body;
 
 pub use config::{Config, ConfigFile};

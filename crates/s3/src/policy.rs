@@ -3,8 +3,12 @@
 //! A policy that says anything else is refused whole. To ignore a `Deny` or a condition would
 //! publish more than its author meant to.
 
+use std::collections::HashSet;
+use std::fmt;
+
 use s3s::{S3Error, S3Result, s3_error};
-use serde::Deserialize;
+use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use wildmatch::WildMatch;
 
@@ -24,6 +28,8 @@ enum Prefix {
 
 impl Policy {
     pub(crate) fn parse(bucket: &str, json: &[u8]) -> S3Result<Self> {
+        serde_json::from_slice::<Unambiguous>(json)
+            .map_err(|it| s3_error!(MalformedPolicy, "{it}"))?;
         let document: Document =
             serde_json::from_slice(json).map_err(|it| s3_error!(MalformedPolicy, "{it}"))?;
         let mut policy = Self::default();
@@ -106,8 +112,12 @@ fn unsupported(what: &str) -> S3Error {
 }
 
 #[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
 struct Document {
+    #[serde(rename = "Version")]
+    _version: Option<String>,
+    #[serde(rename = "Id")]
+    _id: Option<String>,
     statement: OneOrMany<Value>,
 }
 
@@ -148,5 +158,42 @@ impl<T> OneOrMany<T> {
             Self::Many(all) => all,
             Self::One(only) => vec![only],
         }
+    }
+}
+
+/// JSON of objects, lists and text, in which no object has a name twice. A [`Value`] would keep the
+/// last, and so could turn a `Deny` into an `Allow`.
+struct Unambiguous;
+
+impl<'de> Deserialize<'de> for Unambiguous {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self)
+    }
+}
+
+impl<'de> Visitor<'de> for Unambiguous {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object, a list or text")
+    }
+
+    fn visit_str<E>(self, _: &str) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self, A::Error> {
+        while list.next_element::<Self>()?.is_some() {}
+        Ok(self)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Self, A::Error> {
+        let mut names = HashSet::new();
+        while let Some((name, Self)) = object.next_entry::<String, Self>()? {
+            if let Some(name) = names.replace(name) {
+                return Err(de::Error::custom(format!("{name} is given twice")));
+            }
+        }
+        Ok(self)
     }
 }

@@ -80,10 +80,21 @@ pub fn presign_prefix(
     Ok(format!("{scheme}://{host}{START}{capability}/{}", utf8_percent_encode(scope, IN_PATH)))
 }
 
-/// The bucket of a URL that [`presign_prefix`] made, and what revokes it there.
-pub fn revocation_of(url: &str) -> Option<(String, RevokedUrl)> {
-    let url = PrefixUrl::parse(url.parse::<Uri>().ok()?.path()).ok()?;
-    Some((url.bucket().to_owned(), RevokedUrl { id: url.grant.id, expires: url.grant.expires }))
+/// Which of `keys` made a URL for a prefix, the URL's bucket, and what revokes it there. The bucket
+/// is that of the key's tenant.
+pub fn revocation_of<'a>(
+    url: &str,
+    keys: &'a [AccessKey],
+) -> Result<(&'a AccessKey, String, RevokedUrl), Error> {
+    let url = url.parse::<Uri>().ok().and_then(|uri| PrefixUrl::parse(uri.path()).ok());
+    let url = url.ok_or_else(|| Error::Config("that is not a URL for a prefix".into()))?;
+    let name = url.access_key();
+    let key = keys.iter().find(|key| key.access_key == name && url.is_signed_by(key));
+    let unknown = || {
+        Error::Config(format!("the URL is cut short, or its key {name:?} is not among the keys"))
+    };
+    let revoked = RevokedUrl { id: url.grant.id, expires: url.grant.expires };
+    Ok((key.ok_or_else(unknown)?, url.bucket().to_owned(), revoked))
 }
 
 /// A request's path that has a capability. Nothing in it is to be trusted before [`Self::verify`].
@@ -127,12 +138,18 @@ impl PrefixUrl {
         format!("/{}", utf8_percent_encode(&self.target, IN_PATH))
     }
 
+    fn is_signed_by(&self, key: &AccessKey) -> bool {
+        let (grant, signature) = self.capability.split_at(self.capability.len() - SIGNATURE_BYTES);
+        self.target.get(..self.grant.scope_bytes as usize).is_some_and(|scope| {
+            hmac::verify(&signing_key(key), &statement(grant, scope), signature).is_ok()
+        })
+    }
+
     /// Checks all but whether it has been revoked.
     pub(crate) fn verify(&self, key: &AccessKey, method: &Method) -> S3Result<()> {
-        let (grant, signature) = self.capability.split_at(self.capability.len() - SIGNATURE_BYTES);
-        let scope = self.target.get(..self.grant.scope_bytes as usize).ok_or_else(not_signed)?;
-        hmac::verify(&signing_key(key), &statement(grant, scope), signature)
-            .map_err(|_| not_signed())?;
+        if !self.is_signed_by(key) {
+            return Err(not_signed());
+        }
         if keelhaul_model::now_ms() / 1000 >= self.grant.expires {
             return Err(s3_error!(AccessDenied, "Request has expired"));
         }

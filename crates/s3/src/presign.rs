@@ -47,9 +47,13 @@ pub fn presign(
 /// Version 4's signature of a request in its canonical form.
 pub(crate) fn signature(key: &AccessKey, time: &str, scope: &str, request: &str) -> String {
     let hash = hex(digest::digest(&digest::SHA256, request.as_bytes()).as_ref());
-    let statement = format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{hash}");
+    sign(key, scope, &format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{hash}"))
+}
+
+/// Version 4's signature of any statement.
+pub(crate) fn sign(key: &AccessKey, scope: &str, statement: &str) -> String {
     let mut signature = format!("AWS4{}", key.secret_key).into_bytes();
-    for text in scope.split('/').chain([&*statement]) {
+    for text in scope.split('/').chain([statement]) {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &signature);
         signature = hmac::sign(&key, text.as_bytes()).as_ref().to_vec();
     }

@@ -17,12 +17,12 @@ use crate::presign::{IN_PATH, IN_QUERY, signature};
 use crate::unsupported::pairs;
 
 /// The fields of version 4's `Authorization` header.
-struct Authorization<'a> {
+pub(crate) struct Authorization<'a> {
     access_key: &'a str,
-    day: &'a str,
-    region: &'a str,
+    pub(crate) day: &'a str,
+    pub(crate) region: &'a str,
     signed_headers: &'a str,
-    signature: &'a str,
+    pub(crate) signature: &'a str,
 }
 
 pub(crate) fn normalize<B>(request: &mut Request<B>, accounts: &Accounts) -> S3Result<()> {
@@ -59,7 +59,7 @@ pub(crate) fn normalize<B>(request: &mut Request<B>, accounts: &Accounts) -> S3R
 }
 
 impl<'a> Authorization<'a> {
-    fn parse(header: &'a str) -> Option<Self> {
+    pub(crate) fn parse(header: &'a str) -> Option<Self> {
         let mut fields = header.strip_prefix("AWS4-HMAC-SHA256 ")?.split(',');
         let mut field = |name| fields.next()?.trim().strip_prefix(name);
         let mut scope = field("Credential=")?.split('/');

@@ -130,7 +130,11 @@ fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor, Error> {
     let config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
-    Ok(Arc::new(config.map_err(|error| Error::in_file(chain, error))?).into())
+    let mut config = config.map_err(|error| Error::in_file(chain, error))?;
+    // Tickets are sent after the handshake, when ffmpeg may have written its put and closed. Its
+    // kernel would answer them with a reset, and throw away what it had yet to send.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
 }
 
 /// The default backlog would drop the connections of a program that opens thousands at once.

@@ -20,10 +20,31 @@ const MAX_SKEW: Duration = Duration::minutes(15);
 /// In version 4's header, the names of the signed headers follow this.
 const LIST: &str = "SignedHeaders=";
 
+/// Far more than any operation takes. Each one costs some memory while its request lasts.
+const MAX_PARAMETERS: usize = 100;
+
+/// Refuses, before anyone's signature is worked out, a request for which that would cost far more
+/// than its size. The text that is signed has a header's value once for each time that it is listed.
+pub(crate) fn check_cost(headers: &HeaderMap, uri: &Uri) -> S3Result<()> {
+    if parameters(uri).nth(MAX_PARAMETERS).is_some() {
+        return Err(s3_error!(InvalidArgument, "A query may have {MAX_PARAMETERS} parameters."));
+    }
+    let in_header = authorization(headers)?.and_then(signed_headers).map(str::to_owned);
+    let in_query = parameters(uri).filter(|it| it.0 == "x-amz-signedheaders").map(|it| it.1);
+    for list in in_query.chain(in_header) {
+        let (list, mut seen) = (list.to_ascii_lowercase(), HashSet::new());
+        if !list.split(';').all(|name| seen.insert(name) && seen.len() <= MAX_PARAMETERS) {
+            let message = "SignedHeaders names a header twice, or names too many.";
+            return Err(s3_error!(AuthorizationHeaderMalformed, "{message}"));
+        }
+    }
+    Ok(())
+}
+
 pub(crate) fn check(headers: &HeaderMap, uri: &Uri, is_form: bool) -> S3Result<()> {
     let authorization = authorization(headers)?;
-    if let Some((_, rest)) = authorization.and_then(|text| text.split_once(LIST)) {
-        check_listed(headers, rest.split(',').next().unwrap_or_default())?;
+    if let Some(list) = authorization.and_then(signed_headers) {
+        check_listed(headers, list)?;
     }
     let is_version_2 = authorization.is_some_and(|text| text.starts_with("AWS "));
     if authorization.is_some() {
@@ -42,6 +63,10 @@ fn authorization(headers: &HeaderMap) -> S3Result<Option<&str>> {
         (Ok(text), None) if text.is_none_or(|it| it.matches(LIST).count() <= 1) => Ok(text),
         _ => Err(s3_error!(AuthorizationHeaderMalformed)),
     }
+}
+
+fn signed_headers(authorization: &str) -> Option<&str> {
+    authorization.split_once(LIST)?.1.split(',').next()
 }
 
 fn check_listed(headers: &HeaderMap, signed: &str) -> S3Result<()> {

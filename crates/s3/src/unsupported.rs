@@ -5,11 +5,11 @@ use percent_encoding::percent_decode_str;
 use s3s::access::S3AccessContext;
 use s3s::{S3Result, s3_error};
 
+use crate::checksum::Algorithm;
+use crate::settings::PUBLIC_READ;
+
 /// Headers that begin with one of these ask for a feature that the front lacks.
 const UNSUPPORTED: &[&str] = &[
-    "x-amz-checksum-md5",
-    "x-amz-checksum-sha512",
-    "x-amz-checksum-xxhash",
     "x-amz-copy-source-server-side-encryption",
     "x-amz-expected-bucket-owner",
     "x-amz-grant-",
@@ -32,23 +32,68 @@ const LIMITED: &[(&str, &[&str])] = &[
     ("x-amz-storage-class", &["STANDARD"]),
 ];
 
-/// Headers that narrow what an operation is to do, and that it would not heed.
-const UNHEEDED: &[(&str, &[&str])] = &[
-    ("CompleteMultipartUpload", &["if-unmodified-since"]),
-    ("CopyObject", &["if-unmodified-since", "x-amz-copy-source-range"]),
-    ("DeleteObject", &["if-none-match", "if-unmodified-since"]),
-    ("PutObject", &["content-range", "if-unmodified-since"]),
+/// The beginnings of headers that narrow what a write is to do. To ignore one would overwrite or
+/// delete more than its client meant, so a write is refused unless [`HEEDED`] says that it heeds it.
+const NARROWING: &[&str] = &[
+    "content-range",
+    "idempotency-key",
+    "if-",
+    "range",
+    "x-amz-copy-source",
+    "x-amz-if-",
+    "x-amz-mp-object-size",
+    "x-amz-trailer",
 ];
 
-/// The beginnings of others that do so. Some SDKs move them into the query of a presigned URL, where
-/// `s3s` does not look: a copy would then put an empty object.
-const HEADERS_ONLY: &[&str] = &[
-    "x-amz-copy-source",
-    "x-amz-if-match-",
-    "x-amz-metadata-directive",
-    "x-amz-mp-object-size",
-    "x-amz-tagging",
+/// Which of those are heeded, by which operations.
+const HEEDED: &[(&[&str], &[&str])] = &[
+    (
+        &["idempotency-key"],
+        &[
+            "AbortMultipartUpload",
+            "CompleteMultipartUpload",
+            "CopyObject",
+            "CreateBucket",
+            "CreateMultipartUpload",
+            "DeleteBucket",
+            "DeleteObject",
+            "DeleteObjects",
+            "PostObject",
+            "PutObject",
+            "UploadPart",
+        ],
+    ),
+    (
+        &["if-match", "if-none-match"],
+        &["CompleteMultipartUpload", "CopyObject", "CreateMultipartUpload", "PutObject"],
+    ),
+    (&["if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"], &["DeleteObject"]),
+    (
+        &[
+            "x-amz-copy-source",
+            "x-amz-copy-source-if-match",
+            "x-amz-copy-source-if-modified-since",
+            "x-amz-copy-source-if-none-match",
+            "x-amz-copy-source-if-unmodified-since",
+        ],
+        &["CopyObject", "UploadPartCopy"],
+    ),
+    (&["x-amz-copy-source-range"], &["UploadPartCopy"]),
+    (&["x-amz-mp-object-size"], &["CompleteMultipartUpload"]),
+    (&["x-amz-trailer"], &["PutObject", "UploadPart"]),
 ];
+
+/// The beginnings of headers that say what a body must come to.
+const DIGESTS: &[&str] =
+    &["content-md5", "x-amz-checksum-", "x-amz-content-sha256", "x-amz-decoded-content-length"];
+
+/// `s3s` would read these as far as their digits go.
+const NUMBERS: &[&str] =
+    &["x-amz-decoded-content-length", "x-amz-if-match-size", "x-amz-mp-object-size"];
+
+/// The beginnings of others that a write would not heed in a query, as it would not those that are
+/// [`NARROWING`]. Some SDKs move them there in a presigned URL: a copy would then put an empty object.
+const HEADERS_ONLY: &[&str] = &["x-amz-metadata-directive", "x-amz-tagging"];
 
 /// What `s3s` takes a write for if it does not know its sub-resource.
 const DEFAULT_WRITES: &[&str] =
@@ -68,51 +113,101 @@ const MAY_BE_EMPTY: &[&str] =
 
 pub(crate) fn check(request: &S3AccessContext<'_>) -> S3Result<()> {
     let (headers, operation) = (request.headers(), request.s3_op().name());
+    let is_write = !request.method().is_safe();
     for (name, value) in headers {
-        let name = name.as_str();
-        supported(name, value.to_str().unwrap_or("?"))?;
-        if UNHEEDED.iter().any(|(it, names)| *it == operation && names.contains(&name)) {
-            return Err(s3_error!(NotImplemented, "{operation} does not take {name}."));
-        }
-        // `s3s` would take it for no condition at all.
-        let is_condition = ["if-match", "if-none-match"].contains(&name);
-        if is_condition && value.is_empty() && !request.method().is_safe() {
-            return Err(s3_error!(InvalidArgument, "{name} is empty."));
+        let (name, value) = (name.as_str(), value.to_str().unwrap_or("?"));
+        supported(name, value)?;
+        if is_write && is_binding(name) {
+            check_binding(operation, headers, (name, value))?;
         }
     }
-    parameters(request.uri()).try_for_each(|it| check_parameter(operation, headers, it))
+    for (name, value) in parameters(request.uri()) {
+        supported(&name, &value)?;
+        if is_write && !is_heeded_in_query(operation, headers, (&name, &value)) {
+            return Err(s3_error!(NotImplemented, "{name} must be in a header."));
+        }
+        check_parameter(operation, (&name, &value))?;
+    }
+    Ok(())
 }
 
-fn check_parameter(
+/// Whether a header, or a field of that name, is one that a write must never ignore.
+pub(crate) fn is_binding(name: &str) -> bool {
+    begins_as(name, NARROWING) || begins_as(name, DIGESTS)
+}
+
+fn check_binding(
     operation: &str,
     headers: &HeaderMap,
-    (name, value): (String, String),
+    (name, value): (&str, &str),
 ) -> S3Result<()> {
-    supported(&name, &value)?;
-    let begins_as = |beginnings: &[&str]| beginnings.iter().any(|it| name.starts_with(it));
-    if begins_as(HEADERS_ONLY) && !headers.contains_key(&name) {
-        return Err(s3_error!(NotImplemented, "{name} must be in a header."));
+    let is_heeded = if begins_as(name, NARROWING) {
+        HEEDED.iter().any(|(names, by)| names.contains(&name) && by.contains(&operation))
+    } else if is_checksum(name) && ["CopyObject", "CreateMultipartUpload"].contains(&operation) {
+        false
+    } else {
+        // A form has the digests of its file among its fields.
+        operation != "PostObject" || value == "UNSIGNED-PAYLOAD"
+    };
+    if !is_heeded {
+        return Err(s3_error!(NotImplemented, "{operation} does not take {name}."));
     }
-    let is_known = match name.as_str() {
+    // `s3s` would take an empty one for none at all, and a weak ETag for a strong one.
+    if value.is_empty()
+        || headers.get_all(name).iter().count() > 1
+        || NUMBERS.contains(&name) && !value.bytes().all(|byte| byte.is_ascii_digit())
+        || name.ends_with("if-match") && value.starts_with("W/")
+    {
+        return Err(s3_error!(InvalidArgument, "{name} is empty, repeated or malformed."));
+    }
+    Ok(())
+}
+
+fn is_heeded_in_query(operation: &str, headers: &HeaderMap, (name, value): (&str, &str)) -> bool {
+    match headers.get(name) {
+        Some(header) => header == value || !is_binding(name),
+        None if name == "x-amz-acl" => value != PUBLIC_READ || operation == "PutObject",
+        None if is_checksum(name) && operation == "CompleteMultipartUpload" => false,
+        None if begins_as(name, DIGESTS) => operation != "PostObject",
+        None => !begins_as(name, NARROWING) && !begins_as(name, HEADERS_ONLY),
+    }
+}
+
+/// Whether a header gives the value of a checksum.
+pub(crate) fn is_checksum(name: &str) -> bool {
+    name.strip_prefix("x-amz-checksum-").is_some_and(|kind| Algorithm::parse(kind).is_ok())
+}
+
+fn begins_as(name: &str, beginnings: &[&str]) -> bool {
+    beginnings.iter().any(|it| name.starts_with(it))
+}
+
+fn check_parameter(operation: &str, (name, value): (&str, &str)) -> S3Result<()> {
+    let is_known = match name {
         _ if DEFAULT_READS.contains(&operation) => {
-            !value.is_empty() || MAY_BE_EMPTY.contains(&&*name) || name.starts_with("x-amz-")
+            !value.is_empty() || MAY_BE_EMPTY.contains(&name) || name.starts_with("x-amz-")
         }
         _ if !DEFAULT_WRITES.contains(&operation) => true,
         "partnumber" | "uploadid" => {
             return Err(s3_error!(InvalidArgument, "A part needs partNumber and uploadId."));
         }
         "versionid" => operation == "DeleteObject" || value.is_empty(),
-        _ => begins_as(OF_WRITES),
+        _ => begins_as(name, OF_WRITES),
     };
     is_known.then_some(()).ok_or_else(|| s3_error!(NotImplemented, "?{name} is not supported."))
 }
 
 /// Checks one header, or what stands for one in a presigned URL or a form.
 pub(crate) fn supported(name: &str, value: &str) -> S3Result<()> {
-    let is_refused = UNSUPPORTED.iter().any(|prefix| name.starts_with(prefix))
-        || LIMITED.iter().any(|(limited, allowed)| {
-            name == *limited && !allowed.iter().any(|it| it.eq_ignore_ascii_case(value))
-        });
+    let is_unknown_checksum = name.strip_prefix("x-amz-checksum-").is_some_and(|kind| {
+        !["algorithm", "mode", "type"].contains(&kind) && Algorithm::parse(kind).is_err()
+    });
+    // An ACL is compared exactly where it is acted on.
+    let is_meant =
+        |it: &&str| *it == value || name != "x-amz-acl" && it.eq_ignore_ascii_case(value);
+    let is_refused = is_unknown_checksum
+        || begins_as(name, UNSUPPORTED)
+        || LIMITED.iter().any(|(it, allowed)| name == *it && !allowed.iter().any(is_meant));
     if is_refused && !value.is_empty() {
         return Err(s3_error!(NotImplemented, "{name} is not supported, or not with this value."));
     }

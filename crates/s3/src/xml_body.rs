@@ -1,64 +1,146 @@
 //! Refuses an XML body that `s3s` would read as saying something else.
 //!
-//! `s3s` checks no digest of such a body, and passes over text that it does not expect. A lifecycle
-//! rule whose prefix is lost in that way would delete everything in its bucket.
+//! `s3s` passes over attributes, and over text and many elements that it does not expect. It reads a
+//! number as far as its digits go. A lifecycle rule whose prefix is lost in that way would delete
+//! everything in its bucket, and a completion that loses a part would save a short object. So a
+//! document may have only what is listed here.
 
-use std::sync::Arc;
-
-use futures::stream;
-use http::{Method, Request};
-use http_body_util::StreamBody;
-use hyper::body::Frame;
 use quick_xml::Reader;
-use quick_xml::events::Event;
-use s3s::{Body, S3Result, s3_error};
+use quick_xml::events::{BytesStart, Event};
+use s3s::{S3Error, S3Result, s3_error};
 
-use crate::body;
-use crate::body_limit::BodyLimit;
-use crate::unsupported::parameters;
-
-/// Enough for a completion of 10,000 parts, with checksums.
-pub(crate) const MAX_XML_BYTES: usize = 4 << 20;
-
-/// The methods and sub-resources of the requests that are checked.
-const CHECKED: [(Method, &str); 4] = [
-    (Method::POST, "delete"),
-    (Method::PUT, "cors"),
-    (Method::PUT, "lifecycle"),
-    (Method::PUT, "tagging"),
+/// The elements that each may contain. Any that is not listed on the left contains only text.
+const CHILDREN: &[(&str, &[&str])] = &[
+    (
+        DOCUMENT,
+        &[
+            "AccessControlPolicy",
+            "CompleteMultipartUpload",
+            "CORSConfiguration",
+            "CreateBucketConfiguration",
+            "Delete",
+            "LifecycleConfiguration",
+            "PublicAccessBlockConfiguration",
+            "Tagging",
+        ],
+    ),
+    ("AccessControlPolicy", &["AccessControlList", "Owner"]),
+    ("AccessControlList", &["Grant"]),
+    ("Grant", &["Grantee", "Permission"]),
+    ("Grantee", &["DisplayName", "EmailAddress", "ID", "URI"]),
+    ("Owner", &["DisplayName", "ID"]),
+    ("CompleteMultipartUpload", &["Part"]),
+    (
+        "Part",
+        &[
+            "ChecksumCRC32",
+            "ChecksumCRC32C",
+            "ChecksumCRC64NVME",
+            "ChecksumSHA1",
+            "ChecksumSHA256",
+            "ETag",
+            "PartNumber",
+        ],
+    ),
+    ("CORSConfiguration", &["CORSRule"]),
+    (
+        "CORSRule",
+        &["AllowedHeader", "AllowedMethod", "AllowedOrigin", "ExposeHeader", "ID", "MaxAgeSeconds"],
+    ),
+    ("CreateBucketConfiguration", &["LocationConstraint"]),
+    ("Delete", &["Object", "Quiet"]),
+    ("Object", &["ETag", "Key", "LastModifiedTime", "Size", "VersionId"]),
+    ("LifecycleConfiguration", &["Rule"]),
+    ("Rule", &["Expiration", "Filter", "ID", "NoncurrentVersionExpiration", "Prefix", "Status"]),
+    ("Filter", &["Prefix"]),
+    // What these say about delete markers and earlier versions is true: there never are any.
+    ("Expiration", &["Days", "ExpiredObjectDeleteMarker"]),
+    ("NoncurrentVersionExpiration", &["NewerNoncurrentVersions", "NoncurrentDays"]),
+    (
+        "PublicAccessBlockConfiguration",
+        &["BlockPublicAcls", "BlockPublicPolicy", "IgnorePublicAcls", "RestrictPublicBuckets"],
+    ),
+    ("Tagging", &["TagSet"]),
+    ("TagSet", &["Tag"]),
+    ("Tag", &["Key", "Value"]),
 ];
 
-/// The body is read when `s3s` asks for it, which is after it has checked the signature.
-pub(crate) fn checked(request: Request<Body>, limit: Arc<BodyLimit>) -> Request<Body> {
-    let is_checked = |name: &str| CHECKED.contains(&(request.method().clone(), name));
-    if !parameters(request.uri()).any(|(name, _)| is_checked(&name)) {
-        return request;
-    }
-    let headers = request.headers().clone();
-    let read = async move |mut document: Body| {
-        let xml = document.store_all_limited(MAX_XML_BYTES).await;
-        let xml = xml.map_err(|_| s3_error!(MalformedXML, "The XML is too long, or cut short."))?;
-        body::check_whole(&headers, &xml)?;
-        check_text(&xml).map(|()| Frame::data(xml))
-    };
-    request.map(|document| {
-        let checked = async move { read(document).await.map_err(|error| limit.refuse(error)) };
-        Body::http_body_unsync(StreamBody::new(stream::once(checked)))
-    })
+/// Stands for what is around the root element.
+const DOCUMENT: &str = "the document";
+
+const NUMBERS: &[&str] = &["Days", "MaxAgeSeconds", "PartNumber", "Size"];
+
+/// As many as an upload has parts. An empty element takes far more memory parsed than written.
+const MAX_CHILDREN: u32 = keelhaul_model::limits::MAX_PARTS;
+
+/// An element whose end has yet to come.
+struct Open {
+    name: &'static str,
+    /// Empty if it contains text.
+    allowed: &'static [&'static str],
+    children: u32,
 }
 
-fn check_text(xml: &[u8]) -> S3Result<()> {
-    let (mut reader, mut has_opened_filter) = (Reader::from_reader(xml), false);
+pub(crate) fn check(xml: &[u8]) -> S3Result<()> {
+    let (mut reader, mut open) = (Reader::from_reader(xml), vec![Open::new(DOCUMENT)]);
+    reader.config_mut().expand_empty_elements = true;
     loop {
-        match reader.read_event().map_err(|error| s3_error!(MalformedXML, "{error}"))? {
-            Event::CData(_) => return Err(s3_error!(NotImplemented, "CDATA is not supported.")),
-            Event::Text(text) if has_opened_filter && !text.trim_ascii().is_empty() => {
-                return Err(s3_error!(MalformedXML, "A Filter's prefix must be in a Prefix."));
+        let event = reader.read_event().map_err(|error| s3_error!(MalformedXML, "{error}"))?;
+        let Some(parent) = open.last_mut() else { return Err(s3_error!(MalformedXML)) };
+        match event {
+            Event::Start(element) => {
+                let child = parent.begin_child(&element)?;
+                open.push(child);
             }
-            Event::Start(element) => has_opened_filter = element.name().as_ref() == b"Filter",
-            Event::End(_) => has_opened_filter = false,
+            Event::End(_) => _ = open.pop(),
+            Event::Text(text) => parent.check_text(&text)?,
+            Event::GeneralRef(_) => parent.check_text(b"&")?,
+            Event::Comment(_) | Event::Decl(_) => {}
             Event::Eof => return Ok(()),
-            _ => {}
+            Event::CData(_) => return Err(s3_error!(NotImplemented, "CDATA is not supported.")),
+            _ => return Err(parent.misplaced("a declaration or an instruction")),
         }
+    }
+}
+
+impl Open {
+    fn new(name: &'static str) -> Self {
+        let allowed = CHILDREN.iter().find(|(parent, _)| *parent == name);
+        Self { name, allowed: allowed.map_or(&[], |(_, children)| children), children: 0 }
+    }
+
+    fn begin_child(&mut self, element: &BytesStart<'_>) -> S3Result<Self> {
+        let given = element.name();
+        let Some(name) = self.allowed.iter().find(|it| it.as_bytes() == given.as_ref()) else {
+            let (given, parent) = (String::from_utf8_lossy(given.as_ref()), self.name);
+            return Err(s3_error!(NotImplemented, "{given} is not supported in {parent}."));
+        };
+        self.children += 1;
+        if self.children > MAX_CHILDREN {
+            return Err(self.misplaced("so many elements"));
+        }
+        let child = Self::new(name);
+        for attribute in element.attributes() {
+            match attribute.as_ref().map(|it| it.key.as_ref()) {
+                Ok(b"xmlns" | b"xmlns:xsd" | b"xmlns:xsi") => {}
+                Ok(b"xsi:type") if child.name == "Grantee" => {}
+                _ => return Err(child.misplaced("an attribute")),
+            }
+        }
+        Ok(child)
+    }
+
+    fn check_text(&self, text: &[u8]) -> S3Result<()> {
+        if !self.allowed.is_empty() && !text.trim_ascii().is_empty() {
+            return Err(self.misplaced("text"));
+        }
+        if NUMBERS.contains(&self.name) && !text.iter().all(u8::is_ascii_digit) {
+            return Err(self.misplaced("anything but digits"));
+        }
+        Ok(())
+    }
+
+    fn misplaced(&self, what: &str) -> S3Error {
+        s3_error!(MalformedXML, "There may not be {what} in {}.", self.name)
     }
 }

@@ -2,18 +2,25 @@
 //!
 //! A front faces strangers, and one stolen node key is a stolen cluster. So it is only a client:
 //! it has a token for the default tenant's buckets, which allows no admin call.
+//!
+//! Its first pair of keys can be worked out from the owner's token, so it must not outlive that
+//! token. It has a *twin* of it, with the same id, subject, expiry and signer, but no admin's rights.
 
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{config, files};
 use keelhaul_s3::AccessKey;
+use serde::Serialize;
 
-use super::{OWNER_TOKEN_LIFETIME, Topology, node_dir, update, update_gateways};
+use super::{OWNER, OWNER_TOKEN_LIFETIME, Topology, node_dir, update, update_gateways};
+
+const KEYS: &str = "keys.toml";
 
 /// The file of access keys of the front called `name`.
 pub fn keys_path(dir: &Path, name: &str) -> PathBuf {
-    node_dir(dir, name).join("keys.toml")
+    node_dir(dir, name).join(KEYS)
 }
 
 /// The token and the keys are written once, and are then the operator's to change.
@@ -21,18 +28,17 @@ pub(super) fn write_credentials(topology: &Topology, dir: &Path, name: &str) -> 
     let folder = node_dir(dir, name);
     update(&folder.join("ca.pem"), &files::read(&dir.join("ca.pem"))?)?;
     if !folder.join("token").exists() {
-        // All fronts have one subject, so that an idempotency key is known at any of them.
-        let claims = Claims::unrestricted("default", "s3", OWNER_TOKEN_LIFETIME);
+        // An idempotency key must be known at any front, even one that runs on the owner's config.
+        let claims = Claims::unrestricted("default", OWNER, OWNER_TOKEN_LIFETIME);
         let token =
             Signer::load(&dir.join("token.key"))?.sign(&Claims { admin: false, ..claims })?;
         files::write_private(&folder.join("token"), &token)?;
     }
-    if !keys_path(dir, name).exists() {
-        // This is the pair with which `keelhaul presign` signs by default.
-        let owner = keelhaul_client::Config::load(dir.join("client.toml"))?;
-        let AccessKey { access_key, secret_key, .. } = AccessKey::derived_from(&owner.token);
-        let keys = toml::toml! { [[key]] access_key = access_key secret_key = secret_key };
-        files::write_private(&keys_path(dir, name), &toml::to_string(&keys)?)?;
+    let path = keys_path(dir, name);
+    if path.exists() {
+        change_keys(&path, |keys| give_twin(dir, keys))?;
+    } else {
+        save_keys(&path, vec![owners_pair(dir)?])?;
     }
     let path = folder.join("client.toml");
     let client = match path.exists() {
@@ -40,4 +46,77 @@ pub(super) fn write_credentials(topology: &Topology, dir: &Path, name: &str) -> 
         false => toml::toml! { ca = "ca.pem" token_file = "token" },
     };
     update_gateways(topology, &path, client)
+}
+
+/// Lets the front in `folder`, if it is one that accepts the pair of the owner's token, accept also
+/// the pair of `next`, which is about to take that token's place.
+pub fn add_next_pair(dir: &Path, folder: &Path, next: &str) -> anyhow::Result<()> {
+    change_keys(&folder.join(KEYS), |keys| {
+        let (now, next) = (owners_pair(dir)?, pair_of(dir, next)?);
+        let has = |pair: &AccessKey| keys.iter().position(|it| it.access_key == pair.access_key);
+        if let (Some(index), None) = (has(&now), has(&next)) {
+            // A pair with no token of its own would outlive the key that is being replaced.
+            if keys[index].token.is_none() {
+                keys.remove(index);
+            }
+            keys.insert(index, next);
+        }
+        Ok(())
+    })
+}
+
+/// Removes from the front in `folder`, if it is one, the pairs of the owner's earlier tokens.
+pub fn remove_former_pairs(dir: &Path, folder: &Path) -> anyhow::Result<()> {
+    change_keys(&folder.join(KEYS), |keys| {
+        let now = owners_pair(dir)?;
+        let claims = |key: &AccessKey| Claims::unverified(key.token.as_ref()?);
+        keys.retain(|key| key.token == now.token || claims(key) != claims(&now));
+        Ok(())
+    })
+}
+
+/// Mends a file from before the owner's pair had a token of its own.
+fn give_twin(dir: &Path, keys: &mut [AccessKey]) -> anyhow::Result<()> {
+    let owners = AccessKey::derived_from(&owners_token(dir)?).access_key;
+    if let Some(key) = keys.iter_mut().find(|it| it.access_key == owners && it.token.is_none()) {
+        key.token = owners_pair(dir)?.token;
+    }
+    Ok(())
+}
+
+fn owners_token(dir: &Path) -> anyhow::Result<String> {
+    Ok(keelhaul_client::Config::load(dir.join("client.toml"))?.token)
+}
+
+/// This is the pair with which `keelhaul presign` signs by default.
+fn owners_pair(dir: &Path) -> anyhow::Result<AccessKey> {
+    pair_of(dir, &owners_token(dir)?)
+}
+
+fn pair_of(dir: &Path, token: &str) -> anyhow::Result<AccessKey> {
+    let claims = Claims::unverified(token).context("the token in client.toml is malformed")?;
+    let twin = Signer::load(&dir.join("token.key"))?.sign(&Claims { admin: false, ..claims })?;
+    Ok(AccessKey { token: Some(twin), ..AccessKey::derived_from(token) })
+}
+
+/// The file is the operator's, so it is written only if it has to be.
+fn change_keys(
+    path: &Path,
+    change: impl FnOnce(&mut Vec<AccessKey>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    if !path.exists() {
+        return Ok(());
+    }
+    let before = AccessKey::load(path)?;
+    let mut keys = before.clone();
+    change(&mut keys)?;
+    if keys == before { Ok(()) } else { save_keys(path, keys) }
+}
+
+fn save_keys(path: &Path, key: Vec<AccessKey>) -> anyhow::Result<()> {
+    #[derive(Serialize)]
+    struct File {
+        key: Vec<AccessKey>,
+    }
+    Ok(files::write_private(path, &toml::to_string(&File { key })?)?)
 }

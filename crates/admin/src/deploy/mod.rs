@@ -27,12 +27,15 @@ use keelhaul_node::{Role, files};
 
 pub use bundle::write_bundles;
 pub(crate) use bundle::{ELSEWHERE, MACHINE};
-pub use front::keys_path;
+pub use front::{add_next_pair, keys_path, remove_former_pairs};
 pub use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
 
 /// The token in `client.toml` is for whoever holds the folder, and so its signing key as well. A
 /// shorter life would protect nothing.
 const OWNER_TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 86_400);
+
+/// The subject of the token in `client.toml`, and of each S3 front's.
+const OWNER: &str = "owner";
 
 const ROSTER: &str = "roster.json";
 
@@ -125,7 +128,7 @@ fn write_client_config(topology: &Topology, dir: &Path) -> anyhow::Result<()> {
     if path.exists() {
         config = keelhaul_node::config::load(&path, &[])?;
     } else {
-        let claims = Claims::unrestricted("default", "owner", OWNER_TOKEN_LIFETIME);
+        let claims = Claims::unrestricted("default", OWNER, OWNER_TOKEN_LIFETIME);
         config.insert("ca".into(), "ca.pem".into());
         config.insert("token".into(), Signer::load(&dir.join("token.key"))?.sign(&claims)?.into());
     }

@@ -3,7 +3,9 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, bail};
+use keelhaul_client::Client;
 use keelhaul_model::units::Time;
+use keelhaul_node::token::Claims;
 use keelhaul_s3::{presign, presign_prefix, revocation_of};
 
 use super::s3::Keys;
@@ -17,7 +19,7 @@ pub(crate) struct Args {
     /// Make a URL that ends in /, to which any relative name may be added
     #[arg(long)]
     prefix: bool,
-    /// Have every front refuse a URL that --prefix made
+    /// Have every front refuse a URL that --prefix made with one of the keys
     #[arg(long, value_name = "URL", conflicts_with_all = ["url", "prefix"])]
     revoke: Option<String>,
     /// The S3 front, as its clients reach it
@@ -42,8 +44,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(url) = &args.revoke {
-        let (bucket, revoked) = revocation_of(url).context("that is not a URL for a prefix")?;
-        return Ok(args.cluster.connect()?.revoke_url(&bucket, revoked).await?);
+        return revoke(url, &args).await;
     }
     let url = args.url.context("there is no URL")?;
     let (keys, wanted) = (args.keys.load(&args.cluster)?, args.access_key.as_ref());
@@ -60,4 +61,20 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         let [method] = &methods[..] else { bail!("only a URL for a prefix has several methods") };
         presign(&args.endpoint, key, (method, &path), validity)?
     })?)
+}
+
+/// A front looks for a revocation in the bucket of the tenant whose token the URL's key has.
+async fn revoke(url: &str, args: &Args) -> anyhow::Result<()> {
+    let (keys, mut config) = (args.keys.load(&args.cluster)?, args.cluster.config()?);
+    let (key, bucket, revoked) = revocation_of(url, &keys)?;
+    let tenant = |token: &str| Claims::unverified(token).map(|claims| claims.tenant);
+    // Where the config's token will do, it is the likelier to have the right.
+    let client = match key.token.as_ref().filter(|it| tenant(it) != tenant(&config.token)) {
+        Some(token) => {
+            (config.token, config.token_file) = (token.clone(), None);
+            Client::new(config)?
+        }
+        None => args.cluster.connect()?,
+    };
+    Ok(client.revoke_url(&bucket, revoked).await?)
 }

@@ -74,7 +74,14 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match &command {
         Command::Certificates { .. } => reissue_certificates(dir)?,
         Command::Authority { step, .. } => AUTHORITY.take(*step, dir)?,
-        Command::TokenKey { step, .. } => TOKEN_KEY.take(*step, dir)?,
+        Command::TokenKey { step, .. } => {
+            TOKEN_KEY.take(*step, dir)?;
+            if matches!(step, Step::Finish) {
+                node_folders(dir)?
+                    .iter()
+                    .try_for_each(|it| deploy::remove_former_pairs(dir, it))?;
+            }
+        }
     }
     let nodes = dir.join("nodes");
     println!("Copy the folders in {} to their machines. No node needs a restart.", nodes.display());
@@ -138,7 +145,8 @@ fn reissue_certificates(dir: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The token in `client.toml`, and each S3 front's, keeps its id and its rights.
+/// The token in `client.toml`, and each S3 front's, keeps its id and its rights. The pair of S3 keys that
+/// went with the old token ends with it.
 fn reissue_own_tokens(dir: &Path) -> anyhow::Result<()> {
     let signer = Signer::load(&dir.join("token.key"))?;
     for path in
@@ -151,7 +159,9 @@ fn reissue_own_tokens(dir: &Path) -> anyhow::Result<()> {
     let path = dir.join("client.toml");
     let mut config: toml::Table = keelhaul_node::config::load(&path, &[])?;
     if let Some(claims) = config.get("token").and_then(|it| Claims::unverified(it.as_str()?)) {
-        config.insert("token".into(), signer.sign(&claims)?.into());
+        let token = signer.sign(&claims)?;
+        node_folders(dir)?.iter().try_for_each(|it| deploy::add_next_pair(dir, it, &token))?;
+        config.insert("token".into(), token.into());
         files::write_private(&path, &toml::to_string(&config)?)?;
     }
     Ok(())

@@ -8,7 +8,6 @@ use s3s::dto::{
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::Caller;
-use super::settings::set_document;
 use crate::REGION;
 use crate::error::to_s3;
 use crate::metadata::timestamp;
@@ -19,19 +18,40 @@ pub(super) async fn create_bucket(
     caller: &Caller,
     request: S3Request<CreateBucketInput>,
 ) -> S3Result<CreateBucketOutput> {
-    let CreateBucketInput { bucket, acl, create_bucket_configuration, .. } = request.input;
+    let CreateBucketInput { bucket, acl, .. } = request.input;
     if !s3s::path::check_bucket_name(&bucket) {
         return Err(s3_error!(InvalidBucketName, "The specified bucket is not valid."));
     }
-    if create_bucket_configuration.is_some_and(|it| it.bucket.is_some() || it.location.is_some()) {
-        return Err(s3_error!(NotImplemented, "Directory buckets are not supported."));
+    let is_public = acl.is_some_and(|it| it.as_str() == PUBLIC_READ);
+    if is_public {
+        check_may_publish(caller, &bucket).await?;
     }
     let options = BucketOptions { key: caller.key.clone(), feed: false };
     caller.client.create_bucket_with(&bucket, options).await.map_err(to_s3)?;
-    if acl.is_some_and(|it| it.as_str() == PUBLIC_READ) {
-        set_document::<()>(caller, &bucket, ACL, PUBLIC_READ.into()).await?;
+    if is_public {
+        // Any 4xx would say that nothing had happened.
+        let published = caller.client.set_document(&bucket, ACL, PUBLIC_READ.into()).await;
+        published
+            .map_err(|it| s3_error!(InternalError, "The bucket was made, but not its ACL: {it}"))?;
     }
     Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
+}
+
+/// Fails if a bucket could be made, but not then be made public.
+async fn check_may_publish(caller: &Caller, bucket: &str) -> S3Result<()> {
+    // A repeat would publish a bucket that has since been made private.
+    if caller.key.is_some() {
+        return Err(s3_error!(NotImplemented, "A bucket's ACL takes no Idempotency-Key."));
+    }
+    // That takes the rights to list and read it, which a gateway tests before it looks for it.
+    let first = ListOptions { limit: 1, ..ListOptions::default() };
+    let (list, head) = tokio::join!(
+        caller.client.list_page(bucket, &first),
+        caller.client.head(bucket, "?", None)
+    );
+    let refusal =
+        list.err().into_iter().chain(head.err()).find(|it| it.kind() == ErrorKind::Forbidden);
+    refusal.map_or(Ok(()), |error| Err(to_s3(error)))
 }
 
 pub(super) async fn delete_bucket(

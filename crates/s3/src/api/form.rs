@@ -4,12 +4,20 @@ use http::HeaderValue;
 use s3s::dto::PutObjectInput;
 use s3s::{S3Request, S3Result, s3_error};
 
-use crate::unsupported::supported;
+use crate::intake::Intake;
+use crate::unsupported::{is_binding, is_checksum, supported};
 
 /// Makes `request` the put that its form stands for.
 pub(super) fn admit(request: &mut S3Request<PutObjectInput>) -> S3Result<()> {
     let input = &mut request.input;
-    check_fields(input)?;
+    let start = Intake::of(&request.extensions)?.form_start();
+    for (name, value) in fields(&String::from_utf8_lossy(&start)) {
+        check_field(&name, value)?;
+        if name == "acl" {
+            supported("x-amz-acl", value)?;
+            input.acl.get_or_insert(value.to_owned().into());
+        }
+    }
     // `s3s` does not pass the file's name on, so every upload would replace the one before.
     if input.key.contains("${filename}") {
         return Err(s3_error!(NotImplemented, "${{filename}} is not supported."));
@@ -25,26 +33,24 @@ pub(super) fn admit(request: &mut S3Request<PutObjectInput>) -> S3Result<()> {
     Ok(())
 }
 
+/// The names and first lines of the fields before the file. `s3s` drops those that it does not know.
+fn fields(form: &str) -> impl Iterator<Item = (String, &str)> {
+    let field = form.split("form-data; name=\"").skip(1).filter_map(|text| {
+        let (name, rest) = text.split_once('"')?;
+        let value = rest.split_once("\r\n\r\n").and_then(|it| it.1.lines().next());
+        Some((name.to_ascii_lowercase(), value.unwrap_or_default()))
+    });
+    field.take_while(|(name, _)| name != "file")
+}
+
 /// Fields are not headers, so they have not been checked yet.
-fn check_fields(input: &PutObjectInput) -> S3Result<()> {
-    let given = |is_given: bool| is_given.then_some("?");
-    let grants = [
-        &input.grant_full_control,
-        &input.grant_read,
-        &input.grant_read_acp,
-        &input.grant_write_acp,
-    ];
-    let fields = [
-        ("x-amz-acl", input.acl.as_ref().map(|it| it.as_str())),
-        ("x-amz-expected-bucket-owner", input.expected_bucket_owner.as_deref()),
-        ("x-amz-grant-*", grants.into_iter().find_map(Option::as_deref)),
-        ("x-amz-object-lock-legal-hold", given(input.object_lock_legal_hold_status.is_some())),
-        ("x-amz-object-lock-mode", given(input.object_lock_mode.is_some())),
-        ("x-amz-server-side-encryption", given(input.server_side_encryption.is_some())),
-        ("x-amz-server-side-encryption-customer-key", input.sse_customer_key.as_deref()),
-        ("x-amz-storage-class", input.storage_class.as_ref().map(|it| it.as_str())),
-        ("x-amz-website-redirect-location", input.website_redirect_location.as_deref()),
-        ("x-amz-write-offset-bytes", given(input.write_offset_bytes.is_some())),
-    ];
-    fields.into_iter().try_for_each(|(name, value)| supported(name, value.unwrap_or_default()))
+fn check_field(name: &str, value: &str) -> S3Result<()> {
+    let is_heeded = ["content-md5", "if-match", "if-none-match"].contains(&name)
+        || is_checksum(name)
+        // The checksum's own field says this too.
+        || name == "x-amz-checksum-algorithm";
+    if name == "tagging" || is_binding(name) && !is_heeded {
+        return Err(s3_error!(NotImplemented, "A form does not take {name}."));
+    }
+    supported(name, value)
 }

@@ -57,6 +57,9 @@ pub(super) async fn delete_bucket_lifecycle(
 
 /// A filter that is not understood must be refused: without it, the rule would delete more.
 fn from_s3_rule(rule: dto::LifecycleRule) -> S3Result<LifecycleRule> {
+    if rule.filter.is_none() && rule.prefix.is_none() {
+        return Err(s3_error!(MalformedXML, "A rule needs a Filter, even for the whole bucket."));
+    }
     let mut filter = rule.filter.unwrap_or_default();
     let mut expiration = rule.expiration.unwrap_or_default();
     let (prefix, days) = (filter.prefix.take(), expiration.days.take());

@@ -16,10 +16,10 @@ use super::{Caller, page_size, unversioned};
 use crate::checksum::Checksum;
 use crate::detail::{Detail, checksum_of};
 use crate::error::to_s3;
-use crate::etag;
 use crate::keys::hex;
 use crate::metadata::timestamp;
 use crate::presign::IN_PATH;
+use crate::{etag, upload_id};
 
 /// What all the lists ask for.
 struct Query {
@@ -229,10 +229,14 @@ pub(super) async fn list_multipart_uploads(
     let input = request.input;
     let (query, marker) = (query!(input, max_uploads)?, input.key_marker.unwrap_or_default());
     let id_marker = input.upload_id_marker.unwrap_or_default();
-    let mut found = uploads(caller, &query, (marker.clone(), id_marker.parse().ok())).await?;
+    let after = (marker.clone(), upload_id::parse(&id_marker).ok().map(|(id, _)| id));
+    let mut found = uploads(caller, &query, after).await?;
     let more = found.len() > query.limit && query.limit > 0;
     found.truncate(query.limit);
-    let id = |it: &MultipartInfo| MultipartId::from_bytes(&it.id).map(|id| id.to_string());
+    let id = |it: &MultipartInfo| {
+        let suffix = Detail::of(it.tag.as_ref()).id_suffix;
+        Some(format!("{}{}", MultipartId::from_bytes(&it.id)?, etag::escape(&suffix)))
+    };
     let (folders, uploads): (Vec<_>, Vec<_>) = found.iter().partition(|it| it.id.is_empty());
     let uploads = uploads.into_iter().map(|upload| {
         let plan = Detail::of(upload.tag.as_ref()).checksum;

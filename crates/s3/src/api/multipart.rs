@@ -25,7 +25,7 @@ use crate::detail::{Detail, checksum_of};
 use crate::error::{custom, to_s3};
 use crate::keys::hex;
 use crate::metadata::{metadata_in, timestamp};
-use crate::{conditions, etag};
+use crate::{conditions, etag, upload_id};
 
 /// S3's least size for every part but the last. Clients test for it.
 const MIN_PART_BYTES: u64 = 5 << 20;
@@ -37,11 +37,14 @@ pub(super) async fn create_multipart_upload(
     let (metadata, input) = (metadata_in!(request)?, request.input);
     check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref()).await?;
     let plan = plan_checksum(&input)?;
-    let tag = Some(Detail::new(plan.clone(), &[]).into_tag(String::new()));
+    let suffix = upload_id::suffix(conditions::for_write_from(&request.headers)?)?;
+    let mut detail = Detail::new(plan.clone(), &[]);
+    detail.id_suffix.clone_from(&suffix);
+    let tag = Some(detail.into_tag(String::new()));
     let options = MultipartOptions { key: caller.key.clone(), metadata, tag };
     let upload = caller.client.create_multipart(&input.bucket, &input.key, options).await;
     Ok(CreateMultipartUploadOutput {
-        upload_id: Some(upload.map_err(to_s3)?.id().to_string()),
+        upload_id: Some(format!("{}{suffix}", upload.map_err(to_s3)?.id())),
         bucket: Some(input.bucket),
         key: Some(input.key),
         checksum_algorithm: plan.as_ref().map(algorithm_name),
@@ -100,7 +103,12 @@ pub(super) async fn complete_multipart_upload(
     let mut input = request.input;
     let named = input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
     let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
-    let condition = conditions::for_write(input.if_match.take(), input.if_none_match.take())?;
+    let (_, begun_with) = upload_id::parse(&input.upload_id)?;
+    let given = conditions::for_write(input.if_match.take(), input.if_none_match.take())?;
+    let condition = given.or(begun_with);
+    if begun_with.is_some() && begun_with != condition {
+        return Err(s3_error!(InvalidRequest, "The upload was begun with another condition."));
+    }
     let etag = joint_etag(&named)?;
     // An upload completes once, so the request is its own idempotency key. Any front can then
     // answer a retry, as S3 does, though the parts can no longer be listed.
@@ -111,6 +119,9 @@ pub(super) async fn complete_multipart_upload(
     let place = (&*input.bucket, &*input.key);
     let (written, checksum) = match tokio::try_join!(upload.parts_page(0, 0), upload.parts()) {
         Ok((page, saved)) => {
+            if detail_of(&page).id_suffix != upload_id::suffix(begun_with)? {
+                return Err(upload_id::unknown());
+            }
             let parts = choose(&named, &saved)?;
             let checksum = joint_checksum(planned(&page), &parts).await?;
             check_whole(&input, &parts, checksum.as_ref())?;
@@ -201,7 +212,7 @@ pub(super) async fn list_parts(
 }
 
 pub(super) fn upload(caller: &Caller, bucket: &str, name: &str, id: &str) -> S3Result<Multipart> {
-    Ok(caller.client.multipart(bucket, name, id.parse().map_err(to_s3)?))
+    Ok(caller.client.multipart(bucket, name, upload_id::parse(id)?.0))
 }
 
 /// The kind of checksum that an upload's object is to have. It has no digest yet.
@@ -221,8 +232,12 @@ fn plan_checksum(input: &CreateMultipartUploadInput) -> S3Result<Option<Checksum
     Ok(Some(Checksum { algorithm: algorithm.into(), digest: Vec::new(), parts: composite.into() }))
 }
 
+fn detail_of(page: &PartPage) -> Detail {
+    Detail::of(page.upload.as_ref().and_then(|upload| upload.tag.as_ref()))
+}
+
 fn planned(page: &PartPage) -> Option<Checksum> {
-    Detail::of(page.upload.as_ref()?.tag.as_ref()).checksum
+    detail_of(page).checksum
 }
 
 pub(super) fn algorithm_name(checksum: &Checksum) -> ChecksumAlgorithm {

@@ -18,6 +18,7 @@ use crate::body::{Body, Claims, Order};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
 use crate::error::to_s3;
 use crate::metadata::{metadata_in, timestamp};
+use crate::unsupported::parameters;
 use crate::{conditions, content_type_of, etag};
 
 const MAX_DELETES: usize = 1000;
@@ -31,10 +32,15 @@ pub(super) async fn put_object(
         form::admit(&mut request)?;
     }
     let (input, mut metadata) = (&request.input, metadata_in!(request)?);
-    check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref()).await?;
+    let in_query = parameters(&request.uri).find(|it| it.0 == "x-amz-acl").map(|it| it.1.into());
+    check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref().or(in_query.as_ref()))
+        .await?;
     // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
     let is_untyped = ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
     let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
+    if by_prefix_url.is_some() && input.tagging.is_some() {
+        return Err(s3_error!(AccessDenied, "The URL does not allow tags."));
+    }
     if is_untyped && by_prefix_url.is_some() {
         metadata.content_type = content_type_of(&input.key).unwrap_or_default().into();
     }
@@ -109,15 +115,13 @@ pub(super) async fn delete_object(
 ) -> S3Result<DeleteObjectOutput> {
     let input = request.input;
     let object = ObjectIdentifier {
-        e_tag: input.if_match.map(|it| match it {
-            ETagCondition::ETag(etag) => etag,
-            ETagCondition::Any => ETag::Strong("*".into()),
-        }),
+        e_tag: input.if_match.and_then(ETagCondition::into_etag),
         key: input.key,
         last_modified_time: input.if_match_last_modified_time,
         size: input.if_match_size,
         version_id: input.version_id,
     };
+    check_key(caller, &object)?;
     delete_one(caller, &input.bucket, &object).await?;
     Ok(DeleteObjectOutput::default())
 }
@@ -126,36 +130,53 @@ pub(super) async fn delete_objects(
     caller: &Caller,
     request: S3Request<DeleteObjectsInput>,
 ) -> S3Result<DeleteObjectsOutput> {
-    let DeleteObjectsInput { bucket, delete, .. } = request.input;
+    let DeleteObjectsInput { bucket, mut delete, .. } = request.input;
     if !(1..=MAX_DELETES).contains(&delete.objects.len()) {
         return Err(s3_error!(MalformedXML, "A request deletes from 1 to 1000 objects."));
     }
-    let bucket = &bucket;
+    for object in &mut delete.objects {
+        check_key(caller, object)?;
+        object.e_tag.take_if(|etag| etag.value() == "*");
+    }
+    let (bucket, count) = (&bucket, delete.objects.len());
     let deletes = stream::iter(delete.objects)
         .map(|object| async move { (delete_one(caller, bucket, &object).await, object) });
     let mut results = deletes.buffered(PARALLEL_DELETES);
-    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    let (mut deleted, mut errors) = (Vec::new(), Vec::<dto::Error>::new());
     while let Some((result, ObjectIdentifier { key, version_id, .. })) = results.next().await {
         let key = Some(key);
         match result {
             Ok(()) if delete.quiet == Some(true) => {}
             Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
-            Err(error) if *error.code() == S3ErrorCode::NoSuchBucket => return Err(error),
             Err(error) => {
                 let (code, message) = (error.code().as_str(), error.message().map(Into::into));
                 errors.push(dto::Error { code: Some(code.into()), message, key, version_id });
             }
         }
     }
+    // The whole request may fail only if none of it took effect.
+    if errors.iter().filter(|it| it.code.as_deref() == Some("NoSuchBucket")).count() == count {
+        return Err(s3_error!(NoSuchBucket, "The specified bucket does not exist"));
+    }
     Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
+}
+
+/// The front tests a size or a time itself, so no receipt would record how that went.
+fn check_key(caller: &Caller, object: &ObjectIdentifier) -> S3Result<()> {
+    if caller.key.is_some() && (object.size.is_some() || object.last_modified_time.is_some()) {
+        return Err(s3_error!(
+            NotImplemented,
+            "A delete by size or time takes no Idempotency-Key."
+        ));
+    }
+    Ok(())
 }
 
 /// Deleting what is not there succeeds, whatever the conditions.
 async fn delete_one(caller: &Caller, bucket: &str, object: &ObjectIdentifier) -> S3Result<()> {
     let ObjectIdentifier { key: name, e_tag, last_modified_time, size, version_id } = object;
     unversioned(version_id.as_deref())?;
-    let etag = e_tag.as_ref().map(ETag::value).filter(|etag| *etag != "*");
-    let mut condition = etag.map(etag::condition);
+    let mut condition = e_tag.as_ref().map(ETag::value).map(etag::condition);
     let attempt = async {
         if size.is_some() || last_modified_time.is_some() {
             let found = caller.client.head(bucket, name, condition).await.map_err(to_s3)?;

@@ -1,0 +1,18 @@
+# `presign --revoke` succeeded, and the URL still worked
+
+**How it showed.** The URL's access key had a token of another tenant than the config's, and both
+tenants had a bucket of that name.
+
+**Cause.** The command ignored the keys, and wrote the revocation to the config's tenant. A front
+reads it from the key's.
+
+**Fix.** The command finds the key that signed the URL, and uses its token if that is of another
+tenant. It fails if no key signed it.
+
+**Test.** `test_it_is_revoked_in_the_bucket_of_its_own_tenant_or_not_at_all`, in
+`testing/interop/test_prefix_urls.py`. Without the fix: `200 not found in (403,)`. The script that
+first showed it, `revoke-succeeds-and-url-lives.py`, now exits with 0.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** Revoking needs the `--keys` that made the URL.
