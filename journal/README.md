@@ -261,6 +261,18 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 
 ### In the catalog
 
+- [One failed read made a member cut off its log](bug-one-failed-read-cuts-the-log.md)
+- [One failed lookup made a member delete its store](bug-one-failed-stat-deletes-the-store.md)
+- [A thread that could not start counted as damage](bug-no-thread-counts-as-damage.md)
+- [`keelhaul serve` silently lost the end of its log](bug-serve-loses-the-end-of-its-log.md)
+- [A member whose files were removed stayed healthy](bug-removed-log-file-stays-healthy.md)
+- [Nothing checked a running member's log](bug-damaged-logs-stay-healthy.md)
+- [One old disk overwrote a shard that had been created again](bug-old-disk-overwrites-a-restored-shard.md)
+- [One machine with two members of five came back from a snapshot, and a saved write was lost](bug-one-restored-machine-loses-a-saved-write.md)
+- [Two bad disks of five lost writes](bug-two-bad-disks-of-five.md)
+- [The cluster was healthy while two members could not reach each other](bug-healthy-while-two-members-cannot-meet.md)
+- [The cluster was healthy while a member was too slow to vote](bug-healthy-while-a-member-is-too-slow-to-vote.md)
+
 ### In the keeper and storage
 
 - [`cluster add` deleted the folders of nodes that were still draining](bug-cluster-add-wipes-draining-nodes.md)

@@ -2,6 +2,7 @@
 //! in memory.
 
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use keelhaul_catalog::transport::remote::protocol::{Found, Query};
 use keelhaul_mux::{ClientStream, ServerStream};
 
 use crate::member::{DiskError, LogReader, LogWrite, Store, StoredLog};
+pub use crate::server::Marks;
 use crate::{Config, Error};
 
 /// A member's data folder. Its methods may block.
@@ -21,6 +23,12 @@ pub trait Engine: Send + Sync + 'static {
     /// Opens both. They keep a reference to the engine until their files are closed.
     fn open_files(self: &Arc<Self>, config: &Config) -> Result<(Self::Log, Self::Database), Error>;
 
+    /// All that have been kept. They outlast a log or a store that is damaged.
+    fn marks(&self) -> io::Result<Marks>;
+
+    /// Makes `marks` durable.
+    fn keep_marks(&self, marks: &Marks) -> io::Result<()>;
+
     /// Makes a [copy](Database::receive_copy) the store that is opened from now on.
     fn adopt(&self, copy: &Self::Database) -> io::Result<()>;
 
@@ -30,6 +38,17 @@ pub trait Engine: Send + Sync + 'static {
 
     /// Leaves the member with an empty disk, and keeps the damaged files for an operator.
     fn set_aside(&self) -> io::Result<()>;
+
+    /// The same for files that are [sound](DiskError::OtherCreation). Only an operator removes those.
+    fn set_aside_for_good(&self) -> io::Result<()>;
+
+    /// Gives the only member of a shard an empty log, and keeps the damaged one for an operator.
+    /// `store` must have applied every write that was answered.
+    fn renew_log(
+        self: &Arc<Self>,
+        config: &Config,
+        store: &Self::Database,
+    ) -> Result<(), DiskError>;
 
     /// Removes the files that were set aside.
     fn remove_damaged(&self) -> io::Result<()>;
@@ -41,8 +60,27 @@ pub trait Engine: Send + Sync + 'static {
     fn free_bytes(&self) -> io::Result<u64>;
 }
 
+/// The files of a log or a store that is open. A member can go on for days without those that its
+/// next start will need, so it looks at them meanwhile. The defaults are for what has no files.
+pub trait Files: Clone + Send + Sync + 'static {
+    /// Fails if one of them has been removed or replaced.
+    fn check_names(&self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// Where they are just now.
+    fn paths(&self) -> Result<Vec<PathBuf>, DiskError> {
+        Ok(Vec::new())
+    }
+
+    /// Reads one from the disk, past every cache, and fails if it is not as it was written.
+    fn verify_file(&self, _path: &Path) -> Result<(), DiskError> {
+        Ok(())
+    }
+}
+
 /// A durable Raft log. Clones share it.
-pub trait Log: LogReader + Clone + Send + Sync + 'static {
+pub trait Log: LogReader + Files {
     /// What it held when it was opened.
     fn stored(&self) -> Result<StoredLog, DiskError>;
 
@@ -57,7 +95,7 @@ pub trait Log: LogReader + Clone + Send + Sync + 'static {
 }
 
 /// A [`Store`] that many threads read while the member writes it. Clones share the keys.
-pub trait Database: Store + Clone + Send + Sync + 'static {
+pub trait Database: Store + Files {
     /// The value of `key`.
     fn get_from(&self, tier: Tier, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
 

@@ -28,7 +28,7 @@ use tokio::sync::watch;
 pub use self::config::{Config, MemberConfig};
 use self::disk::DiskLog;
 pub use self::disk::RocksStore;
-use self::engine::{Engine, Log};
+use self::engine::{Engine, Log, Marks};
 pub use self::error::Error;
 use self::member::{DiskError, Store};
 use self::server::{CLOSED_POLL, Server, Threads, open_folder, start_threads};
@@ -47,11 +47,12 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
     {
         return Err(Error::NotEmpty);
     }
-    let store = RocksStore::open_current(&folder, &rocksdb::Cache::new_lru_cache(1 << 20))?;
+    let store = RocksStore::open_current(&folder, &rocksdb::Cache::new_lru_cache(1 << 20), false)?;
     // This member has lost its log, and with it the promises that it made.
     if store.applied().position.index > 0 {
         return Err(Error::NotEmpty);
     }
+    folder.replace_marks(&Marks::draw(config.settings()?.id)).map_err(DiskError::from)?;
     log.claim(&config.identity(), true)?;
     Ok(store)
 }

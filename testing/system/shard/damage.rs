@@ -152,7 +152,7 @@ async fn p1_a_a_lone_member_whose_log_is_damaged_stops_and_says_so() {
     let next = entry + bytes[entry..].windows(5).position(|it| it == [0; 5]).unwrap();
     flip_at(&log, next + 1);
 
-    // The second start finds a log that the first has cut short.
+    let flipped = fs::read(&log).unwrap();
     for _ in 0..2 {
         member.start();
         eventually("it stops or serves", async || {
@@ -161,6 +161,7 @@ async fn p1_a_a_lone_member_whose_log_is_damaged_stops_and_says_so() {
         .await;
         assert!(!member.is_alive() && !member.wait().success());
         assert!(member.has_said(&["the data is damaged", "that were synced"]));
+        assert!(fs::read(&log).unwrap() == flipped, "the log has been cut");
     }
 }
 
@@ -224,3 +225,88 @@ async fn p4_f_a_damaged_file_is_refused_and_harms_no_member() {
     ledger.verify(&shard).await;
     assert!(shard.members.iter().all(|member| member.count("disk_failures") == 0));
 }
+
+/// The count of a log's writes is put back, as a power cut leaves it in a shard of three.
+async fn p1_a_damage_ahead_of_a_whole_write_is_not_taken_for_a_torn_write(size: usize) {
+    let mut shard = Shard::start(size, "").await;
+    let (ledger, value) = (Ledger::new(&shard), noise(32));
+    let tally = shard.members[0].files_named("tally").remove(0);
+    let earlier = fs::read(&tally).unwrap();
+    ledger.commit(Swap::set("k-before-the-damage", Some(value.clone()))).await;
+    for _ in 0..3 {
+        ledger.save(1).await;
+        shard.wait_until_healthy().await;
+    }
+    shard.kill(&[0]);
+    fs::write(tally, earlier).unwrap();
+    let member = &mut shard.members[0];
+    let log = member.files_named(".raftlog").remove(0);
+    let bytes = fs::read(&log).unwrap();
+    let entry = bytes.windows(value.len()).position(|it| it == value).unwrap();
+    flip_at(&log, entry + bytes[entry..].windows(5).position(|it| it == b"count").unwrap());
+
+    member.start();
+    let is_noticed = || member.has_said(&["the data is damaged"]);
+    eventually("it notices or serves", async || {
+        is_noticed() || member.metric("ready") == Some(1.0)
+    })
+    .await;
+    assert!(is_noticed(), "it serves without the end of its log");
+    if size == 1 {
+        member.wait();
+    }
+}
+cases!(p1_a_damage_ahead_of_a_whole_write_is_not_taken_for_a_torn_write: alone(1), five(5));
+
+/// Something that a running member would not notice by reading keys.
+#[derive(Clone, Copy)]
+enum Harm {
+    Remove(&'static str),
+    /// Another file of that name and content takes its place.
+    Replace(&'static str),
+    /// A bit is flipped so far from the start of a file, or from its end.
+    Flip(&'static str, fn(usize) -> usize),
+}
+
+impl Member {
+    fn suffer(&self, harm: Harm) {
+        match harm {
+            Harm::Remove(part) => fs::remove_file(&self.files_named(part)[0]).unwrap(),
+            Harm::Replace(part) => {
+                let (file, copy) = (&self.files_named(part)[0], self.log.with_extension("copy"));
+                fs::copy(file, &copy).unwrap();
+                fs::rename(copy, file).unwrap();
+            }
+            Harm::Flip(part, offset) => self.flip_in_each(part, offset),
+        }
+    }
+}
+
+async fn p1_h_a_running_member_notices_what_its_next_start_would(harm: Harm) {
+    let shard = Shard::start(3, "").await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    shard.flush().await;
+    shard.members[0].suffer(harm);
+    wait_until_mended(&shard, 0).await;
+    ledger.verify(&shard).await;
+}
+cases!(p1_h_a_running_member_notices_what_its_next_start_would:
+    removed_log(Harm::Remove(".raftlog")), replaced_log(Harm::Replace(".raftlog")),
+    removed_table(Harm::Remove(".sst")), removed_manifest(Harm::Remove("MANIFEST")),
+    removed_current(Harm::Remove("CURRENT")), flipped_log(Harm::Flip(".raftlog", |_| 300)),
+    flipped_manifest(Harm::Flip("MANIFEST", |length| length / 2)));
+
+async fn p1_a_a_lone_member_replaces_a_log_that_is_harmed_while_it_runs(harm: Harm) {
+    let mut shard = Shard::start(1, "").await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    shard.members[0].suffer(harm);
+    eventually("it notices", async || shard.members[0].has_said(&["log has been replaced"])).await;
+    ledger.save(20).await;
+    shard.kill(&[0]);
+    shard.bring_back(&[0]).await;
+    assert_eq!(ledger.missing().await, 0);
+}
+cases!(p1_a_a_lone_member_replaces_a_log_that_is_harmed_while_it_runs:
+    removed(Harm::Remove(".raftlog")), flipped(Harm::Flip(".raftlog", |_| 300)));

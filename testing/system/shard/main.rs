@@ -19,8 +19,11 @@ macro_rules! cases {
 
 mod access;
 mod calls;
+mod creation;
 mod damage;
+mod errors;
 mod harness;
+mod health;
 mod ledger;
 mod refill;
 mod rejoin;

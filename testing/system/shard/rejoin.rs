@@ -52,6 +52,12 @@ impl Trap {
     }
 }
 
+/// What a member of a [`Trap`] says once it has heard from all but the holders. In a shard of five,
+/// it needs only one of those unless it has heard of an empty disk.
+fn needs_holders(size: usize, disk: Disk) -> &'static str {
+    if size == 5 && matches!(disk, Empty) { "until 2 more" } else { "until 1 more" }
+}
+
 /// Only a debug build has the defect.
 #[cfg(debug_assertions)]
 async fn p1_b_a_member_that_votes_with_a_bad_disk_loses_writes(size: usize, disk: Disk) {
@@ -94,7 +100,7 @@ async fn p1_c_no_vote_goes_to_a_log_that_lacks_what_a_dead_witness_had(size: usi
     shard.kill(&[&holders[..], &lagging].concat());
     shard.launch(&lagging);
     for &index in &lagging {
-        shard.wait_for_reason(index, "until 1 more").await;
+        shard.wait_for_reason(index, needs_holders(size, disk)).await;
     }
     lagging.iter().for_each(|index| shard.members[*index].override_wait());
     shard.stay_silent(&ignorant, NEEDS_ELECTION).await;
@@ -113,7 +119,7 @@ async fn p1_c_a_witness_that_died_before_the_rejoin_term_does_not_count(size: us
     shard.kill(&holders);
     shard.launch(&lagging);
     for &index in &lagging {
-        shard.wait_for_reason(index, "until 1 more").await;
+        shard.wait_for_reason(index, needs_holders(size, disk)).await;
     }
     lagging.iter().for_each(|index| shard.members[*index].override_wait());
     tokio::join!(
@@ -331,4 +337,16 @@ async fn p1_b_five_survive_two_empty_disks() {
     shard.stay_silent(&order[..2], NEEDS_MEMBERS).await;
     shard.bring_back(&order[2..3]).await;
     ledger.verify(&shard).await;
+}
+
+/// The writes are left on one member, which starts last.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_five_survive_an_old_disk_and_an_empty_one() {
+    let mut trap = Trap::set(5, Old, "").await;
+    let (four, shard) = ([&trap.ignorant(), &trap.holders[1..]].concat(), &mut trap.shard);
+    shard.members[trap.holders[1]].swap_disk(Empty);
+    shard.launch(&four);
+    shard.stay_silent(&four[..3], NEEDS_MEMBERS).await;
+    shard.bring_back(&trap.holders[..1]).await;
+    trap.ledger.verify(shard).await;
 }

@@ -141,7 +141,7 @@ impl Member {
         self.data_dir.with_extension("old")
     }
 
-    fn keep_old_disk(&self) {
+    pub(crate) fn keep_old_disk(&self) {
         let (disk, copy) = (&self.data_dir, self.old_disk());
         let _ = fs::remove_dir_all(&copy);
         for file in files_under(disk) {
@@ -171,7 +171,7 @@ impl Member {
     /// Its files, apart from those that it has set aside, whose names contain `part`.
     pub(crate) fn files_named(&self, part: &str) -> Vec<PathBuf> {
         let is_aside = |path: &Path| {
-            ["damaged", "scratch"].iter().any(|it| path.starts_with(self.data_dir.join(it)))
+            ["damaged", "kept", "scratch"].iter().any(|it| path.starts_with(self.data_dir.join(it)))
         };
         let is_named = |path: &Path| path.file_name().unwrap().to_string_lossy().contains(part);
         files_under(&self.data_dir).into_iter().filter(|it| is_named(it) && !is_aside(it)).collect()

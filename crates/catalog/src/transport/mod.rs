@@ -88,6 +88,8 @@ pub struct MemberStatus {
     pub state: Result<Role, String>,
     /// It has answered that its disk or its quota is nearly used up.
     pub is_full: bool,
+    /// It serves, but for this reason the shard could not count on it if another member stopped.
+    pub flaw: Option<String>,
 }
 
 /// What a healthy member does.

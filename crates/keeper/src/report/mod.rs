@@ -55,6 +55,9 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     problems.extend(watermarks.iter().map(ToString::to_string));
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards));
+    problems.extend(members.iter().filter_map(|(shard, it)| {
+        Some(format!("{}: {}", member_name(*shard, &it.address), it.flaw.as_ref()?))
+    }));
     let warnings = warnings::all(&survey, &members, &keeper.config);
     nodes.extend(members.into_iter().map(member_report));
     nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
@@ -230,7 +233,7 @@ async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
 
 fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {
     let mut reports = BTreeMap::new();
-    for (shard, MemberStatus { address, state, is_full }) in members {
+    for (shard, MemberStatus { address, state, is_full, .. }) in members {
         let report =
             reports.entry(shard).or_insert(ShardReport { shard: *shard, ..Default::default() });
         report.members += 1;

@@ -3,8 +3,10 @@
 //! ```text
 //! log-N/      the Raft log
 //! store-N/    a store; the one in use is the last that holds a file named `complete`
+//! marks/      an empty file for each of its [`Marks`], named for a member and that one's mark
 //! scratch/    files on their way in or out, which no start needs
 //! damaged/    a log and a store that failed their checksums, until the member has caught up
+//! kept/       a log and a store from another creation of the shard, until an operator removes them
 //! ```
 //!
 //! Only the names of files matter here, so there is no content that a flipped bit could change. No
@@ -13,15 +15,14 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::{DiskLog, RocksStore};
-use crate::engine::Engine;
+use super::{DiskLog, RocksStore, has_lost_name};
+use crate::engine::{Engine, Files, Log, Marks};
 use crate::member::DiskError;
 use crate::{Config, Error};
 
@@ -30,6 +31,8 @@ const COMPLETE: &str = "complete";
 const LOG_LOCK: &str = "LOCK";
 const SCRATCH: &str = "scratch";
 const DAMAGED: &str = "damaged";
+const MARKS: &str = "marks";
+const KEPT: &str = "kept";
 /// An operator creates this file to end a wait that could otherwise last for ever.
 pub(crate) const OVERRIDE: &str = "proceed-without-proof";
 
@@ -50,8 +53,14 @@ impl Folder {
         let lock = File::open(path)?;
         lock.try_lock()?;
         let mut last_number = 0;
-        for folder in [path, &path.join(DAMAGED)].into_iter().filter(|it| it.exists()) {
-            for (number, _) in [numbered(folder, "log")?, numbered(folder, "store")?].concat() {
+        for folder in [path, &path.join(DAMAGED), &path.join(KEPT)] {
+            if !folder.try_exists()? {
+                continue;
+            }
+            for (number, _) in
+                [numbered(folder, "log")?, numbered(folder, "store")?, numbered(folder, MARKS)?]
+                    .concat()
+            {
                 last_number = last_number.max(number);
             }
         }
@@ -71,7 +80,8 @@ impl Folder {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            let is_known = [SCRATCH, DAMAGED, OVERRIDE, "lost+found"].contains(&&*name)
+            let is_known = [SCRATCH, DAMAGED, KEPT, MARKS, OVERRIDE, "lost+found"]
+                .contains(&&*name)
                 || stores.iter().any(|(_, store)| *store == entry.path());
             if !is_known && !name.starts_with('.') {
                 return Ok(Some(name));
@@ -90,16 +100,35 @@ impl Folder {
     }
 
     /// The store that is in use, if there is one. All others are removed, and all scratch files.
-    pub(crate) fn store(&self) -> io::Result<Option<PathBuf>> {
-        let mut stores: Vec<_> =
-            numbered(&self.path, "store")?.into_iter().map(|it| it.1).collect();
-        let current = stores.iter().rposition(|store| store.join(COMPLETE).exists());
-        let current = current.map(|index| stores.remove(index));
-        // The process that chose it may have died before that choice was on the disk.
-        current.iter().try_for_each(|store| sync(store))?;
-        stores.iter().chain([&self.path.join(SCRATCH)]).try_for_each(|path| remove(path))?;
+    /// But if there is none, and one `is_needed`, any of them may have the only copy of the keys.
+    pub(crate) fn store(&self, is_needed: bool) -> Result<Option<PathBuf>, DiskError> {
+        let (mut current, mut others) = (None, vec![self.path.join(SCRATCH)]);
+        for (_, store) in numbered(&self.path, "store")? {
+            let is_complete = store.join(COMPLETE).try_exists()?;
+            others.extend(if is_complete { current.replace(store) } else { Some(store) });
+        }
+        match &current {
+            // The process that chose it may have died before that choice was on the disk.
+            Some(store) => sync(store)?,
+            None if is_needed => {
+                return Err(DiskError::Damaged(format!("no store has a file named `{COMPLETE}`")));
+            }
+            None => {}
+        }
+        others.iter().try_for_each(|path| remove(path))?;
         fs::create_dir(self.path.join(SCRATCH))?;
         Ok(current)
+    }
+
+    /// Forgets whatever marks it had.
+    pub(crate) fn replace_marks(&self, marks: &Marks) -> io::Result<()> {
+        let (draft, path) = (self.scratch(), self.path.join(MARKS));
+        remove(&draft)?;
+        fs::create_dir_all(&draft)?;
+        write_marks(&draft, marks)?;
+        remove(&path)?;
+        fs::rename(draft, path)?;
+        sync(&self.path)
     }
 
     /// A path for a new store.
@@ -118,6 +147,54 @@ impl Folder {
     /// A path for a file or a folder that is needed only for a while.
     pub(crate) fn scratch(&self) -> PathBuf {
         self.path.join(SCRATCH).join(self.next_number().to_string())
+    }
+
+    fn try_open_files(self: &Arc<Self>, config: &Config) -> Result<(DiskLog, RocksStore), Error> {
+        let log = DiskLog::open(self)?;
+        // A log that has lost its last write unnoticed is an old copy. A shard of three survives one
+        // such disk, which is all that it promises. One of five must survive two damaged disks.
+        if config.members.len() != 3 {
+            log.sync_count_too();
+        }
+        match log.owner() {
+            Some(owner) if owner == config.identity() => {
+                if !self.path.join(MARKS).try_exists().map_err(DiskError::from)? {
+                    let marks = Marks::original(config.members.len());
+                    self.replace_marks(&marks).map_err(DiskError::from)?;
+                }
+            }
+            Some(owner) => return Err(Error::OtherOwner(owner)),
+            None if config.members.len() == 1 => return Err(Error::NotCreated),
+            None => {
+                create_durably(&self.path.join(MARKS)).map_err(DiskError::from)?;
+                log.claim(&config.identity(), false)?;
+            }
+        }
+        let cache = rocksdb::Cache::new_lru_cache(config.cache.0 as usize);
+        let store = RocksStore::open_current(self, &cache, log.stored()?.state.trimmed.index > 0)?;
+        let set_landmarks = || {
+            self.set_landmark("log", self.log()?.join(LOG_LOCK))?;
+            self.set_landmark("marks", self.path.join(MARKS))?;
+            self.set_landmark("store", store.path().join(COMPLETE))
+        };
+        set_landmarks().map_err(DiskError::from)?;
+        Ok((log, store))
+    }
+
+    /// If another member's disk is lost too, an operator may still want the files. The first of
+    /// each kind to be set aside are the ones that had the data, so later ones need not be kept.
+    fn keep_damaged(&self, kind: &str, folders: Vec<(u64, PathBuf)>) -> io::Result<()> {
+        let damaged = self.path.join(DAMAGED);
+        create_durably(&damaged)?;
+        let is_first = numbered(&damaged, kind)?.is_empty();
+        for (_, path) in folders {
+            match path.file_name().filter(|_| is_first) {
+                Some(name) => fs::rename(&path, damaged.join(name))?,
+                None => remove(&path)?,
+            }
+            sync(&self.path)?;
+        }
+        Ok(())
     }
 
     fn set_landmark(&self, kind: &'static str, path: PathBuf) -> io::Result<()> {
@@ -139,22 +216,31 @@ impl Engine for Folder {
     type Log = DiskLog;
     type Database = RocksStore;
 
+    /// The engines take some errors of the system for damage. Real damage is found a second time.
     fn open_files(self: &Arc<Self>, config: &Config) -> Result<(DiskLog, RocksStore), Error> {
-        let log = DiskLog::open(self)?;
-        match log.owner() {
-            Some(owner) if owner == config.identity() => {}
-            Some(owner) => return Err(Error::OtherOwner(owner)),
-            None if config.members.len() == 1 => return Err(Error::NotCreated),
-            None => log.claim(&config.identity(), false)?,
+        match self.try_open_files(config) {
+            Err(Error::Disk(DiskError::Damaged(_))) => self.try_open_files(config),
+            result => result,
         }
-        let cache = rocksdb::Cache::new_lru_cache(config.cache.0 as usize);
-        let store = RocksStore::open_current(self, &cache)?;
-        let set_landmarks = || {
-            self.set_landmark("log", self.log()?.join(LOG_LOCK))?;
-            self.set_landmark("store", store.path().join(COMPLETE))
+    }
+
+    fn marks(&self) -> io::Result<Marks> {
+        let parse = |name: &str| {
+            let (member, mark) = name.split_once('-')?;
+            Some((member.parse().ok()?, u64::from_str_radix(mark, 16).ok()?))
         };
-        set_landmarks().map_err(DiskError::from)?;
-        Ok((log, store))
+        let mut marks = Marks::default();
+        for entry in fs::read_dir(self.path.join(MARKS))? {
+            if let Some((member, mark)) = entry?.file_name().to_str().and_then(parse) {
+                // A folder that was copied over one of another creation belongs to neither.
+                marks.by_member.entry(member).and_modify(|it| *it = !(*it ^ mark)).or_insert(mark);
+            }
+        }
+        Ok(marks)
+    }
+
+    fn keep_marks(&self, marks: &Marks) -> io::Result<()> {
+        write_marks(&self.path.join(MARKS), marks)
     }
 
     fn adopt(&self, copy: &RocksStore) -> io::Result<()> {
@@ -170,22 +256,41 @@ impl Engine for Folder {
             || landmarks.values().any(|(path, file)| has_lost_name(file, path))
     }
 
-    /// If another member's disk is lost too, an operator may still want the files, and the ones that
-    /// were set aside first are the ones that had the data.
     fn set_aside(&self) -> io::Result<()> {
         self.landmarks.lock().clear();
-        let damaged = self.path.join(DAMAGED);
-        let is_first = !damaged.exists();
-        create_durably(&damaged)?;
         // The log goes first: a member with a store and no log knows that its disk is lost.
-        for (_, path) in [numbered(&self.path, "log")?, numbered(&self.path, "store")?].concat() {
-            match path.file_name().filter(|_| is_first) {
-                Some(name) => fs::rename(&path, damaged.join(name))?,
-                None => remove(&path)?,
-            }
-            sync(&self.path)?;
+        for kind in ["log", "store"] {
+            self.keep_damaged(kind, numbered(&self.path, kind)?)?;
         }
         Ok(())
+    }
+
+    fn set_aside_for_good(&self) -> io::Result<()> {
+        self.landmarks.lock().clear();
+        let kept = self.path.join(KEPT);
+        create_durably(&kept)?;
+        for kind in ["log", "store"] {
+            for (number, path) in numbered(&self.path, kind)? {
+                fs::rename(path, kept.join(format!("{kind}-{number}")))?;
+                sync(&self.path)?;
+            }
+        }
+        // They go last, since only they say which creation the rest is from.
+        fs::rename(self.path.join(MARKS), kept.join(format!("{MARKS}-{}", self.next_number())))?;
+        sync(&self.path)
+    }
+
+    fn renew_log(self: &Arc<Self>, config: &Config, store: &RocksStore) -> Result<(), DiskError> {
+        store.flush()?;
+        store.check_names()?;
+        // The next start takes the last log, so the new one gets its name only when it is ready.
+        let (draft, old) = (self.scratch(), numbered(&self.path, "log")?);
+        fs::create_dir(&draft)?;
+        DiskLog::open_at(self, &draft)?.claim(&config.identity(), true)?;
+        self.landmarks.lock().remove("log");
+        fs::rename(draft, self.fresh("log"))?;
+        sync(&self.path)?;
+        Ok(self.keep_damaged("log", old)?)
     }
 
     fn remove_damaged(&self) -> io::Result<()> {
@@ -216,17 +321,17 @@ fn numbered(folder: &Path, kind: &str) -> io::Result<Vec<(u64, PathBuf)>> {
     Ok(found)
 }
 
-/// Whether `path` now leads to nothing, or to another file. A disk that only fails shows neither.
-fn has_lost_name(file: &File, path: &Path) -> bool {
-    match fs::metadata(path) {
-        Ok(now) => file.metadata().is_ok_and(|it| (it.dev(), it.ino()) != (now.dev(), now.ino())),
-        Err(error) => error.kind() == io::ErrorKind::NotFound,
+fn write_marks(folder: &Path, marks: &Marks) -> io::Result<()> {
+    for (member, mark) in &marks.by_member {
+        File::create(folder.join(format!("{member}-{mark:x}")))?;
     }
+    sync(folder)
 }
 
 fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let Some(parent) = path.parent().filter(|_| !path.exists()) else { return Ok(()) };
+    let exists = path.try_exists()?;
+    let Some(parent) = path.parent().filter(|_| !exists) else { return Ok(()) };
     create_durably(parent)?;
     fs::create_dir_all(&path)?;
     sync(parent)

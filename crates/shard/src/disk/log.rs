@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use super::Folder;
 use super::log_files::LogFiles;
 use super::sync_count::SyncCount;
-use crate::engine::Log;
+use crate::engine::{Files, Log};
 use crate::member::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
@@ -36,7 +36,7 @@ pub(crate) struct DiskLog(Arc<Shared>);
 
 struct Shared {
     engine: Engine<LogFiles>,
-    files: Arc<LogFiles>,
+    files: LogFiles,
     sync_count: Mutex<SyncCount>,
     /// Held while files are recycled.
     recycling: Mutex<()>,
@@ -62,8 +62,11 @@ impl MessageExt for RaftEntries {
 
 impl DiskLog {
     pub(crate) fn open(folder: &Arc<Folder>) -> Result<Self, DiskError> {
-        let (path, files) = (&folder.log()?, Arc::<LogFiles>::default());
-        forget_cached_pages(path)?;
+        Self::open_at(folder, &folder.log()?)
+    }
+
+    pub(super) fn open_at(folder: &Arc<Folder>, path: &Path) -> Result<Self, DiskError> {
+        let files = LogFiles::new(path, !SyncCount::exists(path)?)?;
         let config = raft_engine::Config {
             dir: path.to_string_lossy().into_owned(),
             target_file_size: FILE_SIZE,
@@ -72,12 +75,17 @@ impl DiskLog {
             batch_compression_threshold: ReadableSize(0),
             ..raft_engine::Config::default()
         };
-        let open = || Engine::open_with_file_system(config, files.clone());
-        let engine = guarded(DiskError::Damaged, open)?;
-        let count = engine.get(GROUP, COUNT_KEY).and_then(|count| count.try_into().ok());
-        let sync_count = SyncCount::open(path, count.map_or(0, u64::from_be_bytes))?.into();
+        let engine = guarded(|| Engine::open_with_file_system(config, Arc::new(files.clone())));
+        let sync_count = files.end_opening().and_then(|()| {
+            let count = engine.as_ref().map_err(Clone::clone)?.get(GROUP, COUNT_KEY);
+            SyncCount::open(
+                path,
+                count.and_then(|it| it.try_into().ok()).map_or(0, u64::from_be_bytes),
+            )
+        });
+        let sync_count = sync_count.inspect_err(|_| files.stop_syncing())?.into();
         let shared = Shared {
-            engine,
+            engine: engine?,
             files,
             sync_count,
             recycling: Mutex::new(()),
@@ -90,6 +98,12 @@ impl DiskLog {
             return Err(DiskError::Damaged("the log's owner is missing".into()));
         }
         Ok(log)
+    }
+
+    /// From now on, not even the last write can be damaged without the next start noticing. Each
+    /// write then takes two syncs.
+    pub(super) fn sync_count_too(&self) {
+        self.0.sync_count.lock().is_synced = true;
     }
 
     /// The member whose log this is, unless it is new.
@@ -114,12 +128,26 @@ impl DiskLog {
         fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>,
     ) -> Result<(), DiskError> {
         let (mut sync_count, mut batch) = (self.0.sync_count.lock(), LogBatch::default());
-        guarded(DiskError::Failed, || {
+        guarded(|| {
             fill(&mut batch)?;
             batch.put(GROUP, COUNT_KEY.to_vec(), sync_count.next().to_be_bytes().to_vec())?;
             self.0.engine.write(&mut batch, true)
         })?;
         Ok(sync_count.advance()?)
+    }
+}
+
+impl Files for DiskLog {
+    fn check_names(&self) -> Result<(), DiskError> {
+        self.0.files.check_names()
+    }
+
+    fn paths(&self) -> Result<Vec<PathBuf>, DiskError> {
+        Ok(self.0.files.paths())
+    }
+
+    fn verify_file(&self, path: &Path) -> Result<(), DiskError> {
+        self.0.files.verify(path)
     }
 }
 
@@ -167,7 +195,7 @@ impl Log for DiskLog {
 
     fn recycle(&self) -> Result<(), DiskError> {
         let _recycling = self.0.recycling.lock();
-        guarded(DiskError::Failed, || self.0.engine.purge_expired_files().map(drop))
+        guarded(|| self.0.engine.purge_expired_files().map(drop))
     }
 
     fn bytes(&self) -> u64 {
@@ -184,19 +212,22 @@ impl LogReader for DiskLog {
             if entries.is_empty() { Err(raft_engine::Error::EntryNotFound) } else { Ok(entries) }
         };
         // A read can fail because its entries were moved to another file meanwhile.
-        guarded(DiskError::Damaged, fetch).or_else(|_| {
+        guarded(fetch).or_else(|_| {
             let _recycling = self.0.recycling.lock();
-            guarded(DiskError::Damaged, fetch)
+            guarded(fetch).map_err(|error| match error {
+                DiskError::Failed(reason) => {
+                    DiskError::unreadable(Path::new("the log"), &std::io::Error::other(reason))
+                }
+                error => error,
+            })
         })
     }
 }
 
-/// raft-engine panics when a sync fails, and on some kinds of damage. `panicked` says which of the
-/// two a panic in `call` would mean.
-fn guarded<T>(
-    panicked: fn(String) -> DiskError,
-    call: impl FnOnce() -> raft_engine::Result<T>,
-) -> Result<T, DiskError> {
+/// raft-engine panics when a sync fails or a thread cannot be started, and also on some kinds of
+/// damage. Only what it is known to say about damage counts as that.
+fn guarded<T>(call: impl FnOnce() -> raft_engine::Result<T>) -> Result<T, DiskError> {
+    const DAMAGE: [&str; 2] = ["has a hole", "attempt to overwrite compacted entries"];
     use raft_engine::Error::{Full, Io, Other, TryAgain};
     match catch_unwind(AssertUnwindSafe(call)) {
         Ok(Ok(value)) => Ok(value),
@@ -207,17 +238,11 @@ fn guarded<T>(
             Err(DiskError::Failed(format!("the log: {error}")))
         }
         Ok(Err(error)) => Err(DiskError::Damaged(format!("the log: {error}"))),
-        Err(_) => Err(panicked("the log's engine panicked".into())),
+        Err(panic) => {
+            let said = panic.downcast_ref::<String>().map_or("", String::as_str);
+            let message = format!("the log's engine panicked: {said}");
+            let is_damage = DAMAGE.iter().any(|words| said.contains(words));
+            Err(if is_damage { DiskError::Damaged(message) } else { DiskError::Failed(message) })
+        }
     }
-}
-
-/// After a failed sync, Linux may keep pages in its cache that will never reach the disk. A member
-/// that read them back would build on entries which a power cut takes away.
-fn forget_cached_pages(folder: &Path) -> std::io::Result<()> {
-    for entry in std::fs::read_dir(folder)? {
-        let file = File::open(entry?.path())?;
-        file.sync_data()?;
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-    }
-    Ok(())
 }

@@ -19,8 +19,9 @@ use rocksdb::{
     ReadOptions, ReadTier, SstFileWriter, WriteBatch, WriteOptions,
 };
 
+use super::store_files::StoreFiles;
 use super::{Folder, transfer};
-use crate::engine::{Database, Figures, ReadError, Tier};
+use crate::engine::{Database, Figures, Files, ReadError, Tier};
 use crate::member::{Applied, DiskError, Store};
 use crate::timers::RETRY_AFTER;
 
@@ -45,6 +46,7 @@ const FLUSH_AFTER_INGESTING: usize = 2 * MEMTABLE_BYTES;
 pub struct RocksStore {
     db: Arc<DB>,
     options: Arc<Options>,
+    files: Arc<StoreFiles>,
     folder: Arc<Folder>,
     /// Kept up to date only in the clone that applies entries.
     applied: Applied,
@@ -65,14 +67,6 @@ impl From<rocksdb::Error> for DiskError {
     }
 }
 
-impl DiskError {
-    /// If the disk refused to read a part of a table, a text that names the file and the offset.
-    pub(crate) fn failed_read(&self) -> Option<&str> {
-        let Self::Failed(message) = self else { return None };
-        message.find("While pread offset").map(|start| &message[start..])
-    }
-}
-
 impl From<rocksdb::Error> for ReadError {
     fn from(error: rocksdb::Error) -> Self {
         match error.kind() {
@@ -83,9 +77,14 @@ impl From<rocksdb::Error> for ReadError {
 }
 
 impl RocksStore {
-    /// Opens the store that `folder` has in use, or makes an empty one.
-    pub(crate) fn open_current(folder: &Arc<Folder>, cache: &Cache) -> Result<Self, DiskError> {
-        if let Some(path) = folder.store()? {
+    /// Opens the store that `folder` has in use, or makes an empty one. `is_needed` says that the
+    /// log could not fill an empty one.
+    pub(crate) fn open_current(
+        folder: &Arc<Folder>,
+        cache: &Cache,
+        is_needed: bool,
+    ) -> Result<Self, DiskError> {
+        if let Some(path) = folder.store(is_needed)? {
             return Self::open(folder, &path, options(cache));
         }
         let (path, mut options) = (folder.new_store(), options(cache));
@@ -108,6 +107,7 @@ impl RocksStore {
         Ok(Self {
             db,
             options: Arc::new(options),
+            files: Arc::default(),
             folder: folder.clone(),
             applied,
             ingested_bytes: 0,
@@ -175,6 +175,11 @@ impl RocksStore {
         Ok(Checkpoint::new(&self.db)?.create_checkpoint(path)?)
     }
 
+    /// Puts all that has been applied into the store's files.
+    pub(crate) fn flush(&self) -> Result<(), DiskError> {
+        Ok(self.db.flush()?)
+    }
+
     /// The index of the last entry whose effects are in the store's files.
     pub(crate) fn flushed(&self) -> Result<u64, DiskError> {
         Ok(read_applied(&self.db, ReadTier::Persisted)?.position.index)
@@ -194,6 +199,20 @@ impl RocksStore {
         let mut options = WriteOptions::default();
         options.disable_wal(true);
         Ok(self.db.write_opt(batch, &options)?)
+    }
+}
+
+impl Files for RocksStore {
+    fn check_names(&self) -> Result<(), DiskError> {
+        self.files.check_names(&self.db)
+    }
+
+    fn paths(&self) -> Result<Vec<PathBuf>, DiskError> {
+        self.files.paths(&self.db)
+    }
+
+    fn verify_file(&self, path: &Path) -> Result<(), DiskError> {
+        self.files.verify(path)
     }
 }
 

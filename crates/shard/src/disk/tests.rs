@@ -23,7 +23,7 @@ fn new_folder() -> (TempDir, Arc<Folder>) {
 }
 
 fn open_store(folder: &Arc<Folder>) -> Result<RocksStore, DiskError> {
-    RocksStore::open_current(folder, &rocksdb::Cache::new_lru_cache(1 << 20))
+    RocksStore::open_current(folder, &rocksdb::Cache::new_lru_cache(1 << 20), false)
 }
 
 fn new_log(folder: &Arc<Folder>) -> DiskLog {
@@ -197,7 +197,7 @@ fn p4_f_a_damaged_store_is_noticed_or_is_as_it_was_after_an_earlier_entry() {
     let second = vec![Effect::DeleteSpan(key(0), key(40)), Effect::Delete(key(40)), put(100)];
     store.apply(second, at(2)).unwrap();
     drop(store);
-    folder.store().unwrap();
+    folder.store(true).unwrap();
 
     with_each_damage(path.path(), 11, |folder, what| {
         let check = |store: RocksStore| {

@@ -118,6 +118,10 @@ impl Health {
         better.map(|(_, id)| id)
     }
 
+    pub(super) fn has_heard(&self, id: MemberId) -> bool {
+        self.peers.contains_key(&id)
+    }
+
     /// Whether no majority has room. One full disk is a fault that the shard outlives.
     pub(super) fn is_shard_full(&self, is_full: bool) -> bool {
         let full = self.peers.values().filter(|peer| peer.pong.is_full).count();

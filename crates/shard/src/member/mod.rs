@@ -173,6 +173,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     /// What readers may be told.
     pub fn status(&self) -> Status {
         let term = self.consensus.term();
+        let unheard = self.settings.peers().filter(|id| !self.health.has_heard(*id));
         Status {
             term,
             leader: self.consensus.raft.leader(),
@@ -180,6 +181,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             applied: self.store.applied(),
             waiting: self.consensus.waiting(),
             is_full: self.usage.is_full,
+            unheard: unheard.map(|id| 1 << id.0).sum(),
+            // The rest of the timeout is for the candidate's own sync, and for the messages.
+            is_slow: self.health.sync_time(Duration::ZERO) > self.election_timeout() * 3 / 4,
         }
     }
 

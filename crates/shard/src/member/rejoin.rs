@@ -20,7 +20,9 @@
 //! This is safe if at most one member has forgotten anything at a time. If that member is this one,
 //! the witnesses are sound. If it is another, the rules here only withhold votes, which is always
 //! safe. A member that *knows* that it lost its disk is no witness for another such member, so five
-//! members also survive two empty disks. `journal/rejoin-term.md` has the alternatives.
+//! members also survive two empty disks. It is a witness for the others only once all members have
+//! replied, so five survive an empty disk and an old one too: the old one then hears the three that
+//! are sound. `journal/rejoin-term.md` has the alternatives.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +34,7 @@ use super::{LogPosition, MemberId, RejoinReply, RejoinRequest, Waiting};
 /// One member's progress through the steps above.
 #[derive(Debug)]
 pub(super) struct Rejoin {
+    size: usize,
     majority: usize,
     is_intact: bool,
     request: RejoinRequest,
@@ -46,9 +49,10 @@ pub(super) struct Rejoin {
 }
 
 impl Rejoin {
-    pub(super) fn new(majority: usize, run: u64, is_intact: bool) -> Self {
+    pub(super) fn new(size: usize, run: u64, is_intact: bool) -> Self {
         Self {
-            majority,
+            size,
+            majority: size / 2 + 1,
             is_intact,
             request: RejoinRequest { run, round: 0, term: Term::NONE },
             replies: BTreeMap::new(),
@@ -111,6 +115,9 @@ impl Rejoin {
             let is_enough = usable.len() + 1 >= self.majority;
             return (is_enough && usable.len() == self.replies.len()).then_some(usable);
         }
+        if usable.len() + 1 < self.size {
+            usable.retain(|reply| reply.is_intact);
+        }
         usable.sort_by_key(|reply| std::cmp::Reverse(reply.round));
         let oldest = usable.get(self.majority - 1)?.round;
         usable.retain(|reply| reply.round >= oldest);
@@ -119,6 +126,12 @@ impl Rejoin {
 
     fn usable(&self) -> impl Iterator<Item = RejoinReply> {
         self.replies.values().copied().filter(|reply| self.is_intact || reply.is_intact)
+    }
+
+    /// How many more members must reply.
+    fn missing(&self) -> usize {
+        let intact = self.usable().filter(|reply| reply.is_intact).count();
+        self.majority.saturating_sub(intact).min(self.size - 1 - self.usable().count())
     }
 
     /// Whether a write could have been only on the disks that are known to be lost.
@@ -159,7 +172,7 @@ impl Rejoin {
             Some(_) if has_leader => Waiting::Entries,
             Some(_) => Waiting::Election,
             None if self.is_beyond_repair() => Waiting::Operator,
-            None => Waiting::Members(self.majority.saturating_sub(self.usable().count()).max(1)),
+            None => Waiting::Members(self.missing().max(1)),
         }
     }
 }

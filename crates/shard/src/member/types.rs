@@ -182,6 +182,9 @@ pub enum DiskError {
     /// The disk refused a read, a write or a sync. The files may be usable later.
     #[error("the disk failed: {0}")]
     Failed(String),
+    /// The files are sound, but the other members were created before or after them.
+    #[error("the data is from another creation of this shard than most members' is")]
+    OtherCreation,
 }
 
 /// Commands that are evaluated one after another, and answered together.
@@ -247,6 +250,10 @@ pub struct Status {
     pub waiting: Option<Waiting>,
     /// Its own disk or quota is nearly used up.
     pub is_full: bool,
+    /// A bit for each member, by its id, that has not answered its latest pings.
+    pub unheard: u8,
+    /// Its syncs take so long that an election would not wait for its vote.
+    pub is_slow: bool,
 }
 
 /// What a member that has started is waiting for.

@@ -132,6 +132,9 @@ impl<E: Engine> Driver<E> {
             return;
         }
         self.run.subscribers.dismiss_all();
+        if status.waiting.is_none() {
+            self.run.creation.has_caught_up();
+        }
         let name = |id: crate::member::MemberId| self.run.member(id).name;
         let (term, leader) = (status.term, status.leader.map(name));
         match status.waiting {

@@ -7,6 +7,7 @@
 //! Raft's messages cross no thread and wait for no client. One more syncs the log.
 //! When either of those two has nothing else to do, it sends the replies that its work has made due.
 
+mod creation;
 mod driver;
 mod metrics;
 mod peers;
@@ -16,6 +17,7 @@ mod subscribers;
 mod upkeep;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -28,6 +30,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::DropGuard;
 
+use self::creation::Creation;
+pub use self::creation::Marks;
 use self::driver::Driver;
 use self::metrics::Metrics;
 use self::peers::Peers;
@@ -91,7 +95,10 @@ struct Run<E: Engine> {
     status: RwLock<Status>,
     inbox: mpsc::Sender<Event<E>>,
     peers: Peers,
+    creation: Creation,
     subscribers: Subscribers,
+    /// The run is ending because its log is damaged, and its store can stand in for that.
+    needs_new_log: AtomicBool,
 }
 
 impl Server {
@@ -119,9 +126,6 @@ impl Server {
                 Err(Error::Disk(error)) => error,
                 result => return result,
             };
-            if folder.as_ref().is_some_and(|folder| folder.is_gone()) {
-                return Err(Error::FolderGone(self.config.data_dir.to_path_buf()));
-            }
             // The disk has worked well enough for the member to serve, yet the same read has failed in
             // two runs. That is a bad sector, and no passing fault that all members might share.
             let may_copy = self.settings.size > 1 && self.node.is_ready();
@@ -132,16 +136,24 @@ impl Server {
             self.metrics.disk_failures.inc();
             tracing::error!(%error, "this member cannot use its data folder");
             let is_damaged = is_bad_sector || matches!(error, DiskError::Damaged(_));
-            if is_damaged && self.settings.size == 1 {
-                return Err(error.into());
-            }
             // A read or a sync may still be waiting for the disk, and keeps the log or the store open.
             while folder.as_ref().is_some_and(|folder| Arc::strong_count(folder) > 1) {
                 if shutdown.run_until_cancelled(tokio::time::sleep(CLOSED_POLL)).await.is_none() {
                     return Ok(());
                 }
             }
-            if let Some(folder) = folder.clone().filter(|_| is_damaged) {
+            if folder.as_ref().is_some_and(|folder| folder.is_gone()) {
+                return Err(Error::FolderGone(self.config.data_dir.to_path_buf()));
+            }
+            if is_damaged && self.settings.size == 1 {
+                return Err(error.into());
+            }
+            if let (Some(folder), DiskError::OtherCreation) = (folder.clone(), &error) {
+                match blocking(move || Ok(folder.set_aside_for_good()?)).await {
+                    Ok(()) => tracing::warn!("moved the files to kept/, to start with none"),
+                    Err(error) => tracing::error!(%error, "cannot move the files to kept/"),
+                }
+            } else if let Some(folder) = folder.clone().filter(|_| is_damaged) {
                 match blocking(move || Ok(folder.set_aside()?)).await {
                     Ok(()) => tracing::warn!("set the damaged files aside, to start with none"),
                     Err(error) => tracing::error!(%error, "cannot set the damaged files aside"),
@@ -166,6 +178,8 @@ impl Server {
         let (log, store) = blocking(move || Ok(opened.open_files(&server.config))).await??;
 
         let (settings, stored) = (self.settings.clone(), (log.clone(), log.stored()?));
+        let has_served = stored.1.state.is_intact && stored.1.last_index > 0;
+        let creation = Creation::new(folder.marks().map_err(DiskError::from)?, has_served);
         let member =
             Member::<E>::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
         let (inbox, events) = mpsc::channel(INBOX_EVENTS);
@@ -174,7 +188,20 @@ impl Server {
         let status = Status { leader: None, ..member.status() };
         let (server, store, status) = (self.clone(), store.into(), status.into());
         let subscribers = Subscribers::new(self.metrics.subscriptions.clone());
-        let run = Arc::new(Run { server, folder, log, store, status, inbox, peers, subscribers });
+        let needs_new_log = AtomicBool::new(false);
+        let run = Run {
+            server,
+            folder,
+            log,
+            store,
+            status,
+            inbox,
+            peers,
+            creation,
+            subscribers,
+            needs_new_log,
+        };
+        let run = Arc::new(run);
 
         let (tls, budget) = (self.node.server_tls(), self.node.budget().clone());
         let transport = keelhaul_mux::Server { tls, budget, config: protocol::transport() };
@@ -192,11 +219,17 @@ impl Server {
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
 
-        let driver = Driver::new(run, member)?.drive(events, shutdown.clone());
+        let driver = Driver::new(run.clone(), member)?.drive(events, shutdown.clone());
         let result = task::spawn_on(self.threads.raft.clone(), driver).await;
         let result = result.expect("a member cannot go on after its driver has panicked");
         tasks.shutdown().await;
-        Ok(result?)
+        match result {
+            Err(error) if run.needs_new_log.load(Ordering::SeqCst) && !run.folder.is_gone() => {
+                blocking(move || run.folder.renew_log(&run.server.config, &run.store())).await?;
+                Err(DiskError::Failed(format!("the log has been replaced, since {error}")).into())
+            }
+            result => Ok(result?),
+        }
     }
 }
 

@@ -16,6 +16,7 @@ use prost::Message as _;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc};
 
+use super::creation::{Introduction, Marks};
 use super::service::Session;
 use super::{Event, Run};
 use crate::MemberConfig;
@@ -41,6 +42,9 @@ pub(super) struct Hello {
     /// The connection is for copying a store, and not for Raft's messages.
     #[prost(bool, tag = "3")]
     is_for_copy: bool,
+    /// For a copy, since no [`Introduction`] comes before that.
+    #[prost(message, required, tag = "5")]
+    marks: Marks,
 }
 
 /// What a connection between members is for.
@@ -106,11 +110,14 @@ impl<E: Engine> Run<E> {
 
     /// Which member has said `hello` with a certificate for `name`, or why it is refused.
     pub(super) fn recognise(&self, name: &str, hello: Bytes) -> Result<Session, String> {
-        let Hello { shard, address, is_for_copy } =
+        let Hello { shard, address, is_for_copy, marks } =
             Hello::decode(hello).map_err(|error| error.to_string())?;
         let own = self.server.config.shard_identity();
         if shard != own {
             return Err(format!("this is {own}, and not {shard}"));
+        }
+        if !marks.agree_with(&self.creation.introduction().marks) {
+            return Err("this is a member of another creation of the shard".into());
         }
         let caller = MemberConfig { name: name.to_owned(), address };
         let id = self.server.settings.peers().find(|id| self.member(*id) == caller);
@@ -126,8 +133,9 @@ impl<E: Engine> Run<E> {
         let server = &self.server;
         let (shard, address) =
             (server.config.shard_identity(), self.member(server.settings.id).address);
-        let hello =
-            Hello { shard, address, is_for_copy: purpose == Purpose::Copy }.encode_to_vec().into();
+        let is_for_copy = purpose == Purpose::Copy;
+        let marks = if is_for_copy { self.creation.introduction().marks } else { Marks::default() };
+        let hello = Hello { shard, address, is_for_copy, marks }.encode_to_vec().into();
         let (dialer, name) =
             (server.node.dialer(protocol::transport()), Role::Catalog.node_dns_name(&member.name));
         Ok(dialer.dial(&member.address, &name, hello).await?.0)
@@ -146,7 +154,7 @@ impl<E: Engine> Run<E> {
             let link = async {
                 let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
-                send_messages(&connection, &mut outbox).await
+                send_messages(&connection, &mut outbox, || self.creation.introduction()).await
             };
             let ended = tokio::select! {
                 Err(error) = link => Some(error),
@@ -175,7 +183,10 @@ impl<E: Engine> Run<E> {
     ) {
         self.peers.get(id).inspect(|peer| peer.has_dialled_us.notify_one());
         stream.keep_credit(LINK_WINDOW);
+        self.creation.forget(id);
         let receive = async {
+            // A member that has nothing to say in an introduction has an empty disk.
+            let mut is_kin = true;
             loop {
                 let length = stream.read_u32().await? as usize;
                 if length > MAX_MESSAGE_BYTES {
@@ -183,8 +194,10 @@ impl<E: Engine> Run<E> {
                 }
                 let mut bytes = vec![0; length];
                 stream.read_exact(&mut bytes).await?;
+                if let Some(fields) = bytes.strip_prefix(&[Introduction::KIND]) {
+                    is_kin = self.meet(id, Introduction::decode(fields)?).await;
                 // A newer program may send kinds that this one can do without.
-                if let Some(message) = Message::decode(&bytes.into()) {
+                } else if let Some(message) = Message::decode(&bytes.into()).filter(|_| is_kin) {
                     self.tell(Event::Message(id, message)).await;
                 }
             }
@@ -201,10 +214,12 @@ impl<E: Engine> Run<E> {
 async fn send_messages(
     connection: &Connection,
     outbox: &mut mpsc::Receiver<Message>,
+    introduction: impl Fn() -> Introduction,
 ) -> Result<std::convert::Infallible, keelhaul_mux::Error> {
     let request = Request { operation: Some(Operation::Link(())), ..Request::default() };
     let open = Open { credit: Credit::None, ..Open::new(request.encode_to_vec()) };
     let (stream, mut messages) = (connection.open(open).await?, Vec::new());
+    let mut introduced = Introduction::default();
     loop {
         tokio::select! {
             biased;
@@ -212,13 +227,23 @@ async fn send_messages(
             error = stream.closed() => return Err(error),
         }
         let mut bytes = Vec::new();
-        for message in messages.drain(..) {
-            let start = bytes.len() + size_of::<u32>();
-            bytes.resize(start, 0);
-            message.encode(&mut bytes);
-            let length = (bytes.len() - start) as u32;
-            bytes[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
+        let latest = introduction();
+        if latest != introduced && latest.marks != Marks::default() {
+            frame(&mut bytes, |out| {
+                out.push(Introduction::KIND);
+                out.extend(latest.encode_to_vec());
+            });
+            introduced = latest;
         }
+        messages.drain(..).for_each(|message| frame(&mut bytes, |out| message.encode(out)));
         protocol::send_body(&stream, &bytes).await?;
     }
+}
+
+fn frame(bytes: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
+    let start = bytes.len() + size_of::<u32>();
+    bytes.resize(start, 0);
+    encode(bytes);
+    let length = (bytes.len() - start) as u32;
+    bytes[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
 }

@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use super::{Event, Run, blocking};
 use crate::MemberConfig;
 use crate::engine::{Database, Engine, ReadError, Tier};
-use crate::member::{Call, CallError, MemberId, Prefetched, Status};
+use crate::member::{Call, CallError, MemberId, Prefetched, Status, Waiting};
 
 /// The most threads that read the disk for one batch of queries. More shorten the wait for a cold
 /// store, and each costs a wake-up.
@@ -112,10 +112,23 @@ impl<E: Engine> Run<E> {
             term: status.term,
             leader: status.leader.map_or(0, |id| id.0),
             applied: status.applied.position.index,
-            waiting: status.waiting.map(|reason| reason.to_string()),
+            waiting: status.waiting.map(|reason| self.explain(reason)),
+            creation: self.creation.digest(),
             is_full: status.is_full,
+            unheard: status.unheard.into(),
+            is_slow: status.is_slow,
         };
         Response { status, ..Response::default() }
+    }
+
+    fn explain(&self, reason: Waiting) -> String {
+        let names = self.creation.strangers().into_iter().map(|id| self.member(id).name);
+        match Vec::from_iter(names).join(", ") {
+            names if names.is_empty() => reason.to_string(),
+            names => {
+                format!("{reason}; its folder is of another creation of the shard than {names}")
+            }
+        }
     }
 
     async fn carry_out(&self, request: Request) -> Result<Response, Fault> {

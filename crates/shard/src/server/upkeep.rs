@@ -1,12 +1,14 @@
 //! A member's background work on its own disk.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
 use super::{Event, Run, blocking};
-use crate::engine::{Database, Engine, Figures, Log};
+use crate::engine::{Database, Engine, Figures, Files, Log};
 use crate::member::{DiskError, DiskUsage, Waiting};
 use crate::timers::{REST, RETRY_AFTER};
 
@@ -64,6 +66,8 @@ impl<E: Engine> Run<E> {
         if self.folder.is_gone() {
             return Err(DiskError::Failed("its files have been removed".into()));
         }
+        store.check_names()?;
+        self.log.check_names().map_err(|error| self.in_log(error))?;
         self.log.recycle()?;
         if waiting.is_none() {
             self.folder.remove_damaged()?;
@@ -83,27 +87,69 @@ impl<E: Engine> Run<E> {
         Ok(DiskUsage { flushed, log_limit, is_full: room == 0 })
     }
 
-    /// Reads the whole store again and again, so that damage is found while the other members are
-    /// still whole, and not when one of them needs a copy.
+    /// Reads the log and the store again and again, so that damage is found while the other members
+    /// are still whole, and not when one of them needs a copy, or when all have restarted.
     pub(super) async fn scrub(self: Arc<Self>) {
-        loop {
-            // A small store is not read over and over.
-            sleep(REST).await;
-            if let Err(error) = self.scrub_once().await {
-                return self.tell(Event::Failed(error)).await;
+        let log = async {
+            loop {
+                // Small files are not read over and over.
+                sleep(REST).await;
+                scrub_files(self.log.clone()).await.map_err(|error| self.in_log(error))?;
             }
-        }
+        };
+        let store = async {
+            loop {
+                sleep(REST).await;
+                self.scrub_store().await?;
+            }
+        };
+        // A pass over a large store takes days, and the log does not wait for it.
+        let Err::<Infallible, DiskError>(error) = tokio::select! {
+        ended = log => ended,
+        ended = store => ended,
+        };
+        self.tell(Event::Failed(error)).await;
     }
 
-    async fn scrub_once(&self) -> Result<(), DiskError> {
+    /// The store is not held while the scrub rests, since a copy may take its place.
+    async fn scrub_store(&self) -> Result<(), DiskError> {
         let store = self.store();
-        let starts = blocking(move || store.boundaries()).await?;
+        let (paths, starts) = blocking(move || Ok((store.paths()?, store.boundaries()?))).await?;
+        for path in paths {
+            let store = self.store();
+            gently(move || store.verify_file(&path)).await?;
+        }
         for (index, start) in starts.iter().cloned().enumerate() {
-            let (store, end, began) =
-                (self.store(), starts.get(index + 1).cloned(), Instant::now());
-            blocking(move || store.verify(&start, end.as_deref())).await?;
-            sleep(began.elapsed() * SCRUB_REST).await;
+            let (store, end) = (self.store(), starts.get(index + 1).cloned());
+            gently(move || store.verify(&start, end.as_deref())).await?;
         }
         Ok(())
     }
+
+    /// A member that is alone has nobody to copy a log from. But while it serves, its store has
+    /// every write that it has answered, so it can do without the log.
+    fn in_log(&self, error: DiskError) -> DiskError {
+        let is_lost = matches!(error, DiskError::Damaged(_)) || error.failed_read().is_some();
+        if is_lost && self.server.settings.size == 1 && self.status.read().is_serving {
+            self.needs_new_log.store(true, Ordering::SeqCst);
+        }
+        error
+    }
+}
+
+async fn scrub_files(files: impl Files) -> Result<(), DiskError> {
+    for path in files.paths()? {
+        let files = files.clone();
+        gently(move || files.verify_file(&path)).await?;
+    }
+    Ok(())
+}
+
+async fn gently(
+    work: impl FnOnce() -> Result<(), DiskError> + Send + 'static,
+) -> Result<(), DiskError> {
+    let began = Instant::now();
+    blocking(work).await?;
+    sleep(began.elapsed() * SCRUB_REST).await;
+    Ok(())
 }

@@ -95,6 +95,11 @@ impl World {
         let down = self.rng.pick(&lost.try_into().unwrap_or([leader, any]));
         trace!(self, "ENDING a power cut, and m{} stays down", down + 1);
         self.members[down].stays_down = true;
+        // Beside an empty disk, any other may be an old copy, which only the fifth member can show.
+        let is_empty = |seat: Seat| !self.members[seat].disk.borrow().log.state.is_intact;
+        if self.seats().any(|seat| seat != down && is_empty(seat)) && !self.recover()? {
+            self.members[down].stays_down = false;
+        }
         self.require_recovery()?;
         self.counts.note(Count::OneStaysDown);
         Ok(())

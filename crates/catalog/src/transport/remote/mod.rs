@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::batcher::{Batcher, Kind, Limits};
 use self::members::{Members, Route};
-use self::protocol::{Execute, Operation, Request};
+use self::protocol::{Execute, Operation, Request, Status};
 use self::read::Reader;
 pub use self::read::is_confirmed;
 pub use self::subscriptions::Subscription;
@@ -171,6 +171,32 @@ impl Shard {
             }
         }
     }
+
+    /// What would keep a member from doing its part in an election, if that lasts until `deadline`.
+    /// `well` are the members that have caught up, since the others are reported themselves.
+    async fn flaw(
+        &self,
+        member: usize,
+        well: &[(usize, u64)],
+        deadline: Instant,
+    ) -> Option<String> {
+        let find = |status: Status| {
+            let is_unheard = |number: u64| number < 32 && status.unheard >> number & 1 == 1;
+            match well.iter().find(|(_, number)| is_unheard(*number)) {
+                Some((other, _)) => Some(format!("it cannot reach {}", self.endpoints[*other])),
+                None => {
+                    status.is_slow.then(|| "its syncs are too slow for `election_timeout`".into())
+                }
+            }
+        };
+        loop {
+            let flaw = find(self.members.probe(member).await.ok()?)?;
+            if Instant::now() >= deadline {
+                return Some(flaw);
+            }
+            sleep(POLL).await;
+        }
+    }
 }
 
 impl Drop for Shard {
@@ -222,15 +248,25 @@ impl ShardClient for Shard {
             let deadline = Instant::now() + 2 * SILENT_AFTER;
             let states = all.zip(first).map(async |(member, first)| {
                 let is_full = matches!(&first, Ok(Ok(status)) if status.is_full);
+                let number = first.iter().flatten().map(|status| status.member).next();
                 let state = match first {
                     Ok(Ok(_)) => timeout_at(deadline, self.role(member, latest)).await.ok(),
                     Ok(Err(fault)) => Some(Err(fault.to_string())),
                     Err(_) => Some(Err("it does not answer".into())),
                 };
                 let state = state.unwrap_or_else(|| Err("it is behind the others".into()));
-                MemberStatus { address: self.endpoints[member].clone(), state, is_full }
+                let (address, number) =
+                    (self.endpoints[member].clone(), number.filter(|_| state.is_ok()));
+                (MemberStatus { address, state, is_full, flaw: None }, number)
             });
-            join_all(states).await
+            let (mut states, numbers): (Vec<_>, Vec<_>) =
+                join_all(states).await.into_iter().unzip();
+
+            let well = Vec::from_iter((0..).zip(numbers).filter_map(|(at, it)| Some((at, it?))));
+            let deadline = Instant::now() + 2 * SILENT_AFTER;
+            let flaws = join_all(well.iter().map(|(it, _)| self.flaw(*it, &well, deadline))).await;
+            well.iter().zip(flaws).for_each(|((member, _), flaw)| states[*member].flaw = flaw);
+            states
         })
     }
 

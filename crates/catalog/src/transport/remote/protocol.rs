@@ -253,6 +253,15 @@ pub struct Status {
     /// Its disk or its quota is nearly used up.
     #[prost(bool, tag = "8")]
     pub is_full: bool,
+    /// Stands for the creation of the shard that it belongs to. Each counts its terms from nothing.
+    #[prost(fixed64, tag = "9")]
+    pub creation: u64,
+    /// A bit for each member, by its number, that has not answered this one lately.
+    #[prost(uint32, tag = "10")]
+    pub unheard: u32,
+    /// Its syncs take so long that an election would not wait for its vote.
+    #[prost(bool, tag = "11")]
+    pub is_slow: bool,
 }
 
 impl Status {

@@ -107,7 +107,7 @@ impl Reader {
 /// The very same term is required. A machine that was replaced, and still runs, is no longer told of
 /// new terms, so it cannot vouch for a leader that was elected after its replacement started.
 fn vouches(witness: &Status, leader: &Status) -> bool {
-    (witness.shard, witness.term) == (leader.shard, leader.term)
+    (witness.shard, witness.creation, witness.term) == (leader.shard, leader.creation, leader.term)
 }
 
 /// Whether the members that were `heard` after a read began show that the leader's answer is current.

@@ -30,7 +30,7 @@ impl<L: LogReader> Consensus<L> {
     pub(super) fn new(settings: &Settings, run: u64, mut log: Log<L>, applied: u64) -> Self {
         // A member that is alone has nobody to ask.
         let rejoin = (settings.size > 1 && !Defect::OldDiskVotes.is_planted())
-            .then(|| Rejoin::new(settings.majority(), run, log.is_intact()));
+            .then(|| Rejoin::new(settings.size, run, log.is_intact()));
         if rejoin.is_none() {
             log.mark_intact();
         }

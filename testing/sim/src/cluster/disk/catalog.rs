@@ -11,7 +11,7 @@ use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::remote::protocol::{self, Found, Query, Row, Span, Value};
 use keelhaul_mux::{ClientStream, ServerStream};
-use keelhaul_shard::engine::{Database, Engine, Figures, Log, ReadError, Tier};
+use keelhaul_shard::engine::{Database, Engine, Figures, Files, Log, Marks, ReadError, Tier};
 use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, Store, StoredLog};
 use keelhaul_shard::{Config, Error};
 use keelhaul_sim::MemoryLog;
@@ -100,6 +100,15 @@ impl Engine for CatalogDisk {
         Ok((DiskLog(self.clone()), store))
     }
 
+    /// A simulated shard is created only once.
+    fn marks(&self) -> io::Result<Marks> {
+        Ok(Marks::default())
+    }
+
+    fn keep_marks(&self, _: &Marks) -> io::Result<()> {
+        Ok(())
+    }
+
     fn adopt(&self, store: &MemoryStore) -> io::Result<()> {
         self.device.wait(1.0);
         let mut state = lock(&self.state);
@@ -112,15 +121,23 @@ impl Engine for CatalogDisk {
         Ok(())
     }
 
+    fn set_aside_for_good(&self) -> io::Result<()> {
+        self.set_aside()
+    }
+
+    fn renew_log(self: &Arc<Self>, _: &Config, _: &MemoryStore) -> Result<(), DiskError> {
+        unreachable!("a simulated log has no files in which a scrub could find damage")
+    }
+
     fn remove_damaged(&self) -> io::Result<()> {
         Ok(())
     }
 
-    /// A simulated operator never overrides the wait for the other members.
     fn is_gone(&self) -> bool {
         false
     }
 
+    /// A simulated operator never overrides the wait for the other members.
     fn take_override(&self) -> bool {
         false
     }
@@ -133,6 +150,8 @@ impl Engine for CatalogDisk {
 /// The member counts the holders of its engine, to know when the last run's files are closed.
 #[derive(Clone)]
 pub(crate) struct DiskLog(Arc<CatalogDisk>);
+
+impl Files for DiskLog {}
 
 impl Log for DiskLog {
     fn stored(&self) -> Result<StoredLog, DiskError> {
@@ -236,6 +255,8 @@ impl Store for MemoryStore {
         Ok(())
     }
 }
+
+impl Files for MemoryStore {}
 
 impl Database for MemoryStore {
     fn get_from(&self, tier: Tier, key: &[u8]) -> Result<Option<Bytes>, ReadError> {

@@ -1,0 +1,19 @@
+# Nothing checked a running member's log
+
+**How it showed.** A bit was flipped in each member's log in turn, with a healthy status in between.
+After a crash all three were damaged.
+
+**Cause.** The scrub read only the store's rows, and those through two caches.
+
+**Fix.** It now drops each file from the kernel's cache and reads it: the log's files and the
+manifest by their own checksums, and each table against its sum at the first pass. The log has a
+pass of its own, so that it does not wait for a large store. A member that is alone [begins a new
+log](bug-removed-log-file-stays-healthy.md).
+
+**Test.** The `flipped` cases of `p1_h_a_running_member_notices_what_its_next_start_would`, which
+without the fix printed "gave up waiting until it notices". The script passes.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** The scrub may take 2% of a core in place of 1%, and reads each table twice. We depend on
+two file formats, which the tests would show to have changed.

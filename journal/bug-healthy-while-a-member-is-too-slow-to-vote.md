@@ -1,0 +1,17 @@
+# The cluster was healthy while a member was too slow to vote
+
+**How it showed.** One follower's syncs took 800 ms, and the status was healthy. When another member
+died, no leader lasted.
+
+**Cause.** The report gave a member two seconds to catch up, and an election gives it about
+`election_timeout`.
+
+**Fix.** A member whose last two syncs each took over three quarters of `election_timeout` says so,
+and that is [a flaw](bug-healthy-while-two-members-cannot-meet.md) in the report.
+
+**Test.** `p1_h_a_member_that_is_too_slow_to_vote_is_reported`, which without the fix printed "gave
+up waiting until member 0 has the flaw". The script says "the status is not healthy".
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** None.

@@ -1,0 +1,18 @@
+# The cluster was healthy while two members could not reach each other
+
+**How it showed.** The link between two followers was cut, and the status was healthy. The shard
+stopped when its leader did.
+
+**Cause.** A member counted as well if it had the leader's entries. Only its log said whom it could
+not reach.
+
+**Fix.** Its status names the members that do not answer its pings. If one of those is otherwise
+well, and that lasts for two seconds, the report has a problem.
+
+**Test.** `p1_h_two_followers_that_cannot_reach_each_other_are_reported`, which without the fix
+printed "gave up waiting until member N has the flaw". The script says "the status is not healthy".
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** One more probe of each member for a report, which takes two seconds longer while there is
+such a flaw.

@@ -1,0 +1,19 @@
+# A thread that could not start counted as damage
+
+**How it showed.** `pthread_create` failed once in two members, which set sound files aside, and the
+shard waited for an operator.
+
+**Cause.** Every panic of raft-engine at an opening was taken for damage, and it unwraps the
+creation of its threads.
+
+**Fix.** Only the engine's two complaints about missing entries count as damage. Any other panic is
+a failure, and the member tries again. A thread that RocksDB cannot start is not covered: it throws
+an exception that nothing can catch, and the process aborts or, as was seen once, hangs in its
+start. No file is harmed, and a restart mends it.
+
+**Test.** `p1_a_no_call_of_a_start_costs_a_write_by_failing::thread`, which without the fix printed
+"sound files count as damaged". The script says "the members tried again, and serve".
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** None.

@@ -1,0 +1,25 @@
+# One old disk overwrote a shard that had been created again
+
+**How it showed.** One member started on a folder from before a restore. It was elected, the others
+copied its store, and 200 of 200 objects were lost. `old-disk-overwrites-a-shard-added-again` showed
+the same with no restore.
+
+**Cause.** A shard that is created again has the same identity, and counts its terms from nothing,
+so the old log was the most up to date.
+
+**Fix.** `--create` draws a random mark for its member. Members exchange and keep all the marks that
+they know before they act on any other message, and two that know different marks for one member
+ignore each other. That holds before the new shard's first election too, which a number drawn by its
+first leader would not. A member that is outnumbered by a majority that has served moves its files
+to `kept/`, which only an operator removes, and is refilled. Copies of a store and the witnesses of
+a read are checked likewise.
+
+**Test.** `p1_b_a_disk_from_an_earlier_creation_gives_way`, which without the fix printed "of 20
+saved writes, left: 20", and the other tests in `testing/system/shard/creation.rs`. Both scripts say
+"the old disk cost nothing".
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** A new message between members, and nine bytes in each response. Old folders still open,
+and count as one creation. If most members are created again by mistake, the last one no longer
+refills them: the shard waits for an operator.

@@ -1,0 +1,24 @@
+# Two bad disks of five lost writes
+
+**How it showed.** With an old disk and an empty one, or two flipped bits and a power cut, 100 of
+100 saved objects were lost, and the status was healthy.
+
+**Cause.** Damage [turned a disk into an old copy](bug-serve-loses-the-end-of-its-log.md), and an
+empty member counted as a witness for an old one.
+
+**Fix.** A member that has lost its disk is a witness only once all members have replied. An old
+member then hears the three that are sound. Two *old* disks remain outside the promises, and no fix
+is possible while five may start with one down. The four members that run then hold, bit for bit,
+what they would hold had the lost writes never been made and the fifth been dead, and in that case
+they must serve.
+
+**Test.** `p1_b_five_survive_an_old_disk_and_an_empty_one`, which without the fix printed "catalog-3
+answers", and `p1_a_damage_ahead_of_a_whole_write_is_not_taken_for_a_torn_write`. The script passes.
+Two older tests now expect "2 more" members where a shard of five has an empty disk. The simulator's
+ending in which one member stays down brings that member back if another's disk is empty and the
+shard waits, and then requires recovery as before.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** A shard of five with one member down and one empty disk cannot take a restart of a third
+until the empty one has caught up.

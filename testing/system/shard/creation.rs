@@ -1,0 +1,89 @@
+//! Members that come back from before their shard was last created.
+
+use keelhaul_lab::files_under;
+use keelhaul_lab::one_minute::eventually;
+use rustix::process::Signal;
+
+use crate::harness::Shard;
+use crate::ledger::Ledger;
+use crate::scenes::Disk;
+
+/// A shard whose logs are longer than a new one's, and of a later term. Also gives its leader.
+async fn with_a_past(size: usize) -> (Shard, usize) {
+    let mut shard = Shard::start(size, "").await;
+    for index in (0..size).cycle().take(8) {
+        shard.kill(&[index]);
+        shard.bring_back(&[index]).await;
+    }
+    Ledger::new(&shard).save(200).await;
+    let leader = shard.wait_until_healthy().await;
+    (shard, leader)
+}
+
+fn create_again(shard: &mut Shard, indexes: &[usize]) {
+    shard.kill(indexes);
+    for &index in indexes {
+        shard.members[index].keep_old_disk();
+        shard.members[index].swap_disk(Disk::Empty);
+        shard.members[index].create();
+    }
+}
+
+async fn p1_b_a_disk_from_an_earlier_creation_gives_way(size: usize) {
+    let ((mut shard, old), all) = (with_a_past(size).await, Vec::from_iter(0..size));
+    create_again(&mut shard, &all);
+    shard.bring_back(&all).await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    shard.wait_until_healthy().await;
+    shard.kill(&all);
+    shard.members[old].swap_disk(Disk::Old);
+    shard.bring_back(&all).await;
+    ledger.verify(&shard).await;
+    assert!(!files_under(&shard.members[old].data_dir.join("kept")).is_empty());
+}
+cases!(p1_b_a_disk_from_an_earlier_creation_gives_way: three(3), five(5));
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_a_leader_that_slept_through_a_new_creation_gives_way() {
+    let (mut shard, sleeper) = with_a_past(5).await;
+    shard.members[sleeper].signal(Signal::STOP);
+    let others = Vec::from_iter((0..5).filter(|index| *index != sleeper));
+    create_again(&mut shard, &others);
+    shard.launch(&others);
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    shard.members[sleeper].signal(Signal::CONT);
+    eventually("it gives way", async || shard.members[sleeper].has_said(&["to kept/"])).await;
+    shard.wait_until_healthy().await;
+    ledger.verify(&shard).await;
+}
+
+/// Two members of three are created by mistake, and nothing shows whether that is so.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_no_disk_gives_way_to_a_creation_that_has_never_served() {
+    let mut shard = Shard::start(3, "").await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    create_again(&mut shard, &[1, 2]);
+    shard.launch(&[1, 2]);
+    shard.stay_silent(&[1, 2], "another creation").await;
+    shard.kill(&[1, 2]);
+    shard.members[1..].iter().for_each(|member| member.swap_disk(Disk::Old));
+    shard.bring_back(&[1, 2]).await;
+    ledger.verify(&shard).await;
+    assert!(!shard.members[0].data_dir.join("kept").exists());
+}
+
+/// Such a folder has no marks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_folders_of_an_earlier_version_still_make_a_shard() {
+    let mut shard = Shard::start(3, "").await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    shard.kill(&[0, 1, 2]);
+    shard.members.iter().for_each(|it| drop(std::fs::remove_dir_all(it.data_dir.join("marks"))));
+    shard.bring_back(&[0, 1, 2]).await;
+    ledger.verify(&shard).await;
+    assert!(shard.members.iter().all(|member| member.count("disk_failures") == 0));
+}

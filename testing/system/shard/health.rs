@@ -1,0 +1,44 @@
+//! Members that serve, but on which their shard could not count if another stopped.
+
+use keelhaul_lab::one_minute::{eventually, eventually_some};
+
+use crate::harness::{Shard, free_address};
+
+async fn wait_for_flaw(shard: &Shard, index: usize, words: &str) {
+    let client = shard.client();
+    let flaw = async || client.members().await.remove(index).flaw.filter(|it| it.contains(words));
+    eventually_some(&format!("member {index} has the flaw {words:?}"), flaw).await;
+}
+
+async fn wait_until_flawless(shard: &Shard) {
+    let client = shard.client();
+    eventually("no member has a flaw", async || {
+        client.members().await.iter().all(|it| it.state.is_ok() && it.flaw.is_none())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_two_followers_that_cannot_reach_each_other_are_reported() {
+    let shard = Shard::start(3, "election_timeout = '2s'").await;
+    let order = shard.leader_first().await;
+    let (one, other) = (&shard.members[order[1]], &shard.members[order[2]]);
+    let config = std::fs::read_to_string(&one.config).unwrap();
+    let elsewhere = config.replace(&other.listed.to_string(), &free_address().to_string());
+    std::fs::write(&one.config, elsewhere).unwrap();
+    wait_for_flaw(&shard, order[1], &format!("cannot reach {}", other.address)).await;
+    shard.write_configs();
+    wait_until_flawless(&shard).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_member_that_is_too_slow_to_vote_is_reported() {
+    let mut shard = Shard::start(3, "").await;
+    shard.kill(&[0]);
+    let trouble = shard.members[0].invite_trouble();
+    shard.bring_back(&[0]).await;
+    std::fs::write(&trouble, "slow sync 600").unwrap();
+    wait_for_flaw(&shard, 0, "too slow").await;
+    std::fs::remove_file(trouble).unwrap();
+    wait_until_flawless(&shard).await;
+}
