@@ -22,7 +22,6 @@ from typing import ClassVar
 from content import body
 from wire import BLOCK, NOTE, Connection, Error, Fixed, crc64, decode, encode, fields, info, new_key
 
-BUCKET = "media"
 CONDITIONS = {"absent": 1, "present": 2, "version": 3, "not_version": 4}
 
 
@@ -60,7 +59,7 @@ class Native:
         )
         condition = write.cond and {CONDITIONS[write.cond[0]]: write.cond[1]}
         request, time_left = (
-            {1: BUCKET, 2: write.name, 3: write.key, 4: condition},
+            {1: self.scene["bucket"], 2: write.name, 3: write.key, 4: condition},
             call.get("time_left_ms"),
         )
         if write.op == "delete":
@@ -68,7 +67,9 @@ class Native:
             return {"version": decode(await link.call("delete", request, time_left)).get(1)}
         if write.op == "copy":
             call["sent"] = True
-            return info(await link.call("copy", request | {6: BUCKET, 7: write.source}))
+            return info(
+                await link.call("copy", request | {6: self.scene["bucket"], 7: write.source})
+            )
         data = body(write.content, write.size)
         call["crc"] = crc64(data)
         # O-66: a put can repeat a completion.
@@ -112,7 +113,7 @@ class Native:
             return info(await stream.answer())
 
     async def write_parts(self, write, call, link, data, condition):
-        place = {1: BUCKET, 2: write.name}
+        place = {1: self.scene["bucket"], 2: write.name}
         async with write.preparing:
             if not write.upload:
                 upload, cut = (
@@ -147,7 +148,7 @@ class Native:
         return info(answer)
 
     async def read(self, call, link=None, midway=None):
-        link, request = link or await self.link(call), {1: BUCKET, 2: call["name"]}
+        link, request = link or await self.link(call), {1: self.scene["bucket"], 2: call["name"]}
         if call["op"] == "head":
             return call.update(info(await link.call("head", request, call.get("time_left_ms"))))
         kind, a, b = call.get("range") or (None, 0, 0)
@@ -179,7 +180,11 @@ class Native:
         )
         while True:
             page = list(
-                fields(await link.page("list", {1: BUCKET, 2: call["prefix"], 5: limit, 6: cursor}))
+                fields(
+                    await link.page(
+                        "list", {1: self.scene["bucket"], 2: call["prefix"], 5: limit, 6: cursor}
+                    )
+                )
             )
             for entry in (decode(it) for number, it in page if number == 1):
                 entries.append(
@@ -194,13 +199,13 @@ class S3:
     def __init__(self, scene):
         self.scene = scene
 
-    def request(self, call, method, name, query=None, data=b"", headers=None):
+    def exchange(self, call, method, name, query=None, data=b"", headers=None):
         """Gives the answer, with its `data`, and `is_whole` if none of that was missing."""
         host = self.scene["fronts"][
             call.setdefault("via", random.choice(list(self.scene["fronts"])))
         ]
         path, now = (
-            f"/{BUCKET}/{urllib.parse.quote(name)}",
+            f"/{call.get('bucket', self.scene['bucket'])}/{urllib.parse.quote(name)}",
             time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()),
         )
         query = urllib.parse.urlencode(sorted((query or {}).items()), quote_via=urllib.parse.quote)
@@ -219,6 +224,8 @@ class S3:
             f"AWS4-HMAC-SHA256 Credential={self.scene['access_key']}/{scope}, "
             f"SignedHeaders={names}, Signature={key.hex()}"
         )
+        if not call.get("is_signed", True):
+            headers = {"host": host}
         with contextlib.closing(
             http.client.HTTPConnection(host, timeout=call["limit"])
         ) as connection:
@@ -235,6 +242,11 @@ class S3:
                 raise Error("Timeout") from None
             except (OSError, http.client.HTTPException) as error:
                 raise Error("Lost", repr(error)) from None
+        return answer
+
+    def request(self, call, method, name, query=None, data=b"", headers=None):
+        """An exchange that raises `Error` unless it succeeds."""
+        answer = self.exchange(call, method, name, query, data, headers)
         if answer.status >= 300 or method != "GET" and b"<Error>" in answer.data:
             code = call["status"] = f"{answer.status} {self.field(answer, 'Code')}".strip()
             known = {
@@ -311,7 +323,9 @@ class S3:
             return {"etag": self.field(answer, "ETag")}
         call["sent"] = True
         if write.how == "copied":
-            headers["x-amz-copy-source"] = urllib.parse.quote(f"{BUCKET}/{write.source}")
+            headers["x-amz-copy-source"] = urllib.parse.quote(
+                f"{self.scene['bucket']}/{write.source}"
+            )
             return {
                 "etag": self.field(self.request(call, "PUT", write.name, headers=headers), "ETag")
             }
@@ -395,7 +409,7 @@ class Command:
     async def write(self, write, call):
         options, url = (
             [f"--idempotency-key={write.key[1].hex()}"] if write.key else [],
-            f"kh://{BUCKET}/{write.name}",
+            f"kh://{self.scene['bucket']}/{write.name}",
         )
         if write.cond:
             options.append(
@@ -412,7 +426,14 @@ class Command:
             return {"removed": True}
         if write.op == "copy":
             return self.info(
-                await self.run(call, "cp", f"kh://{BUCKET}/{write.source}", url, "--json", *options)
+                await self.run(
+                    call,
+                    "cp",
+                    f"kh://{self.scene['bucket']}/{write.source}",
+                    url,
+                    "--json",
+                    *options,
+                )
             )
         data = body(write.content, write.size)
         call["crc"] = crc64(data)
@@ -432,7 +453,7 @@ class Command:
             path.unlink(missing_ok=True)
 
     async def read(self, call):
-        url = f"kh://{BUCKET}/{call['name']}"
+        url = f"kh://{self.scene['bucket']}/{call['name']}"
         if call["op"] == "head":
             return call.update(self.info(await self.run(call, "stat", url, "--json")))
         if call.get("range"):

@@ -16,6 +16,7 @@ import sys
 import time
 import tomllib
 import urllib.request
+from pathlib import Path
 
 CLIENTS = "10.77.0.254"
 PORTS = {"gateway": 7400, "storage": 7410, "catalog": 7420, "keeper": 7430, "s3": 9000}
@@ -24,6 +25,7 @@ LAYOUTS = {  # machines, shards, members in each shard
     "coded": (8, 2, 5),
     "wide": (11, 3, 5),
     "three": (3, 1, 3),
+    "crowded": (3, 1, 5),
 }
 GRACE_S, DEAD_AFTER_S = 10, 6
 CLIENT_TIMEOUT = "10s"  # Of the project's own clients. Some faults last longer, so that they cannot be waited out.
@@ -47,26 +49,6 @@ RULES = (
     )
     + "}"
 )
-# Preloaded into a node. It shifts the wall clock by WALL_SHIFT_S, and fails one read in 50 while the file FAIL_WHILE exists.
-SHIM = r"""#include <errno.h>
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-static long shift; static const char *flag;
-__attribute__((constructor)) static void set_up(void) {
-    shift = atol(getenv("WALL_SHIFT_S") ?: "0"), flag = getenv("FAIL_WHILE"), srandom(getpid());
-}
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec += shift;
-    return result;
-}
-ssize_t pread(int file, void *to, size_t size, off_t at) {
-    if (flag && random() % 50 == 0 && access(flag, F_OK) == 0) return errno = EIO, -1;
-    return syscall(SYS_pread64, file, to, size, at);
-}
-ssize_t pread64(int file, void *to, size_t size, off_t at) { return pread(file, to, size, at); }"""
 
 
 def isolate():
@@ -115,6 +97,9 @@ class Node:
             self.disk / "data",
             int(name.split("-")[1]) if self.role == "catalog" else None,
         )
+        self.earlier_life = (
+            self.disk / "earlier-life"
+        )  # Its folder from before its shard was made anew.
         self.net.touch()
         shell("unshare", f"--net={self.net}", "true")
         link = f"v{farm.count}"
@@ -262,7 +247,7 @@ class Farm:
         shell("ip", "link", "set", "lo", "up")
         shell("sysctl", "-qw", "net.ipv4.ip_forward=1")
         shell("nft", "-f", "-", input=RULES)
-        shell("cc", "-shared", "-fPIC", "-xc", "-", "-o", root / "shim.so", input=SHIM)
+        shell("cc", "-shared", "-fPIC", Path(__file__).with_name("shim.c"), "-o", root / "shim.so")
 
     def lay_out(self, layout):
         self.machines, shards, self.members = LAYOUTS[layout]
@@ -316,6 +301,9 @@ class Farm:
         for node in nodes:
             node.kill()
             node.wipe()
+            if node.has_disk:
+                shell("umount", node.disk)
+                node.image.unlink()
 
     def all(self, *roles):
         return [it for it in self.nodes.values() if it.role in roles or not roles]
@@ -325,6 +313,18 @@ class Farm:
 
     def command(self, *arguments):
         return [self.program, *map(str, arguments), "--config", str(self.dir / "client.toml")]
+
+    def run(self, *arguments, within=120):
+        """A command that may fail."""
+        command = self.command(*arguments)
+        return subprocess.run(
+            command,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            check=False,
+            text=True,
+            timeout=within,
+        )
 
     def report(self):
         try:

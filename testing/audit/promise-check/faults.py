@@ -2,8 +2,10 @@
 
 import contextlib
 import errno
+import math
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -15,7 +17,10 @@ FAULTS = {}
 
 
 def fault(*promises, mild=True, times=1):
-    """A mild fault touches one node or one machine, so the project's own clients must hide it (83, 85)."""
+    """A mild fault touches one node or one machine, so the project's own clients must hide it (83, 85).
+
+    One that comes no `times` is not in the deck: `check` strikes with it at a certain moment.
+    """
 
     def register(method):
         FAULTS[method.__name__.replace("_", "-")] = {
@@ -30,21 +35,34 @@ def fault(*promises, mild=True, times=1):
 
 
 class Nemesis:
-    def __init__(self, farm, seed, record, storm):
-        self.farm, self.record, self.storm = farm, record, storm
+    def __init__(self, farm, seed, record, storm, scene):
+        self.farm, self.record, self.storm, self.scene = farm, record, storm, scene
+        self.kind, self.is_healthy = None, True
         self.random, self.struck, self.may_stop, self.added = random.Random(seed), [], set(), None
 
+    def suits(self, kind):
+        farm, is_crowded = self.farm, self.farm.members > self.farm.machines
+        return {
+            "empty-two-members-of-five": farm.members == 5,
+            "cut-two-members-apart": farm.members == 3,
+            "old-machine-beside-lagging-members": is_crowded,
+        }.get(kind, FAULTS[kind]["times"])
+
     def run(self, kinds, seconds):
-        """Deals the faults from a shuffled deck, so that every kind comes once before any comes again."""
-        kinds = [it for it in kinds if self.farm.members == 5 or not it.endswith("of-five")]
-        deck, deadline = [], time.monotonic() + seconds
-        while time.monotonic() < deadline:
-            if not deck:
+        """Deals from shuffled decks. The first has each kind once, and with no `seconds` it is the only one."""
+        kinds, deadline = list(filter(self.suits, kinds)), time.monotonic() + (seconds or math.inf)
+        deck = self.random.sample(kinds, len(kinds))
+        unseen = set(deck)
+        while deck and time.monotonic() < deadline:
+            time.sleep(self.random.uniform(0.5, 2))
+            unseen.discard(deck[-1])
+            if not self.strike(deck.pop()):
+                break
+            if seconds and not deck:
                 deck = [it for it in kinds for _ in range(FAULTS[it]["times"])]
                 self.random.shuffle(deck)
-            time.sleep(self.random.uniform(0.5, 2))
-            if not self.strike(deck.pop()):
-                return
+        if unseen:
+            print(f"  NOT DEALT: {', '.join(sorted(unseen))}", flush=True)
 
     def strike(self, kind):
         start, self.struck, self.kind = time.monotonic(), [], kind
@@ -67,6 +85,7 @@ class Nemesis:
             flush=True,
         )
         self.may_stop.clear()
+        self.is_healthy = is_healthy
         return is_healthy
 
     def claim(self, promises, holds, what):
@@ -263,6 +282,49 @@ class Nemesis:
         gateway, shard = self.pick("gateway"), self.farm.shard(self.farm.all("catalog")[-1].shard)
         self.cut_for([gateway], shard, True, 16)
 
+    @fault(33, 34, mild=False)
+    def cut_answers_to_clients(self):
+        """It outlasts the libraries' timeout, so they resend saved writes while it lasts."""
+        self.cut_for(self.farm.all("gateway"), [CLIENTS], False, 14)
+
+    def cut_and_ask(self, promise, sources, destinations):
+        self.farm.cut(sources, destinations)
+        self.hold(5)
+        self.claim([promise], until(lambda: not self.farm.report()["healthy"], 10), "it is healthy")
+        self.farm.mend()
+
+    @fault(95, mild=False)
+    def cut_two_members_apart(self):
+        """The shard would not survive the loss of its third member."""
+        members = self.farm.shard(self.random.choice(self.farm.all("catalog")).shard)
+        self.struck += sorted(members, key=lambda it: it.metrics().get("catalog_is_leader", 0))[:2]
+        self.cut_and_ask(95, self.struck[:1], self.struck[1:])
+
+    @fault(94, mild=False)
+    def cut_all_gateways_from_storage(self):
+        self.cut_and_ask(94, self.farm.all("gateway"), self.farm.all("storage"))
+
+    @fault(9, mild=False)
+    def slow_link(self):
+        node = self.pick("gateway", "gateway", "storage", "catalog")
+        queue = ["nsenter", f"--net={node.net}", "tc", "qdisc"]
+        shell(
+            *queue,
+            "add",
+            "dev",
+            "eth0",
+            "root",
+            "tbf",
+            "rate",
+            "8mbit",
+            "burst",
+            "64k",
+            "latency",
+            "200ms",
+        )
+        self.hold(8)
+        shell(*queue, "del", "dev", "eth0", "root")
+
     @fault(9, 87, mild=False)
     def split_in_two(self):
         self.struck += self.random.sample(self.farm.all(), len(self.farm.all()) // 2)
@@ -321,6 +383,83 @@ class Nemesis:
         self.hold(6)
         for node in ahead:
             node.signal(signal.SIGCONT)
+
+    @fault(10, 19, mild=False)
+    def old_machine_beside_lagging_members(self):
+        """A machine with two members of five forgets writes that only one other member has."""
+        members = sorted(self.farm.shard(0), key=lambda it: it.machine)
+        old, behind, witness = members[:2], members[2:4], members[4]
+        self.struck += old
+        for node in old:
+            node.snapshot()
+        self.farm.cut(behind, self.others(behind))
+        self.hold(4)
+        witness.signal(signal.SIGSTOP)
+        for node in old + behind:
+            node.kill()
+        for node in old:
+            node.put_snapshot_back()
+        self.farm.mend()
+        for node in old + behind:
+            node.start()
+        self.hold(6)
+        witness.signal(signal.SIGCONT)
+
+    @fault(21, mild=False, times=0)
+    def empty_two_storage_disks(self):
+        """Only for a healthy cluster at rest, in which every chunk has all its copies or pieces."""
+        self.heal()
+        self.struck += self.random.sample(self.farm.all("storage"), 2)
+        for node in self.struck:
+            node.kill()
+        for node in self.struck:
+            node.wipe()
+
+    @fault(100, mild=False, times=0)
+    def old_shard(self):
+        """Only at rest, since the writes that an old shard takes are lost."""
+        self.struck += (members := self.farm.shard(1))
+        for node in members:
+            node.snapshot()
+        for number in range(20):
+            self.farm.run("cp", __file__, f"kh://settings/lately/{number}")
+        self.hold(4)
+        for node in members:
+            node.kill()
+        for node in members:
+            node.data.rename(node.disk / "latest")
+            node.put_snapshot_back()
+            node.start()
+        self.claim(
+            [100],
+            until(lambda: self.farm.report().get("collection_held"), 30),
+            "collection is not held",
+        )
+        for node in members:
+            node.kill()
+            node.wipe()
+            (node.disk / "latest").rename(node.data)
+
+    def restart_with_an_earlier_life(self, node):
+        members = self.farm.shard(node.shard)
+        self.struck.append(node)
+        self.may_stop.add(node)
+        for it in members:
+            it.kill()
+        node.wipe()
+        node.earlier_life.rename(node.data)
+        for it in members:
+            it.start()
+        self.hold(6)
+        # It may refuse such a folder for good, so long as it does the others no harm.
+        if not until(lambda: self.farm.report()["healthy"], 6):
+            node.kill()
+            node.wipe()
+
+    @fault(10, 17, 101, mild=False, times=0)
+    def disk_from_before_the_restore(self):
+        for shard in sorted({it.shard for it in self.farm.all("catalog")}):
+            self.restart_with_an_earlier_life(self.random.choice(self.farm.shard(shard)))
 
     @fault(6, 18, times=2)
     def flip_bits(self):
@@ -384,6 +523,62 @@ class Nemesis:
         node.kill()
         shell("rm", "-rf", node.disk / "gone")
         node.put_snapshot_back()
+
+    @fault(94, 99)
+    def remove_a_file_while_it_runs(self):
+        self.may_stop.add(node := self.pick("storage", "catalog", "catalog"))
+        suffixes = [".raftlog"] if node.role == "catalog" else [".small", ".heap"]
+        for path in [it for it in node.data.rglob("*") if it.suffix in suffixes]:
+            path.unlink(missing_ok=True)
+        is_noticed = until(lambda: not node.runs or not self.farm.report()["healthy"], 15)
+        self.claim([94, 99], is_noticed, f"a {node.role} runs without its files, and it is healthy")
+        node.kill()
+        node.wipe()
+
+    @fault(18, 94, 95, mild=False)
+    def cut_small_files_short_in_turn(self):
+        """Each disk goes as soon as the report allows it, with no wait for the scrubber."""
+        for node in self.random.sample(self.farm.all("storage"), 3):
+            self.struck.append(node)
+            node.kill()
+            for path in node.data.rglob("*.small"):
+                os.truncate(path, min(path.stat().st_size, 64 << 10))
+            if not self.heal():
+                return
+
+    def fail_each_start(self, call, numbers):
+        """Starts a whole shard and three disks again and again. In each start, one call fails once."""
+        self.struck += self.farm.shard(self.random.choice(self.farm.all("catalog")).shard)
+        self.struck += self.random.sample(self.farm.all("storage"), 3)
+        self.may_stop.update(self.struck)
+        for number in numbers:
+            for node in self.struck:
+                node.kill()
+            for node in self.struck:
+                usual = node.environment
+                node.environment = usual | {"LD_PRELOAD": str(self.farm.root / "shim.so")}
+                node.environment |= {
+                    "FAIL_CALL": call,
+                    "FAIL_NUMBER": str(number),
+                    "FAIL_UNDER": str(node.data),
+                }
+                node.start()
+                node.environment = usual
+            time.sleep(0.7)
+        for node in self.struck:
+            node.kill()
+
+    @fault(30, mild=False)
+    def one_failed_read_at_each_start(self):
+        self.fail_each_start("read", sorted(self.random.sample(range(1, 60), 10)))
+
+    @fault(30, mild=False)
+    def one_failed_lookup_at_each_start(self):
+        self.fail_each_start("lookup", range(1, 15))
+
+    @fault(30, mild=False)
+    def one_failed_thread_at_each_start(self):
+        self.fail_each_start("thread", range(1, 13))
 
     @fault(30)
     def failing_reads(self):
@@ -492,6 +687,55 @@ class Nemesis:
         self.farm.add({f"storage-{self.farm.count}": old.machine})
         self.farm.generate(without=[old])
         self.apply([old])
+
+    def three_new_disks(self):
+        """Writes a topology in which new nodes stand in for three old ones, and gives those."""
+        self.struck += (old := self.random.sample(self.farm.all("storage"), 3))
+        self.farm.add({f"storage-{self.farm.count + n}": it.machine for n, it in enumerate(old)})
+        self.farm.generate(without=old)
+        return old
+
+    @fault(15, 96, 97, mild=False)
+    def replace_storage_through_a_power_cut(self):
+        """The power goes before `apply`, and the old nodes are the last to come back."""
+        old = self.three_new_disks()
+        self.farm.power_cut(self.farm.all())
+        for node in self.others(old)[:-1]:
+            node.start()
+        self.hold(DEAD_AFTER_S + 4)
+        for node in old:
+            node.start()
+        self.apply(old)
+
+    @fault(96, 97, mild=False)
+    def replace_storage_that_no_keeper_reaches(self):
+        """If `apply` succeeds while the links are cut, it is taken at its word."""
+        old = self.three_new_disks()
+        self.farm.cut(self.farm.all("keeper"), old)
+        self.hold(DEAD_AFTER_S + 2)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            if self.farm.run("admin", "apply", self.farm.dir, within=8).returncode == 0:
+                self.farm.retire(old)
+                return self.farm.mend()
+        self.farm.mend()
+        until(lambda: self.farm.report()["healthy"], 30)
+        self.apply(old)
+
+    @fault(10, 17, 96, mild=False)
+    def disk_from_before_a_shard_was_added_again(self):
+        if not self.added:
+            self.add_or_remove_shard()
+        for node in self.added * 2:  # As in any long life, there are elections.
+            node.signal(signal.SIGTERM)
+            node.reap()
+            node.start()
+            self.hold(0.5)
+        (node := self.added[0]).snapshot()
+        self.add_or_remove_shard()
+        self.add_or_remove_shard()
+        self.heal()
+        shutil.move(node.image.with_suffix(".old"), self.added[0].earlier_life)
+        self.restart_with_an_earlier_life(self.added[0])
 
     @fault(38, 64, 96, mild=False, times=2)
     def add_or_remove_shard(self):

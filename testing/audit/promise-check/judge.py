@@ -41,7 +41,8 @@ WRONG_CODES = {
 LASTING = {"StorageFull", "UploadNotFound", "SourceChanged", "507 InsufficientStorage"}
 ANSWERS = {"OK", "NotFound", "ConditionFailed", "BadRange"}
 EXITS = {"NotFound": 3, "ConditionFailed": 4, "KeyReused": 4}
-THROUGH = {"native": [], "s3": [105], "command": [115]}
+THROUGH = {"native": [], "s3": [105], "command": [115], "python": [119], "go": [119]}
+LIBRARIES = ("command", "python", "go")
 ABSENT = SimpleNamespace(version=None, size=None, content=None, crc=None, writer=None)
 SLACK_BYTES = (
     32 << 20
@@ -231,6 +232,14 @@ class Judge:
             self.check(
                 [4, 34], False, f"a repeat of a {what} that has a result got {other['code']}", other
             )
+        # A library speaks for the whole write, and not for one attempt at it (O-14).
+        for other in (it for it in lines if it["start"] > write.end and write.by in LIBRARIES):
+            self.check(
+                [33, 34],
+                other["outcome"] != "failed" or write.code != "OK",
+                f"the resend of a saved {write.by} write was said to have had no effect: {other.get('why')}",
+                other,
+            )
         if write.doomed:
             self.check([write.doomed], write.code != "OK", f"a {what} succeeded", line)
         elif write.keyed and any(it["outcome"] == "unknown" for it in lines):
@@ -419,7 +428,7 @@ class Judge:
             self.checked.update(
                 [3] * (len(write.lines) > 1)
                 + [2, 32] * write.is_dead
-                + [33] * (write.is_dead and write.by == "command")
+                + [33] * (write.is_dead and write.by in LIBRARIES)
             )
         states = [ABSENT]
         for number in sorted(versions):
@@ -556,7 +565,10 @@ class Judge:
             blind = [it for it in blind if it is not match]
 
     def judge_read(self, read, states, call, during):
-        what, through = f"a {read['by']} {read['op']}", THROUGH[read["by"]]
+        what, through = (
+            f"a {read['by']} {read['op']}",
+            [{119: 120}.get(it, it) for it in THROUGH[read["by"]]],
+        )
         index = read.get("pinned") and next(
             (i for i, it in enumerate(states) if it.version == read["pinned"]), None
         )

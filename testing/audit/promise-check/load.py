@@ -18,13 +18,16 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
-from clients import BUCKET, S3, Command, Native
+import errands
+from clients import S3, Command, Native
+from libraries import Go, Python
 from wire import BLOCK, Error, Fixed, decode, fields, new_key
 
 now = time.monotonic
 KIB, MIB = 1 << 10, 1 << 20
-PROCESSES = ["native", "native", "s3", "command", "stalls"]
-BURSTS_A_SECOND = {"native": 50, "s3": 15, "command": 4}
+PROCESSES = ["native", "native", "s3", "command", "stalls", "python", "go"]
+CLIENTS = {"s3": S3, "command": Command, "python": Python, "go": Go}
+BURSTS_A_SECOND = {"native": 50, "s3": 15, "command": 4, "python": 12, "go": 6}
 HOT = ["a", "a/b", "b \x01+%", "é" * 100, "c", "d"]
 BOUNDARIES = [0, 1, 2000] + [
     it + off for it in (BLOCK, 256 * KIB, MIB, 3 * MIB // 2) for off in (-1, 0, 1)
@@ -54,6 +57,8 @@ PUTS = {
         "bad-sha256": 1,
     },
     "command": {"pipe": 10, "file": 10, "too-short": 1},
+    "python": {"plain": 20, "file": 10, "writer": 10, "raises": 1, "raises-in-a-stack": 1},
+    "go": {"plain": 20, "writer": 10, "raises": 1, "shrinks": 1},
 }
 DOOMED = {
     "cancelled": 44,
@@ -65,6 +70,9 @@ DOOMED = {
     "bad-md5": 109,
     "bad-sha256": 109,
     "other-bytes": 39,
+    "raises": 119,
+    "raises-in-a-stack": 119,
+    "shrinks": 119,
 }
 
 
@@ -102,7 +110,7 @@ class Load:
         self.number, self.scene, self.orders, self.role = number, scene, orders, PROCESSES[number]
         self.by = "native" if self.role == "stalls" else self.role
         self.native = Native(scene)
-        self.client = {"native": self.native, "s3": S3(scene), "command": Command(scene)}[self.by]
+        self.client = self.native if self.by == "native" else CLIENTS[self.by](scene)
         self.ids, self.colds = itertools.count(number + 10, len(PROCESSES)), itertools.count()
         self.sizes, self.seen, self.etags = collections.defaultdict(set), {}, {}
         self.writes, self.tasks, self.cold_bytes, self.is_running = [], set(), 0, True
@@ -295,7 +303,7 @@ class Load:
         source = random.choice(
             [self.hot_name(), self.hot_name(), self.old_name()] + [name] * (self.by == "native")
         )
-        if self.by == "native" or self.by == "command" and source != name:
+        if self.by != "s3" and (self.by != "command" or source != name):
             await self.drive(
                 self.new("copy", name, source=source, cond=self.condition(name, "copy"))
             )
@@ -347,7 +355,7 @@ class Load:
         await self.get(self.old_name())
 
     async def list_near(self, name):
-        if self.by != "command":
+        if self.by not in ("command", "go"):
             await self.list(
                 "/".join(self.old_name().split("/")[:3]) + "/"
                 if random.random() < 0.1
@@ -377,7 +385,8 @@ class Load:
         while self.is_running:
             name = self.hot_name()
             for _ in range(
-                random.randint(1, 4) * (len(self.tasks) < (40 if self.by == "command" else 400))
+                random.randint(1, 4)
+                * (len(self.tasks) < {"command": 40, "go": 12}.get(self.by, 400))
             ):
                 self.spawn(weighted(work)(name))
             await asyncio.sleep(random.expovariate(BURSTS_A_SECOND[self.role]))
@@ -428,7 +437,10 @@ class Load:
     async def follow(self, reader, is_done):
         cursor = None
         while True:
-            start, request = now(), {1: BUCKET, 3: cursor, 4: None if cursor else 1, 5: 500}
+            start, request = (
+                now(),
+                {1: self.scene["bucket"], 3: cursor, 4: None if cursor else 1, 5: 500},
+            )
             code, page = await self.insist(lambda link, it=request: link.page("watch", it))
             if code != "OK":
                 return self.claim([64, 65], False, f"a feed that was being followed gave {code}")
@@ -467,7 +479,7 @@ class Load:
                 )
 
     async def use_a_bucket(self):
-        bucket = f"brief-{next(self.ids)}"
+        bucket = f"brief-{self.scene['bucket']}-{next(self.ids)}"
         put, late, delete = ({1: bucket, 2: name, 3: new_key()} for name in "xyx")
         create, early, remove = ({1: bucket, 2: new_key()} for _ in range(3))
         steps = [
@@ -508,7 +520,7 @@ class Load:
             async with asyncio.timeout(3):
                 try:
                     await (await self.native.link({}, token="neighbour")).call(
-                        "head", {1: BUCKET, 2: "fixed/small"}
+                        "head", {1: self.scene["bucket"], 2: "fixed/small"}
                     )
                     self.claim([124], False, "another tenant has read an object")
                 except Error as error:
@@ -659,8 +671,17 @@ class Load:
     async def prepare(self):
         if self.number == 0:
             link, other = await self.native.link({}), await self.native.link({}, token="neighbour")
-            for on, bucket in [(link, BUCKET), (link, "settings"), (other, "crowd")]:
-                await on.call("create_bucket", {1: bucket, 2: new_key(), 3: 1})
+            for on, bucket in [
+                (link, self.scene["bucket"]),
+                (link, "settings"),
+                (other, "crowd"),
+                (other, "settings"),
+            ]:
+                try:
+                    await on.call("create_bucket", {1: bucket, 2: new_key(), 3: 1})
+                except Error as error:
+                    if error.code != "BucketExists":  # As it does after a restore.
+                        raise
             await other.put({1: "crowd", 2: "big", 3: new_key()}, bytes(8 * MIB))
             for name, size in {"fixed/small": 2048, "fixed/medium": 2 * MIB}.items():
                 assert (await self.attempt(self.new("put", name, size=size), 60))["code"] == "OK"
@@ -672,6 +693,12 @@ class Load:
         if self.number == 1:
             for work in (self.change_settings, self.use_a_bucket, self.trespass):
                 self.spawn(self.repeat(work, 2))
+        if errand := {
+            1: errands.copy_by_version,
+            2: errands.use_a_site,
+            3: errands.change_the_policy,
+        }.get(self.number):
+            self.spawn(self.repeat(lambda: errand(self), 2))
 
     async def stop(self):
         self.is_running = False
@@ -700,7 +727,10 @@ class Load:
             return (await self.attempt(write, 15))["outcome"] == "result"
 
         await self.each(
-            filter(None, (self.answered() for _ in range(60 if self.by == "command" else 400))), one
+            filter(
+                None, (self.answered() for _ in range(60 if self.by in ("command", "go") else 400))
+            ),
+            one,
         )
 
     async def read_back(self):

@@ -250,10 +250,16 @@ class Stream:
 
 
 class Connection:
+    @staticmethod
+    def tls(ca):
+        context = ssl.create_default_context(cafile=ca)
+        context.set_alpn_protocols(["keelhaul/1"])
+        return context
+
     @classmethod
     async def dial(cls, address, ca, token, label=""):
-        self, tls = cls(), ssl.create_default_context(cafile=ca)
-        tls.set_alpn_protocols(["keelhaul/1"])
+        """`ca` is the authority's file, or a whole context of TLS."""
+        self, tls = cls(), ca if isinstance(ca, ssl.SSLContext) else cls.tls(ca)
         self.streams, self.dead, self.has_slots, self.heard = (
             {},
             None,

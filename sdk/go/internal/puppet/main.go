@@ -1,4 +1,4 @@
-// Puppet lends the Go client to testing/audit/record. It reads one request from each
+// Puppet lends the Go client to testing/audit. It reads one request from each
 // line of its input, and writes the reply as a line of its output.
 package main
 
@@ -10,6 +10,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"testing/iotest"
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 )
@@ -26,8 +27,21 @@ type reply struct {
 	Status     string            `json:"status"`
 	Reason     string            `json:"reason"`
 	Version    uint64            `json:"version"`
+	Size       int64             `json:"size"`
+	Checksum   uint64            `json:"checksum"`
 	Body       []byte            `json:"body"`
 	Attributes map[string]string `json:"attributes"`
+}
+
+// shrinking is like a file that loses its last byte once it has been measured.
+type shrinking struct{ io.ReadSeeker }
+
+func (s shrinking) Seek(offset int64, whence int) (int64, error) {
+	at, err := s.ReadSeeker.Seek(offset, whence)
+	if whence == io.SeekEnd {
+		at++
+	}
+	return at, err
 }
 
 func main() {
@@ -42,7 +56,7 @@ func main() {
 			log.Fatal(err)
 		}
 		body, info, err := r.send(context.Background(), client)
-		answer := reply{Status: status(err), Version: info.Version, Body: body, Attributes: info.Attributes}
+		answer := reply{Status: status(err), Version: info.Version, Size: info.Size, Checksum: info.Checksum, Body: body, Attributes: info.Attributes}
 		if err != nil {
 			answer.Reason = err.Error()
 		}
@@ -65,6 +79,11 @@ func (r request) send(ctx context.Context, client *keelhaul.Client) (body []byte
 		info, err = client.PutBytes(ctx, r.Bucket, r.Name, r.Body, put)
 	case "stream": // It can neither be measured nor read twice.
 		info, err = client.Put(ctx, r.Bucket, r.Name, io.MultiReader(bytes.NewReader(r.Body)), put)
+	case "broken":
+		source := io.MultiReader(bytes.NewReader(r.Body), iotest.ErrReader(errors.New("the source broke")))
+		info, err = client.Put(ctx, r.Bucket, r.Name, source, put)
+	case "shrinking":
+		info, err = client.Put(ctx, r.Bucket, r.Name, shrinking{bytes.NewReader(r.Body)}, put)
 	case "copy":
 		info, err = client.Copy(ctx, r.Bucket, r.Name, r.Bucket, r.Source, &keelhaul.CopyOptions{If: condition, Key: key})
 	case "delete":

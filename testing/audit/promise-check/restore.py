@@ -1,0 +1,98 @@
+"""A restore from a backup that was taken under load, by the runbook, but that one gateway sleeps through it."""
+
+import asyncio
+import signal
+import time
+
+import judge
+from clients import Native
+from content import digest
+from farm import shell, until
+from wire import Error, new_key
+
+LATER = "later"  # A bucket that the backup lacks, and that is made again after the restore.
+
+
+class Restore:
+    def __init__(self, nemesis):
+        self.farm, self.scene, self.began = nemesis.farm, nemesis.scene, time.monotonic()
+        keeper = self.farm.nodes["keeper-0"].home / "config.toml"
+        self.file = [self.farm.root / "backup", "--keeper-config", keeper]
+        shell(self.farm.program, "catalog", "backup", *self.file)
+        self.late_put = {1: "settings", 2: "after-the-backup", 3: new_key()}
+        time.sleep(2)
+
+    async def before(self):
+        native = Native(self.scene)
+        await (link := await native.link({})).call("create_bucket", {1: LATER, 2: new_key(), 3: 1})
+        await link.put(self.late_put, b"bytes")
+        for gateway in self.scene["gateways"]:
+            await (await native.link({"via": gateway})).put(
+                {1: LATER, 2: "old", 3: new_key()}, b"bytes"
+            )
+
+    def play(self, nemesis):
+        """Says whether the cluster is healthy again."""
+        farm, nemesis.kind = self.farm, "restore"
+        asyncio.run(self.before())
+        (sleeper := nemesis.pick("gateway")).signal(signal.SIGSTOP)
+        others = [it for it in farm.all() if it is not sleeper]
+        for node in others:
+            node.kill()
+        for node in farm.all("catalog"):
+            node.data.rename(node.earlier_life)
+            shell(*node.command("--create"))
+            node.start()
+        shell(farm.program, "catalog", "restore", *self.file)
+        for node in others:
+            node.start()
+        if not until(lambda: farm.run("mb", f"kh://{LATER}", "--feed").returncode == 0, 60):
+            return nemesis.claim(
+                [101], False, "a bucket that the backup lacks cannot be made again"
+            )
+        sleeper.signal(signal.SIGCONT)
+        asyncio.run(self.compare(nemesis, sleeper))
+        # What was replaced since the backup has lost its bytes, and the runbook has it deleted.
+        farm.run("rm", "-r", f"kh://{self.scene['bucket']}/hot/")
+
+        def is_healthy():
+            for it in (report := farm.report()).get("lost_objects", []):
+                farm.run("rm", f"kh://{it['bucket']}/{it['name']}")
+            return report["healthy"]
+
+        if not nemesis.claim(
+            [101], until(is_healthy, 90), f"not healthy: {farm.report()['problems']}"
+        ):
+            return False
+        shell(*farm.command("admin", "resume-collection"))
+        return True
+
+    async def compare(self, nemesis, sleeper):
+        native, gateway = (
+            Native(self.scene),
+            next(it for it in self.scene["gateways"] if it != sleeper.name),
+        )
+        writes = [it for it in judge.load(self.scene["history"]) if it["t"] == "write"]
+        replaced = {it["name"] for it in writes if it["how"] == "other-identity"}
+        for put in (it for it in writes if it["name"] not in replaced):
+            is_cold = put["op"] == "put" and put["name"].startswith("cold/")
+            if is_cold and put["code"] == "OK" and put["end"] < self.began:
+                for _ in range(3):
+                    try:
+                        await native.read(
+                            read := {"op": "get", "name": put["name"], "via": gateway}
+                        )
+                        break
+                    except Error:
+                        await asyncio.sleep(1)
+                is_back = read.get("sha") == digest(put["content"], 0, put["size"])
+                is_newer = read.get("version", 0) > put["result"].get("version", 0)
+                nemesis.claim([101, 50], is_newer, f"an object has no new version: {put['name']!r}")
+                if not nemesis.claim([101], is_back, f"an object is not back: {put['name']!r}"):
+                    break
+        try:
+            await (await native.link({"via": gateway})).put(self.late_put, b"bytes")
+            code = "OK"
+        except Error as error:
+            code = error.code
+        nemesis.claim([3, 101], code != "OK", "a key from before the restore was applied again")
