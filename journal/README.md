@@ -332,6 +332,8 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 
 ### In the tests
 
+- [The test of a parked upload's memory failed in one run of six](bug-parked-upload-test-fails-now-and-then.md)
+
 ## Replaced
 
 These describe designs that are gone, most of them built around etcd. They are kept for their

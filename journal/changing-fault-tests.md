@@ -29,3 +29,11 @@ range of keys](range-moves.md) between shards.
 | `b3f5312`: tests run side by side, with four light clusters at least | No limit changed, and the tests are under more load. This suite still runs alone |
 | `d67b9b4`: the test of a slow gateway, rewritten with the policy that it tests | The delay is the same, the upload's check is stricter, and a download that must move is new. It lost its two readers, so nothing there now checks that small reads succeed while the connection moves |
 | `7401cd6`: the catalog's tests try a read of a shard's raw rows again, for up to a minute | As strict. It is how the tests look, not what they test: an engine promises one attempt, and its callers retry too. Only a failure is tried again, never an answer |
+
+## Later changes
+
+Each was made with the fix that it links to, and checked by someone else.
+
+| Change | Why it is as strict |
+|---|---|
+| [The tests of parked streams](bug-parked-upload-test-fails-now-and-then.md) measure more streams, with the allocator's caches off | The limit and the measure are the same. With less noise, a stream that is over the limit can no longer pass by luck. The caches hid part of the cost, so the mean is higher without them. |

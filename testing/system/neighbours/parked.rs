@@ -20,7 +20,9 @@ const NAME: &str = "projects/2f6c1a9e/renditions/1080p-h264/segment-000123.m4s";
 
 /// The first connections fill the gateway's caches, and are not measured.
 const FIRST_CONNECTIONS: usize = 16;
-const MEASURED_CONNECTIONS: usize = 48;
+/// Resident memory varies by a megabyte or two whatever the streams take. So enough connections are
+/// measured for their streams to be charged this, which makes that a few bytes each.
+const MEASURED_BYTES: usize = 72 * MIB;
 
 /// A download has this many blocks sent to it before it stops.
 const BLOCKS_READ: u32 = 8;
@@ -69,9 +71,11 @@ async fn park_a_watch(_: &Rude, connection: &Connection) -> ClientStream {
 
 async fn assert_cheap(most_bytes: usize, park: impl AsyncFn(&Rude, &Connection) -> ClientStream) {
     // With seven nodes, an upload is ready to be erasure-coded, which costs it a little more.
-    // Each thread keeps free pages and an allocator's cache, which no stream makes more of.
+    // Each thread keeps free pages, which no stream makes more of. It would also keep a cache of the
+    // allocator's, whose size at any moment is a matter of chance.
     let cluster = Cluster::builder().gateways(1).storage(7).catalog_shards(1).busy();
     let cluster = cluster.set("gateway.node.threads=2").gateway_memory("256MiB");
+    let cluster = cluster.env("_RJEM_MALLOC_CONF", "tcache:false");
     let farm = Farm::on(cluster.start(), |_| {}).await;
     let rude = Rude::prepare(&farm).await;
     let options = PutOptions { metadata: metadata(), ..PutOptions::default() };
@@ -93,7 +97,8 @@ async fn assert_cheap(most_bytes: usize, park: impl AsyncFn(&Rude, &Connection) 
         let slots = connections.iter().flat_map(|it| [it; STREAMS_PER_CONNECTION]);
         stream::iter(slots).map(|it| park(&rude, it)).buffered(16).collect::<Vec<_>>().await
     };
-    let dials = stream::iter(0..FIRST_CONNECTIONS + MEASURED_CONNECTIONS).then(|_| rude.dial());
+    let measured = MEASURED_BYTES / most_bytes / STREAMS_PER_CONNECTION;
+    let dials = stream::iter(0..FIRST_CONNECTIONS + measured).then(|_| rude.dial());
     let connections: Vec<_> = dials.map(Option::unwrap).collect().await;
     let first = fill(&connections[..FIRST_CONNECTIONS]).await;
     let before = measure(first.len()).await;

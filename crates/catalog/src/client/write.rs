@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keelhaul_model::checksum::BodySum;
-use keelhaul_model::chunk::{Layout, Owner, UploadId};
+use keelhaul_model::chunk::{Layout, Owner};
 use keelhaul_model::object::{Metadata, Tag, Written};
 use keelhaul_model::{PartSet, now_ms};
 use prost::Message;
@@ -78,7 +78,6 @@ pub struct Write(Arc<Attempt>);
 struct Attempt {
     catalog: Catalog,
     bucket: Known,
-    upload: UploadId,
     intent: Intent,
     /// Whether a replay must bring the same bytes. A copy's source may have changed since.
     same_body: bool,
@@ -109,7 +108,6 @@ impl Write {
         Ok(Self(Arc::new(Attempt {
             catalog: catalog.clone(),
             bucket,
-            upload,
             intent: Intent {
                 position,
                 key,
@@ -174,7 +172,7 @@ impl Write {
     /// Repeating a checkpoint renews its stamp, which tells the keeper that the upload is alive.
     pub async fn checkpoint(&self, checkpoint: Checkpoint) -> Result<bool> {
         let Checkpoint { sum: BodySum { size, checksum }, salt, layout } = checkpoint;
-        let holder = self.0.upload;
+        let holder = self.0.intent.upload.expect("every attempt has one");
         let next = Progress { holder, size, checksum, salt, layout, ..Progress::default() };
         Ok(self.step(WriteStep::Checkpoint(next)).await? == Reply::DONE)
     }

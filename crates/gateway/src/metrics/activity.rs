@@ -21,7 +21,7 @@ const MAX_SHOWN_NAME_BYTES: usize = 96;
 pub(crate) struct Activity {
     pub(crate) id: u64,
     pub(crate) kind: Kind,
-    pub(crate) object: String,
+    pub(crate) object: Box<str>,
     pub(crate) started: Instant,
     pub(crate) waits: Waits,
     pub(crate) meter: Meter,
@@ -45,7 +45,8 @@ impl Activity {
                 Some(Operation::Head(head)) => object(&head.bucket, &head.name),
                 Some(Operation::Delete(delete)) => object(&delete.bucket, &delete.name),
                 _ => String::new(),
-            },
+            }
+            .into(),
             started: Instant::now(),
             waits: Waits::default(),
             meter,

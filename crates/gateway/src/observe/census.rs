@@ -166,7 +166,7 @@ impl StreamState {
             client: Client::clone(&self.client),
             request: format!("{:016x}", self.activity.id),
             operation: self.activity.kind.name().to_owned(),
-            object: self.activity.object.clone(),
+            object: self.activity.object().to_owned(),
             moved_bytes: self.activity.moved_bytes(),
             memory_bytes: self.memory_bytes,
             waiting_for: self.wait,

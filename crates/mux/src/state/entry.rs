@@ -30,12 +30,12 @@ pub(crate) struct Entry {
     /// It is in the connection's queue for a page from the reserve.
     pub(super) is_starving: bool,
 
-    /// These three are boxed, since a stream that is parked has none of them.
+    /// These four are boxed, since a stream that is parked has none of them.
     pub(super) head: Option<Box<Bytes>>,
     pub(super) note: Option<Box<Bytes>>,
     pub(super) trailer: Option<Box<Bytes>>,
     /// How the stream ended; a successful answer is `Closed` with the code OK.
-    pub(super) ending: Option<Error>,
+    pub(super) ending: Option<Box<Error>>,
     pub(crate) end_sent: bool,
     pub(crate) repeatable: Option<Repeatable>,
     pub(crate) is_reserved: bool,
@@ -134,7 +134,7 @@ impl Entry {
     }
 
     pub(super) fn check_open(&self) -> Result<(), Error> {
-        self.ending.clone().map_or(Ok(()), Err)
+        self.ending.as_deref().cloned().map_or(Ok(()), Err)
     }
 
     pub(super) fn wait(&mut self, interest: Interest, waker: &Waker) {
@@ -154,7 +154,7 @@ impl Entry {
 
     /// Ends the stream, unless it has ended. Blocks that have arrived stay if `keep_unread`.
     pub(super) fn end(&mut self, ending: Error, keep_unread: bool, wakers: &mut Vec<Waker>) {
-        self.ending.get_or_insert(ending);
+        self.ending.get_or_insert_with(|| Box::new(ending));
         if !keep_unread {
             (self.receiver, self.trailer) = (None, None);
         }

@@ -126,7 +126,7 @@ impl StreamState<'_> {
             return Poll::Ready(Ok(count));
         }
         let is_client = self.wire.side() == Side::Client;
-        match &self.entry.ending {
+        match self.entry.ending.as_deref() {
             Some(Error::Closed { code: Code::OK, .. }) if is_client => Poll::Ready(Ok(0)),
             Some(error) => Poll::Ready(Err(error.clone())),
             None if self.entry.trailer.is_some() => Poll::Ready(Ok(0)),
@@ -138,7 +138,7 @@ impl StreamState<'_> {
         if self.entry.head.is_some() || self.entry.unread() > 0 {
             return Poll::Ready(Ok(self.entry.head.take().map(|head| *head)));
         }
-        match &self.entry.ending {
+        match self.entry.ending.as_deref() {
             Some(Error::Closed { code: Code::OK, .. }) => Poll::Ready(Ok(None)),
             Some(error) => Poll::Ready(Err(error.clone())),
             None => self.wait_to_read(cx),
@@ -235,7 +235,7 @@ impl StreamState<'_> {
     }
 
     pub(crate) fn poll_flushed(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Error>> {
-        match &self.entry.ending {
+        match self.entry.ending.as_deref() {
             // An answer can come before the waiter has seen the queue empty.
             Some(Error::Closed { code: Code::OK, .. }) if self.entry.end_sent => {
                 Poll::Ready(Ok(()))

@@ -1,0 +1,19 @@
+# The test of a parked upload's memory failed in one run of six
+
+**How it showed.** `p5_l_a_parked_upload_costs_at_most_4_kib_and_is_charged_for_it` failed in 4 runs of 25, with figures from
+3,534 to 4,285 bytes against its limit of 4,096.
+
+**Cause.** Two things. An upload had grown: a count of the gateway's live allocations gave about 3,960 bytes in the allocator's size
+classes, and with the allocator's caches off the test read 3,940 to 4,084. And the measure was noisy. Those caches hold a megabyte or
+two, by chance, which over 6,144 streams is up to 350 bytes each.
+
+**Fix.** An upload is 160 bytes smaller. Three of its parts were each 8 or 16 bytes into a larger size class: the transport's entry,
+whose ending is now boxed; the catalog's attempt, which had its upload's id twice; and the record of its activity, whose name needs
+no capacity. The test still reads resident memory from outside, against the same limit. It now measures three times as many streams,
+and turns the allocator's caches off, which raises the figure a little.
+
+**Test.** The same one. Before, it printed `it takes 4124, and is charged 4096`. Six runs on a busy machine now gave 3,852 to 3,886.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** One small allocation when a stream ends. The test takes about ten seconds longer.
