@@ -333,6 +333,7 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 ### In the tests
 
 - [The test of a parked upload's memory failed in one run of six](bug-parked-upload-test-fails-now-and-then.md)
+- [The checker passed a put that was wrongly told that its condition failed](bug-checker-passes-wrong-conditions.md)
 
 ## Replaced
 

@@ -37,3 +37,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | Change | Why it is as strict |
 |---|---|
 | [The tests of parked streams](bug-parked-upload-test-fails-now-and-then.md) measure more streams, with the allocator's caches off | The limit and the measure are the same. With less noise, a stream that is over the limit can no longer pass by luck. The caches hid part of the cost, so the mean is higher without them. |
+| [The checker's reference](bug-checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |

@@ -47,7 +47,7 @@ func prune(events []Event) *plan {
 	chains[versionChain] = narrow(inVersionOrder(chains[versionChain]))
 	chains[absenceChain] = innermost(chains[absenceChain])
 	chains[presenceChain] = innermost(chains[presenceChain])
-	chains[outlivedChain], chains[unchained] = outliving(chains[unchained], chains[versionChain])
+	chains[outlivedChain], chains[unchained] = outliving(chains[unchained], chains[versionChain], firstDoubt(events))
 	// Writes that may take effect at any later time differ only in their starts, so the earliest
 	// will do for any other.
 	for _, c := range []chain{openPutChain, openCreateChain, openDeleteChain} {
@@ -134,11 +134,22 @@ func narrow(events []Event) []Event {
 	return events
 }
 
+// firstDoubt is the earliest time at which the key can have had a version that no answer reported.
+func firstDoubt(events []Event) int64 {
+	first := int64(Never)
+	for _, event := range events {
+		if event.Kind == MayWrite || event.Kind == Inherited {
+			first = min(first, event.Start)
+		}
+	}
+	return first
+}
+
 // outliving thins out the writes that were refused for want of some version. One that reaches
 // outside the time in which that version can have been current needs no checking. One that starts
 // when it had surely been reached says only that it was gone by the end. That stays true once it
 // is true, so those may as well start early, and take effect in the order of their versions.
-func outliving(events, versions []Event) (picked, rest []Event) {
+func outliving(events, versions []Event, firstDoubt int64) (picked, rest []Event) {
 	from := func(version uint64, kind Kind) int {
 		return sort.Search(len(versions), func(i int) bool {
 			return versions[i].Version > version || versions[i].Version == version && versions[i].Kind >= kind
@@ -147,13 +158,20 @@ func outliving(events, versions []Event) (picked, rest []Event) {
 	for _, event := range events {
 		wanted := event.Condition.Version
 		first, gone := from(wanted, Wrote), from(wanted, Removed)
+		isKnown := first < len(versions) && versions[first].Version == wanted
+		// A put in doubt may have made it long before anyone saw it, or with nobody ever seeing it.
+		earliest := firstDoubt
+		if isKnown && versions[first].Kind == Wrote {
+			earliest = versions[first].Start
+		} else if first > 0 {
+			earliest = max(earliest, versions[first-1].Start)
+		}
 		switch {
 		case event.Kind != Refused || wanted == 0:
 			rest = append(rest, event)
-		case first == len(versions) || versions[first].Version != wanted:
-		case event.Start < versions[first].Start:
+		case event.Start < earliest:
 		case gone < len(versions) && event.End > versions[gone].End:
-		case event.Start > versions[first].End:
+		case isKnown && event.Start > versions[first].End:
 			event.Kind, event.Version, event.Start = outlived, wanted, versions[first].End
 			picked = append(picked, event)
 		default:

@@ -8,6 +8,9 @@ package register
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strconv"
+	"strings"
 
 	"keelhaul/checker/internal/history"
 )
@@ -81,21 +84,45 @@ type value struct {
 	present bool
 	// unnamed says that nobody was told the version, which is then the least that it can be.
 	unnamed bool
+	// ruledOut has the versions that an unnamed one is not, since it failed a condition on each. They
+	// are sorted words in a string, so that values can be compared.
+	ruledOut string
+}
+
+// mayBe says whether the key can hold this version.
+func (v value) mayBe(version uint64) bool {
+	if !v.unnamed {
+		return v.present && v.version == version
+	}
+	return version >= v.version && !slices.Contains(strings.Fields(v.ruledOut), strconv.FormatUint(version, 10))
+}
+
+// ruleOut notes that an unnamed version is not this one.
+func (v value) ruleOut(version uint64) value {
+	words := append(strings.Fields(v.ruledOut), strconv.FormatUint(version, 10))
+	slices.Sort(words)
+	v.ruledOut = strings.Join(words, " ")
+	for !v.mayBe(v.version) {
+		v.version++
+	}
+	return v
 }
 
 // after returns the state that follows an event, and whether the event can happen in this one.
 func (v value) after(e *Event) (value, bool) {
-	// A condition that held shows which version a write in doubt had made.
-	if e.Kind != Refused && e.Kind != outlived && v.unnamed && e.Condition.Version >= v.version {
+	// A condition shows which version a write in doubt had made, or one that it had not.
+	if e.Kind != outlived && v.unnamed && v.mayBe(e.Condition.Version) {
+		if e.Kind == Refused {
+			return v.ruleOut(e.Condition.Version), true
+		}
 		v = value{version: e.Condition.Version, present: true}
 	}
 	switch e.Kind {
 	case Wrote:
 		return value{version: e.Version, present: true}, e.Version > v.version && v.meets(e.Condition)
 	case Saw, Removed:
-		holds := v.present && (v.version == e.Version || v.unnamed && v.version < e.Version)
 		named := value{version: e.Version, present: true}
-		return value{version: e.Version, present: e.Kind == Saw}, holds && named.meets(e.Condition)
+		return value{version: e.Version, present: e.Kind == Saw}, v.mayBe(e.Version) && named.meets(e.Condition)
 	case SawNothing:
 		return v, !v.present && v.meets(e.Condition)
 	case Refused:

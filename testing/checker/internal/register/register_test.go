@@ -32,7 +32,7 @@ func simulate(dice *rand.Rand, turns, spread, doubt int) []Event {
 		inDoubt := !read && dice.IntN(doubt) == 0
 		switch {
 		case inDoubt && dice.IntN(2) == 0:
-		case !(value{version: version, present: present}).meets(e.Condition):
+		case !(exact{version, present}).meets(e.Condition):
 			e.Kind = Refused
 		case !read && put:
 			version, present = version+1, true
@@ -57,25 +57,84 @@ func simulate(dice *rand.Rand, turns, spread, doubt int) []Event {
 	return events
 }
 
-// unpruned gives porcupine every event, and the model with no chains and no windows.
+// exact is the state of a true register. It shares no code with the checker's model.
+type exact struct {
+	version uint64
+	present bool
+}
+
+func (r exact) meets(c history.Condition) bool {
+	return (!c.Absent || !r.present) && (c.Version == 0 || r == exact{c.Version, true})
+}
+
+// after gives every state that can follow an event, with versions up to highest.
+func (r exact) after(e *Event, highest uint64) (states []any) {
+	if e.Kind == MayWrite || e.Kind == MayRemove || e.Kind == Refused && !r.meets(e.Condition) {
+		states = append(states, r)
+	}
+	switch {
+	case !r.meets(e.Condition):
+	case e.Kind == Wrote && e.Version > r.version:
+		states = append(states, exact{e.Version, true})
+	case e.Kind == Saw && r == exact{e.Version, true}, e.Kind == SawNothing && !r.present:
+		states = append(states, r)
+	case e.Kind == Removed && r == exact{e.Version, true}, e.Kind == MayRemove && r.present:
+		states = append(states, exact{r.version, false})
+	case e.Kind == MayWrite:
+		for version := r.version + 1; version <= highest; version++ {
+			states = append(states, exact{version, true})
+		}
+	}
+	return states
+}
+
+// unpruned gives porcupine every event, and tries every version for each put in doubt.
 func unpruned(events []Event) bool {
 	var operations []porcupine.Operation
+	var highest, inDoubt uint64
 	for i, e := range events {
 		operations = append(operations, porcupine.Operation{Input: &events[i], Call: e.Start, Return: e.End})
+		if highest = max(highest, e.Version, e.Condition.Version); e.Kind == MayWrite {
+			inDoubt++
+		}
 	}
 	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{value{}} },
-		Step: func(before, input, _ any) (states []any) {
-			if after, ok := before.(value).after(input.(*Event)); ok {
-				states = append(states, after)
-			}
-			if input.(*Event).isOptional() {
-				states = append(states, before)
-			}
-			return states
-		},
+		Init: func() []any { return []any{exact{}} },
+		Step: func(before, input, _ any) []any { return before.(exact).after(input.(*Event), highest+inDoubt) },
 	}
 	return porcupine.CheckOperations(model.ToModel(), operations)
+}
+
+// invent makes a few events with no register behind them, so that most answers are wrong in some way.
+func invent(dice *rand.Rand) []Event {
+	kinds := []Kind{MayWrite, MayWrite, MayRemove, Refused, Refused, Refused, Wrote, Saw, Removed, SawNothing}
+	events := make([]Event, 3+dice.IntN(5))
+	for turn := range events {
+		e := Event{Kind: kinds[dice.IntN(len(kinds))], Start: int64(10*turn) + dice.Int64N(10)}
+		if e.End = e.Start + dice.Int64N(15); e.isOptional() {
+			e.End = Never
+		}
+		if e.HasVersion() {
+			e.Version = 1 + dice.Uint64N(3)
+		}
+		if e.Kind == Refused || e.Kind != Saw && dice.IntN(3) == 0 {
+			e.Condition.Version = dice.Uint64N(4)
+			e.Condition.Absent = e.Condition.Version == 0
+		}
+		events[turn] = e
+	}
+	return events
+}
+
+func TestInventedHistoriesAreJudgedAsATrueRegisterWould(t *testing.T) {
+	dice := rand.New(rand.NewPCG(11, 12))
+	for round := range 100_000 {
+		events := invent(dice)
+		verdict, _ := Check(events, time.Now().Add(time.Hour))
+		if want := unpruned(events); (verdict == Linearizable) != want {
+			t.Fatalf("round %d: linearizable is %v, but the verdict is %v: %+v", round, want, verdict, events)
+		}
+	}
 }
 
 func TestPruningAndWindowsChangeNoVerdict(t *testing.T) {
@@ -133,6 +192,33 @@ func TestAConditionMayNameAVersionThatOnlyAWriteInDoubtCanHaveMade(t *testing.T)
 		"it was used again":        {Impossible, []Event{first, inDoubt, doubt(MayRemove, 4, 20), sawNothing, wrote(3, 0, 50)}},
 	} {
 		if verdict, _ := Check(c.events, time.Now().Add(time.Hour)); verdict != c.want {
+			t.Errorf("%s: the verdict is %v", name, verdict)
+		}
+	}
+}
+
+func TestAVersionThatFailedAConditionIsNotThatVersion(t *testing.T) {
+	at := func(e Event, start int64) Event {
+		e.Start, e.End = start, start+1
+		return e
+	}
+	refused := func(version uint64, start int64) Event {
+		return at(Event{Kind: Refused, Condition: history.Condition{Version: version, Absent: version == 0}}, start)
+	}
+	// Only the put in doubt can have made the name exist, and it did not make version 1 or 3.
+	scene := []Event{{Kind: MayWrite, End: Never}, refused(0, 10), refused(3, 20), refused(1, 30)}
+	for name, c := range map[string]struct {
+		want Verdict
+		last Event
+	}{
+		"a read finds another":     {Linearizable, Event{Kind: Saw, Version: 2}},
+		"a read finds the first":   {Impossible, Event{Kind: Saw, Version: 1}},
+		"a read finds the second":  {Impossible, Event{Kind: Saw, Version: 3}},
+		"a delete removes it":      {Impossible, Event{Kind: Removed, Version: 1}},
+		"the same condition holds": {Impossible, Event{Kind: Wrote, Version: 4, Condition: history.Condition{Version: 3}}},
+		"no other was left":        {Impossible, Event{Kind: Wrote, Version: 2}},
+	} {
+		if verdict, _ := Check(append(scene[:4:4], at(c.last, 40)), time.Now().Add(time.Hour)); verdict != c.want {
 			t.Errorf("%s: the verdict is %v", name, verdict)
 		}
 	}
