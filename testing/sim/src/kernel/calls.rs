@@ -135,6 +135,15 @@ extern "C" fn pthread_detach(_thread: pthread_t) -> c_int {
     0
 }
 
+/// The standard library panics in a thread whose stack has no guard page, and a lender's has none.
+/// It asks only in order to name the thread that has overflowed its stack.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_attr_getguardsize(_: *const pthread_attr_t, out: *mut usize) -> c_int {
+    // SAFETY: the caller's promise.
+    unsafe { *out = libc::sysconf(libc::_SC_PAGESIZE) as usize };
+    0
+}
+
 unsafe fn deadline(time: *const timespec, is_absolute: bool) -> Option<Duration> {
     // SAFETY: the caller's promise, that it is valid or null.
     let time = unsafe { time.as_ref() }?;

@@ -8,7 +8,10 @@
 use std::arch::asm;
 use std::cell::Cell;
 use std::ffi::c_void;
+use std::mem::MaybeUninit;
 use std::ptr;
+use std::slice::ChunksExactMut;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
@@ -19,7 +22,9 @@ use super::real;
 
 /// As much as a real thread has. Only the pages that are used take memory.
 const STACK_BYTES: usize = 2 << 20;
-const LENDER_STACK_BYTES: usize = 64 << 10;
+/// No less than the C library accepts, which is 128 KiB on ARM.
+const LENDER_STACK_BYTES: usize = 128 << 10;
+const LENDER_STACKS_PER_MAPPING: usize = 256;
 
 thread_local! {
     /// Null outside a coroutine.
@@ -93,7 +98,7 @@ impl Lender {
     fn start() -> &'static Self {
         let (thread_pointer, stage) = (AtomicUsize::new(0), AtomicU32::new(Self::STARTING));
         let lender = &*Box::leak(Box::new(Self { thread_pointer, stage }));
-        real::start_thread(LENDER_STACK_BYTES, Self::run, ptr::from_ref(lender).cast_mut().cast());
+        real::start_thread(lender_stack(), Self::run, ptr::from_ref(lender).cast_mut().cast());
         lender.wait_while(Self::STARTING);
         lender
     }
@@ -120,6 +125,20 @@ impl Lender {
     }
 }
 
+/// A stack from the C library takes two mappings, of which a process may have only 65,530. These are
+/// never freed, so many share one. They need no guard page, since a lender only sleeps.
+fn lender_stack() -> &'static mut [MaybeUninit<u8>] {
+    static UNUSED: Mutex<Option<ChunksExactMut<'static, MaybeUninit<u8>>>> = Mutex::new(None);
+    let mut unused = UNUSED.try_lock().expect("no thread blocks while it has the stacks");
+    loop {
+        if let Some(stack) = unused.as_mut().and_then(Iterator::next) {
+            return stack;
+        }
+        let stacks = real::map(LENDER_STACKS_PER_MAPPING * LENDER_STACK_BYTES);
+        *unused = Some(stacks.chunks_exact_mut(LENDER_STACK_BYTES));
+    }
+}
+
 fn thread_pointer() -> usize {
     let pointer;
     // SAFETY: it only reads a register.
@@ -142,5 +161,21 @@ unsafe fn set_thread_pointer(pointer: usize) {
         asm!("wrfsbase {}", in(reg) pointer, options(nostack));
         #[cfg(target_arch = "aarch64")]
         asm!("msr tpidr_el0, {}", in(reg) pointer, options(nostack));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Linux allows a process 65,530 mappings, and a history may start more threads than that.
+    #[test]
+    fn threads_that_have_ended_leave_next_to_no_mappings() {
+        let mappings = || std::fs::read_to_string("/proc/self/maps").unwrap().lines().count();
+        let before = mappings();
+        for _ in 0..3000 {
+            assert!(Coroutine::new(|| ()).resume());
+        }
+        assert!(mappings() < before + 300, "{before} mappings, and then {}", mappings());
     }
 }

@@ -59,13 +59,32 @@ pub(super) fn pthread_join() -> unsafe extern "C" fn(pthread_t, *mut *mut c_void
     unsafe { transmute(libc::dlsym(libc::RTLD_NEXT, c"pthread_join".as_ptr())) }
 }
 
-pub(super) fn start_thread(stack_bytes: usize, start: Start, argument: *mut c_void) {
+/// The thread keeps its thread-local storage on `stack`.
+pub(super) fn start_thread(
+    stack: &'static mut [MaybeUninit<u8>],
+    start: Start,
+    argument: *mut c_void,
+) {
     let (mut attributes, mut thread) = (MaybeUninit::uninit(), 0);
-    // SAFETY: the attributes are initialised before they are used.
+    // SAFETY: the attributes are initialised before they are used, and the stack lasts for good.
     let error = unsafe {
         libc::pthread_attr_init(attributes.as_mut_ptr());
-        libc::pthread_attr_setstacksize(attributes.as_mut_ptr(), stack_bytes);
+        let (base, bytes) = (stack.as_mut_ptr().cast(), stack.len());
+        assert_eq!(libc::pthread_attr_setstack(attributes.as_mut_ptr(), base, bytes), 0);
         pthread_create()(&mut thread, attributes.as_ptr(), start, argument)
     };
     assert_eq!(error, 0, "cannot start a thread");
+}
+
+/// Memory that is never freed, and that no simulated process is charged for. Only the pages that
+/// are used take any.
+pub(super) fn map(bytes: usize) -> &'static mut [MaybeUninit<u8>] {
+    let access = libc::PROT_READ | libc::PROT_WRITE;
+    let kind = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_STACK;
+    // SAFETY: a new mapping overlaps nothing, and this one is never unmapped.
+    unsafe {
+        let memory = libc::mmap(std::ptr::null_mut(), bytes, access, kind, -1, 0);
+        assert_ne!(memory, libc::MAP_FAILED, "cannot map memory");
+        std::slice::from_raw_parts_mut(memory.cast(), bytes)
+    }
 }
