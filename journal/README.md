@@ -335,6 +335,7 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [The test of a parked upload's memory failed in one run of six](bug-parked-upload-test-fails-now-and-then.md)
 - [The checker passed a put that was wrongly told that its condition failed](bug-checker-passes-wrong-conditions.md)
 - [The simulator crashed in a history with very many restarts](bug-simulator-runs-out-of-mappings.md)
+- [The simulator passed although saved objects had vanished](bug-simulator-misses-lost-records.md)
 
 ## Replaced
 

@@ -62,3 +62,10 @@ fn a_success_before_the_sync_is_caught() {
     let is_caught = |seed| report(&simulate(seed, "error", "no-sync"))["violation"].is_array();
     assert!(FIXED.into_iter().any(is_caught));
 }
+
+#[test]
+fn a_lost_record_is_caught() {
+    let report = report(&simulate(0, "error", "lost-records"));
+    let lost = report["counts"]["a record was lost"].as_u64().expect("some objects were saved");
+    assert_eq!(report["violation"][0], "NoLoss", "{lost} saved objects are gone");
+}

@@ -61,6 +61,9 @@ impl Scenario<'_> {
         operator.await_settled().await;
         self.check_service().await;
         load::try_everything(&operator.client).await;
+        if std::env::var("KEELHAUL_DEFECT").is_ok_and(|it| it == "lost-records") {
+            load::lose_records(&operator.client).await;
+        }
         if let Some(neighbour) = world.plan.faults.neighbour {
             tracing::info!("NEIGHBOUR {neighbour:?}");
             count(neighbour.counted_as());

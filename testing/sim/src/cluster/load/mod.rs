@@ -15,6 +15,7 @@ mod history;
 mod neighbours;
 mod scripts;
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU8;
@@ -36,7 +37,7 @@ pub(super) use self::neighbours::Neighbour;
 pub(super) use self::scripts::try_everything;
 use super::machine::watch_budget;
 use super::plan::{Load, Plan};
-use super::verdict::{Check, require};
+use super::verdict::{Check, count, require};
 
 pub(super) const TENANT: &str = "farm";
 /// The one that the history is about.
@@ -116,8 +117,11 @@ pub(super) async fn make_buckets(client: &Client) {
 /// Writes a few objects that are large enough to be coded, and that stay until the end.
 pub(super) async fn put_large_objects(client: &Client) {
     let put = async |write| {
-        let (name, body) = (format!("large-{write}"), Body::plain(content(write, STRIPE_BYTES)));
-        let _ = client.put(scripts::BUCKET, &name, body, PutOptions::default()).await;
+        let (name, bytes) = (format!("large-{write}"), content(write, STRIPE_BYTES));
+        let put = client.put(scripts::BUCKET, &name, Body::plain(bytes), PutOptions::default());
+        if put.await.is_ok() {
+            scripts::keep(scripts::BUCKET, &name, bytes);
+        }
     };
     join_all([(); 3].map(|()| put(history::next_number()))).await;
 }
@@ -149,12 +153,28 @@ pub(super) async fn delete_everything(client: &Client) {
     futures::stream::iter(objects(client).await).for_each_concurrent(PARALLEL_CALLS, delete).await;
 }
 
-/// An object that cannot be read, and why, if there is one.
+/// Stands for a catalog that loses the record of every object that the scripts have saved.
+pub(super) async fn lose_records(client: &Client) {
+    for (bucket, name) in objects(client).await.iter().filter(|it| it.0 == scripts::BUCKET) {
+        client.delete(bucket, name, DeleteOptions::default()).await.expect("a healthy cluster");
+        count("a record was lost");
+    }
+}
+
+/// An object that is listed or was to be kept, and that cannot be read, and why, if there is one.
+/// One that is read must have its own bytes, whatever has happened to the cluster.
 pub(super) async fn first_unreadable(client: &Client) -> Option<String> {
-    for (bucket, name) in objects(client).await {
-        let read = async { client.get(&bucket, &name, GetOptions::default()).await?.bytes().await };
-        if let Err(error) = read.await {
-            return Some(format!("{name} cannot be read: {error}"));
+    let kept = scripts::kept().clone();
+    let listed = objects(client).await;
+    for object @ (bucket, name) in BTreeSet::from_iter(listed.iter().chain(kept.keys())) {
+        let read = async { client.get(bucket, name, GetOptions::default()).await?.bytes().await };
+        match (read.await, kept.get(object)) {
+            (Err(error), _) => return Some(format!("{name} cannot be read: {error}")),
+            (Ok(found), Some(bytes)) => {
+                require!(found == *bytes, Check::NoLoss, "{name} has other bytes than were saved");
+                count("a kept object was read back");
+            }
+            (Ok(_), None) => {}
         }
     }
     None

@@ -2,6 +2,9 @@
 //!
 //! Each has names that nobody else uses, and gives up as soon as a step has no answer.
 
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+
 use keelhaul_client::{
     Client, CompleteOptions, CopyOptions, DeleteOptions, ErrorKind, GetOptions, Key, Metadata,
     MultipartOptions, PutOptions, Result,
@@ -16,6 +19,20 @@ use crate::cluster::verdict::{Check, count, require};
 use crate::kernel;
 
 pub(super) const BUCKET: &str = "scripted";
+
+/// The bytes of objects, by their bucket and name.
+type Objects = BTreeMap<(String, String), &'static [u8]>;
+
+/// What was confirmed as saved, and is neither replaced nor deleted before the ending. A list cannot
+/// stand in for this, since it does not show an object whose record has been lost.
+pub(super) fn kept() -> MutexGuard<'static, Objects> {
+    static KEPT: Mutex<Objects> = Mutex::new(BTreeMap::new());
+    KEPT.try_lock().expect("no thread blocks while it has the objects")
+}
+
+pub(super) fn keep(bucket: &str, name: &str, bytes: &'static [u8]) {
+    kept().insert((bucket.to_owned(), name.to_owned()), bytes);
+}
 
 /// Runs one after another while there are faults.
 pub(super) async fn run(client: Client, load: Load) {
@@ -65,6 +82,7 @@ pub(crate) async fn try_everything(client: &Client) {
 async fn object_is_kept(client: &Client, name: &str, load: Load) -> Result<()> {
     let bytes = content(next_number(), draw_size(5.0 * load.large_share));
     client.put(BUCKET, name, Body::draw(bytes), PutOptions::default()).await?;
+    keep(BUCKET, name, bytes);
     expect(client, BUCKET, name, bytes).await
 }
 
@@ -88,6 +106,7 @@ async fn late_resend(
 async fn copy_outlives_its_source(client: &Client, name: &str) -> Result<()> {
     let (bytes, copy) = (put(client, BUCKET, name).await?, format!("{name}-copy"));
     client.copy(BUCKET, name, BUCKET, &copy, CopyOptions::default()).await?;
+    keep(BUCKET, &copy, bytes);
     client.delete(BUCKET, name, DeleteOptions::default()).await?;
     sleep(draw_stall()).await;
     expect(client, BUCKET, &copy, bytes).await
@@ -98,7 +117,9 @@ async fn self_copy_undoes_nothing(client: &Client, name: &str) -> Result<()> {
     let options = CopyOptions { metadata: Some(Metadata::default()), ..Default::default() };
     let (_, bytes) =
         tokio::join!(client.copy(BUCKET, name, BUCKET, name, options), put(client, BUCKET, name));
-    expect(client, BUCKET, name, bytes?).await
+    let bytes = bytes?;
+    keep(BUCKET, name, bytes);
+    expect(client, BUCKET, name, bytes).await
 }
 
 async fn upload_ends_with_its_bucket(client: &Client, bucket: &str) -> Result<()> {
@@ -121,7 +142,9 @@ async fn bucket_with_an_object_stays(client: &Client, bucket: &str) -> Result<()
         Check::Script,
         "{bucket} went with an object in it"
     );
-    expect(client, bucket, "name", bytes?).await
+    let bytes = bytes?;
+    keep(bucket, "name", bytes);
+    expect(client, bucket, "name", bytes).await
 }
 
 pub(super) async fn put(client: &Client, bucket: &str, name: &str) -> Result<&'static [u8]> {
