@@ -336,6 +336,7 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [The checker passed a put that was wrongly told that its condition failed](bug-checker-passes-wrong-conditions.md)
 - [The simulator crashed in a history with very many restarts](bug-simulator-runs-out-of-mappings.md)
 - [The simulator passed although saved objects had vanished](bug-simulator-misses-lost-records.md)
+- [The tests passed although a node panicked or aborted](bug-tests-pass-though-a-node-panics.md)
 
 ## Replaced
 

@@ -38,3 +38,4 @@ Each was made with the fix that it links to, and checked by someone else.
 |---|---|
 | [The tests of parked streams](bug-parked-upload-test-fails-now-and-then.md) measure more streams, with the allocator's caches off | The limit and the measure are the same. With less noise, a stream that is over the limit can no longer pass by luck. The caches hid part of the cost, so the mean is higher without them. |
 | [The checker's reference](bug-checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |
+| [Harnesses fail on a panic or a crash](bug-tests-pass-though-a-node-panics.md). Three tests say that their node is to stop, and five start their front through the lab | These only add checks. No assertion or limit changed. |

@@ -15,6 +15,7 @@ import unittest
 import urllib.parse
 from contextlib import contextmanager
 from pathlib import Path
+from typing import ClassVar
 
 import boto3
 from botocore.auth import HmacV1Auth, S3SigV4Auth, S3SigV4QueryAuth
@@ -27,7 +28,10 @@ MIB = 1 << 20
 ROOT = Path(__file__).parents[2]
 TIMEOUT_S = 180
 
-needs_ffmpeg = unittest.skipUnless(shutil.which("ffprobe"), "ffmpeg is not installed")
+# In CI such a test runs all the same, and fails.
+needs_ffmpeg = unittest.skipUnless(
+    shutil.which("ffprobe") or os.environ.get("CI") == "true", "ffmpeg is not installed"
+)
 
 
 def run(*command, **options) -> str:
@@ -61,13 +65,32 @@ def cluster() -> Path:
     return folder
 
 
+def assert_no_crash(name: str, log: Path, runs: bool):
+    """No test would see one, since a client tries again when a node fails it."""
+    text = log.read_text(errors="replace")
+    _, panic, reason = text.partition("panicked at")
+    assert not panic, f"{name} has {panic}{reason[:300]}"
+    assert runs, f"{name} has ended by itself: {text[-1000:]}"
+
+
+def assert_no_crash_in(folder: Path, killed=()):
+    status = json.loads(run("keelhaul", "cluster", "status", folder, "--json"))
+    for node in status["nodes"] + status.get("fronts", []):
+        assert_no_crash(node["name"], Path(node["log"]), node["pid"] or node["name"] in killed)
+
+
 class Front:
     """A `keelhaul s3` process."""
 
+    running: ClassVar[set["Front"]] = set()
+    numbers = itertools.count()
+
     def __init__(self, *options):
-        cluster()
+        self.log = cluster().with_name(f"front-{next(self.numbers)}.log")
         command = ["keelhaul", "s3", "--listen=127.0.0.1:0", "--json", *map(str, options)]
-        self.process = subprocess.Popen(command, stdout=subprocess.PIPE)
+        with self.log.open("w") as log:
+            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+        self.running.add(self)
         atexit.register(self.stop)
         with self.process.stdout as output:
             said = json.loads(output.readline())
@@ -94,9 +117,17 @@ class Front:
         status = Path(f"/proc/{self.process.pid}/status").read_text()
         return int(status.split(f"{measure}:")[1].split()[0]) * 1024
 
+    def assert_no_crash(self):
+        assert_no_crash("a front", self.log, self.process.poll() is None)
+
     def stop(self):
-        self.process.kill()
-        self.process.wait()
+        try:
+            if self in self.running:
+                self.running.remove(self)
+                self.assert_no_crash()
+        finally:
+            self.process.kill()
+            self.process.wait()
 
 
 @functools.cache
@@ -134,6 +165,7 @@ class Case(unittest.TestCase):
 
     def setUp(self):
         self.front = shared_front()
+        self.addCleanup(self.assert_no_crash)
         self.s3 = self.front.client()
         self.addCleanup(self.s3.close)
         self.bucket = f"bucket-{next(self.numbers)}"
@@ -141,6 +173,11 @@ class Case(unittest.TestCase):
         scratch = tempfile.TemporaryDirectory()
         self.addCleanup(scratch.cleanup)
         self.folder = Path(scratch.name)
+
+    def assert_no_crash(self):
+        assert_no_crash_in(cluster())
+        for front in Front.running:
+            front.assert_no_crash()
 
     def at(self, name: str) -> dict:
         return {"Bucket": self.bucket, "Key": name}

@@ -14,7 +14,18 @@ import urllib.parse
 from bench.compare.processes import free_port
 from bench.compare.usage import memory_bytes
 
-from .harness import MIB, TIMEOUT_S, Front, RawCase, fetch, key_entry, noise, run
+from .harness import (
+    MIB,
+    TIMEOUT_S,
+    Front,
+    RawCase,
+    assert_no_crash,
+    assert_no_crash_in,
+    fetch,
+    key_entry,
+    noise,
+    run,
+)
 
 
 def eventually(holds, what: str):
@@ -83,6 +94,7 @@ class Service(RawCase):
         for kind in ["authority", "token-key"]:
             for step in ["begin", "switch", "finish"]:
                 run("keelhaul", "rotate", kind, folder, step)
+        assert_no_crash_in(folder)
         run("keelhaul", "cluster", "down", folder)
         former, environment = (
             environment,
@@ -100,6 +112,7 @@ class Service(RawCase):
         os.kill(gateway["pid"], signal.SIGKILL)
         ready = front["metrics"].replace("metrics", "readyz")
         eventually(lambda: fetch("GET", ready)[0] == 503, "it is not ready with no gateway")
+        assert_no_crash_in(folder, killed=[gateway["name"]])
 
     def own_cluster(self) -> dict:
         """The environment for a new cluster and its front, whose keys the test's requests now have."""
@@ -138,12 +151,16 @@ class Service(RawCase):
 
     def test_one_process_serves_s3_too(self):
         command = ["keelhaul", "serve", self.folder / "store", "--s3=127.0.0.1:0"]
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-        with subprocess.Popen(command, text=True, **pipes) as server:
+        log = self.folder / "log"
+        with (
+            log.open("w") as errors,
+            subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=errors) as server,
+        ):
             try:
                 environment = exported("".join(server.stdout.readline() for _ in range(4)))
                 self.tool("aws", "s3", "mb", "s3://videos", env=environment)
                 self.assertIn("videos", run("keelhaul", "ls", env=environment))
+                assert_no_crash("the server", log, server.poll() is None)
             finally:
                 server.terminate()
         self.assertEqual(server.returncode, 0)

@@ -3,13 +3,12 @@
 #![allow(clippy::unwrap_used)]
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
 use bytes::Bytes;
 use keelhaul_client::{Client, Config, GetOptions, PutOptions};
-use keelhaul_lab::Cluster;
+use keelhaul_lab::{Cluster, Front};
 use serde_json::Value;
 
 const CONTENTION: &str = include_str!("../../bench/workloads/contention.toml");
@@ -198,11 +197,8 @@ fn parts_start_together_and_add_up_to_the_whole() {
 #[test]
 fn requests_to_s3_are_signed_with_the_keys_of_the_environment() {
     let cluster = Cluster::builder().gateways(1).storage(3).start();
-    let mut front = cluster.command();
-    front.args(["s3", "--listen=127.0.0.1:0", "--json"]).stdout(Stdio::piped());
-    let (mut front, mut line) = (front.spawn().unwrap(), String::new());
-    BufReader::new(front.stdout.take().unwrap()).read_line(&mut line).unwrap();
-    let keys: Value = serde_json::from_str(&line).unwrap();
+    let front = Front::start(cluster.command().args(["s3", "--json"]));
+    let keys: Value = serde_json::from_str(&front.greeting).unwrap();
     let text = |field: &str| keys[field].as_str().unwrap();
     // A list has a query, which is signed too.
     let workload =
@@ -213,7 +209,6 @@ fn requests_to_s3_are_signed_with_the_keys_of_the_environment() {
         command.env("AWS_ACCESS_KEY_ID", text("access_key")).env("AWS_SECRET_ACCESS_KEY", secret);
         command.output().unwrap()
     });
-    front.kill().and_then(|()| front.wait()).unwrap();
     succeeded(right);
     assert!(!wrong.status.success());
     for class in report(&cluster, "r.json")["classes"].as_object().unwrap().values() {

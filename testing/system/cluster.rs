@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use keelhaul_lab::{Cluster, keelhaul, wait_until};
+use keelhaul_lab::harness::Harness;
+use keelhaul_lab::{Builder, Cluster, files_under, first_panic, keelhaul, wait_until};
 
 fn is_running(pid: i32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
@@ -265,6 +266,9 @@ impl Drop for Machines {
         for n in 1..=3 {
             self.command(&format!("machine down bundles/m{n} --force")).output().ok();
         }
+        let logs = files_under(self.0.path()).into_iter().filter(|file| file.ends_with("log"));
+        let panic = logs.filter_map(|log| first_panic(&fs::read_to_string(log).ok()?)).next();
+        assert!(std::thread::panicking() || panic.is_none(), "{panic:?}");
     }
 }
 
@@ -335,4 +339,58 @@ fn the_planning_guides_topologies_are_valid() {
         fs::write(machines.0.path().join("t.toml"), topology).unwrap();
         machines.run("generate t.toml farm --bundles bundles");
     }
+}
+
+/// Says whether the harness failed a test that did only `story`.
+fn harness_objects(builder: Builder, story: impl FnOnce(&Harness)) -> bool {
+    let cluster = Harness::start(builder);
+    story(&cluster);
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| drop(cluster))).is_err()
+}
+
+#[test]
+fn the_harness_fails_a_test_in_which_a_node_has_panicked() {
+    let objects = harness_objects(Cluster::builder().env("KEELHAUL_DEFECT", "panics"), |cluster| {
+        cluster.fill("objects", 200);
+        cluster.verify();
+        cluster.wait_healthy();
+        let log = fs::read_to_string(cluster.node("gateway-0").log).expect("a log");
+        println!("gateway-0 has panicked {} times", log.matches("panicked at").count());
+        assert!(log.contains("panicked at"), "the scene was not set");
+    });
+    assert!(objects, "a gateway panicked, and the test passed");
+}
+
+#[test]
+fn the_harness_fails_a_test_in_which_a_node_has_aborted() {
+    let objects = harness_objects(Cluster::builder(), |cluster| {
+        signal(cluster.node("storage-0").pid.expect("a process"), "ABRT");
+        // Even a node that may stop may not crash.
+        cluster.wait_stopped("storage-0");
+        cluster.fill("objects", 20);
+        cluster.verify();
+    });
+    assert!(objects, "a storage node aborted, and the test passed");
+}
+
+#[test]
+fn the_harness_fails_a_test_in_which_a_node_has_given_up_unless_that_was_expected() {
+    for is_expected in [false, true] {
+        let objects = harness_objects(Cluster::builder().storage(3), |cluster| {
+            let folder = cluster.node("catalog-0-0").data_dir;
+            fs::rename(&folder, folder.with_extension("aside")).expect("a data folder");
+            wait_until("it has ended", || cluster.node("catalog-0-0").pid.is_none());
+            if is_expected {
+                cluster.excuse_exit("catalog-0-0");
+            }
+            // A later start does not hide it.
+            cluster.start_node("catalog-0-0");
+        });
+        assert_eq!(objects, !is_expected);
+    }
+}
+
+#[test]
+fn the_harness_passes_a_test_in_which_all_is_well() {
+    assert!(!harness_objects(Cluster::builder(), |cluster| cluster.fill("objects", 200)));
 }

@@ -99,6 +99,11 @@ impl Service for Gateway {
         stream: ServerStream,
     ) -> impl Future<Output = ()> + Send + 'static {
         async move {
+            if keelhaul_model::defect::Defect::Panics.is_planted() {
+                use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+                static REQUESTS: AtomicU64 = AtomicU64::new(0);
+                assert!(REQUESTS.fetch_add(1, Relaxed) % 50 != 49, "a planted panic");
+            }
             let (context, activity, parts);
             let footprint = Footprint::default();
             let work = {

@@ -28,6 +28,8 @@ pub enum Defect {
     AnyPosition,
     /// `no-delete-in-feed`: a delete is committed without its entry in the feed.
     NoDeleteInFeed,
+    /// `panics`: a gateway panics in one request of fifty, before it has looked at it.
+    Panics,
 }
 
 impl Defect {
@@ -50,6 +52,7 @@ impl Defect {
             Self::NoSparePiece => "no-spare-piece",
             Self::AnyPosition => "any-position",
             Self::NoDeleteInFeed => "no-delete-in-feed",
+            Self::Panics => "panics",
         };
         *PLANTED == name
     }

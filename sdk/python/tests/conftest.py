@@ -36,9 +36,19 @@ class Cluster:
     def __init__(self, folder: Path):
         self.folder, self.config = folder, folder / "client.toml"
 
+    def nodes(self) -> list[dict]:
+        return json.loads(run("keelhaul", "cluster", "status", self.folder, "--json"))["nodes"]
+
     def gateways(self) -> list[dict]:
-        nodes = json.loads(run("keelhaul", "cluster", "status", self.folder, "--json"))["nodes"]
-        return [node for node in nodes if node["role"] == "gateway"]
+        return [node for node in self.nodes() if node["role"] == "gateway"]
+
+    def assert_no_crash(self):
+        """No test would see one, since a client tries again when a node fails it."""
+        for node in self.nodes():
+            log = Path(node["log"]).read_text(errors="replace")
+            _, panic, reason = log.partition("panicked at")
+            assert not panic, f"{node['name']} has {panic}{reason[:300]}"
+            assert node["pid"], f"{node['name']} has ended by itself: {log[-1000:]}"
 
     @contextmanager
     def without(self, gateway: dict):
@@ -71,6 +81,7 @@ def cluster(tmp_path_factory):
         run("keelhaul", "cluster", "up", cluster.folder, "--detach", *shape)
         os.environ["KEELHAUL_CONFIG"] = str(cluster.config)
         yield cluster
+        cluster.assert_no_crash()
     finally:
         run("keelhaul", "cluster", "down", cluster.folder)
         run("rm", "-r", cluster.folder)

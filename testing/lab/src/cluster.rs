@@ -12,6 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::crashes::Crashes;
 use crate::permit::Permit;
 use crate::programs::stdout_of;
 use crate::wait::comes_true;
@@ -25,12 +26,15 @@ const JANITOR: &str = r#"read _; "$0" cluster down --force "$1" 2>/dev/null
 const LOG_LINES: usize = 25;
 
 /// A running cluster in a temporary folder. Both go when it is dropped.
+///
+/// That fails the test if a node has panicked, or has ended by itself. A test that wants one to stop
+/// says so, with [`wait_stopped`](Self::wait_stopped) or [`excuse_exit`](Self::excuse_exit).
 pub struct Cluster {
     dir: PathBuf,
     environment: Vec<(String, String)>,
     launches: Mutex<BTreeMap<String, Launch>>,
     janitor: Child,
-    server: Option<Child>,
+    crashes: Mutex<Crashes>,
     _permit: Permit,
 }
 
@@ -105,16 +109,18 @@ impl Cluster {
     pub(crate) fn up(builder: Builder) -> Self {
         let cluster = Self::empty(&builder);
         stdout_of(cluster.control("up").arg("--detach").args(builder.arguments));
+        cluster.crashes.lock().look();
         cluster
     }
 
+    #[expect(clippy::zombie_processes, reason = "`Crashes` waits for it, as for any node")]
     pub(crate) fn serve(builder: Builder) -> Self {
-        let mut cluster = Self::empty(&builder);
+        let cluster = Self::empty(&builder);
         let log = File::options().create(true).append(true).open(cluster.dir.join("log"));
         let mut command = cluster.command();
         command.arg("serve").arg(&cluster.dir).args(builder.arguments);
         command.stdout(Stdio::null()).stderr(log.expect("a log file"));
-        let server = cluster.server.insert(command.spawn().expect("keelhaul serve"));
+        let mut server = command.spawn().expect("keelhaul serve");
         wait_until("the server has made its folder", || {
             assert_eq!(server.try_wait().ok().flatten(), None, "the server stopped");
             cluster.dir.join("serve.pid").exists()
@@ -133,14 +139,8 @@ impl Cluster {
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         // In a group of its own, so that it survives whatever ends the test's.
         let janitor = janitor.process_group(0).spawn().expect("sh");
-        Self {
-            dir,
-            environment,
-            launches: Mutex::default(),
-            janitor,
-            server: None,
-            _permit: permit,
-        }
+        let crashes = Mutex::new(Crashes::watch(&dir));
+        Self { dir, environment, launches: Mutex::default(), janitor, crashes, _permit: permit }
     }
 
     /// The cluster's folder. Tests may keep their own files in it.
@@ -155,6 +155,8 @@ impl Cluster {
 
     /// The `keelhaul` binary, set to be this cluster's client.
     pub fn command(&self) -> Command {
+        // The command may start a node, or remove one.
+        self.crashes.lock().look();
         let mut command = Command::new(keelhaul());
         command.env("KEELHAUL_CONFIG", self.client_config()).envs(self.environment.clone());
         command
@@ -233,19 +235,38 @@ impl Cluster {
         stdout_of(&mut self.starter(name));
     }
 
-    /// The same for a node that may well stop again at once. Says whether it runs.
+    /// The same for a node that may well stop again at once. Says whether it runs, and if it does
+    /// not, [excuses](Self::excuse_exit) that.
     pub fn try_start_node(&self, name: &str) -> bool {
-        self.starter(name).output().is_ok_and(|output| output.status.success())
+        let runs = self.starter(name).output().is_ok_and(|output| output.status.success());
+        if !runs {
+            self.excuse_exit(name);
+        }
+        runs
     }
 
-    /// [`try_start_node`](Self::try_start_node), if it is down.
+    /// Lets the process that a node has, or last had, give up with an error. It still may not panic
+    /// or crash, and the node's next process is not excused.
+    pub fn excuse_exit(&self, name: &str) {
+        self.crashes.lock().excuse(name);
+    }
+
+    /// Waits until a node has stopped by itself, and [excuses](Self::excuse_exit) that.
+    #[track_caller]
+    pub fn wait_stopped(&self, name: &str) {
+        self.excuse_exit(name);
+        wait_until(&format!("{name} has stopped"), || self.node(name).pid.is_none());
+    }
+
+    /// Starts a node if it is down. It may be killed again at once, but has no excuse to stop.
     pub fn revive(&self, name: &str) {
         if self.node(name).pid.is_none() {
-            self.try_start_node(name);
+            self.starter(name).output().ok();
         }
     }
 
     fn starter(&self, name: &str) -> Command {
+        self.crashes.lock().look();
         let launch = self.launches.lock().get(name).cloned().unwrap_or_default();
         let mut command = Command::new(keelhaul());
         if let Some(group) = launch.group {
@@ -363,14 +384,15 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        let (findings, has_failed) = (self.crashes.lock().findings(), std::thread::panicking());
+        if has_failed || !findings.is_empty() {
             self.show_logs();
-        }
-        if let Some(server) = &mut self.server {
-            server.kill().and_then(|()| server.wait()).ok();
+            findings.iter().for_each(|finding| eprintln!("{finding}"));
         }
         // Waiting closes the janitor's input, which sets it to work.
         self.janitor.wait().ok();
+        self.crashes.lock().look();
+        assert!(has_failed || findings.is_empty(), "{}", findings.join("\n"));
     }
 }
 

@@ -15,9 +15,11 @@
 
 mod builder;
 mod cluster;
+mod crashes;
 mod data;
 pub mod farm;
 pub mod faults;
+mod front;
 pub mod harness;
 mod lab;
 mod permit;
@@ -26,7 +28,9 @@ mod wait;
 
 pub use builder::Builder;
 pub use cluster::{Cluster, NodeStatus, http_get};
+pub use crashes::{first_panic, gave_up, was_killed};
 pub use data::{KIB, MIB, files_under, random_bytes};
+pub use front::Front;
 pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network, skew_program};
 pub use programs::{checker, keelhaul};
 pub use wait::{TIMEOUT, eventually, eventually_some, eventually_within, one_minute, wait_until};

@@ -54,7 +54,7 @@ fn p1_h_a_member_stops_when_its_files_are_taken_away_while_it_runs() {
         cluster.fill(member, 20);
         cluster.wait_healthy();
         mistake(&cluster.node(member).data_dir);
-        wait_until("the member has stopped", || cluster.node(member).pid.is_none());
+        cluster.wait_stopped(member);
         assert!(fs::read_to_string(cluster.node(member).log).unwrap().contains("has gone"));
         assert_eq!(cluster.admin_status()["healthy"], false);
         cluster.start_node(member);
@@ -167,7 +167,7 @@ fn p1_h_a_storage_node_stops_when_a_data_file_is_removed_while_it_runs() {
         let mut files = files_under(&cluster.node(node).data_dir);
         files.retain(|file| file.extension().is_some_and(|it| it == kind));
         fs::remove_file(files.iter().min().unwrap()).unwrap();
-        wait_until("the node has stopped", || cluster.node(node).pid.is_none());
+        cluster.wait_stopped(node);
         cluster.start_node(node);
     }
     cluster.wait_healthy();
@@ -193,7 +193,7 @@ fn p1_h_a_storage_node_stops_when_its_files_are_replaced_while_it_runs() {
         cluster.fill(node, 40);
         cluster.wait_healthy();
         run(Command::new("sh").args(["-c", mistake]).current_dir(cluster.node(node).data_dir));
-        wait_until("the node has stopped", || cluster.node(node).pid.is_none());
+        cluster.wait_stopped(node);
         cluster.start_node(node);
     }
     cluster.wait_healthy();

@@ -1,14 +1,12 @@
 //! Peers with no credentials, which connect and then say little or nothing (P6.b).
 
-use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
-use keelhaul_lab::{Cluster, KIB, eventually, random_bytes};
+use keelhaul_lab::{Cluster, Front, KIB, eventually, random_bytes};
 use keelhaul_mux::tls::{self, ClientConfig, Trust};
 use keelhaul_node::{Role, files};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -110,26 +108,6 @@ async fn assert_http_is_answered(address: &str, path: &str) {
     }
 }
 
-/// A command that serves HTTP, and prints its address in its first line.
-struct Front(Child, String);
-
-impl Front {
-    fn start(farm: &Farm, arguments: &[&str]) -> Self {
-        let mut command = farm.cluster.command();
-        command.args(arguments).arg("--listen=127.0.0.1:0").stdout(Stdio::piped());
-        let (mut child, mut line) = (command.spawn().unwrap(), String::new());
-        BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
-        let address = line.split("http://").nth(1).unwrap().split(['/', '"']).next().unwrap();
-        Self(child, address.to_owned())
-    }
-}
-
-impl Drop for Front {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).ok();
-    }
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_b_strangers_do_not_keep_monitoring_from_a_node() {
     let (_alone, farm) = farm().await;
@@ -157,12 +135,13 @@ async fn p6_b_silent_strangers_at_the_monitoring_port_take_few_file_descriptors(
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_b_strangers_do_not_keep_an_operator_from_the_status_page() {
     let (_alone, farm) = farm().await;
-    assert_http_is_answered(&Front::start(&farm, &["status-page"]).1, "/").await;
+    let page = Front::start(farm.cluster.command().arg("status-page"));
+    assert_http_is_answered(page.address(), "/").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_b_strangers_do_not_keep_new_clients_from_the_s3_front() {
     let (_alone, farm) = farm().await;
-    let front = Front::start(&farm, &["s3", "--json", "--max-clients=1000"]);
-    assert_http_is_answered(&front.1, "/").await;
+    let front = Front::start(farm.cluster.command().args(["s3", "--json", "--max-clients=1000"]));
+    assert_http_is_answered(front.address(), "/").await;
 }

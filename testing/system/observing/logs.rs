@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
 
 use keelhaul_client::Config;
-use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_lab::{Cluster, Front, wait_until};
 use serde_json::Value;
 
 const BODY: &str = "the bytes of an object are a secret too";
@@ -73,13 +72,8 @@ fn a_request_can_be_followed_to_storage_and_no_secret_can() {
 #[test]
 fn the_s3_front_logs_no_signature() {
     let cluster = Cluster::builder().gateways(1).storage(3).start();
-    let mut front = cluster.command();
-    front.env("KEELHAUL_LOG", "trace").args(["s3", "--listen=127.0.0.1:0", "--json"]);
-    let log = cluster.dir().join("s3.log");
-    front.stdout(Stdio::piped()).stderr(fs::File::create(&log).unwrap());
-    let (mut front, mut line) = (front.spawn().unwrap(), String::new());
-    BufReader::new(front.stdout.take().unwrap()).read_line(&mut line).unwrap();
-    let keys: Value = serde_json::from_str(&line).unwrap();
+    let front = Front::start(cluster.command().env("KEELHAUL_LOG", "trace").args(["s3", "--json"]));
+    let keys: Value = serde_json::from_str(&front.greeting).unwrap();
     let endpoint = keys["endpoint"].as_str().unwrap();
 
     let url = cluster.run(&["presign", "kh://media/a", "--endpoint", endpoint]);
@@ -96,9 +90,8 @@ fn the_s3_front_logs_no_signature() {
     let mut socket = TcpStream::connect(host).unwrap();
     write!(socket, "GET /_/{capability}/media/b HTTP/1.1\r\n\r\n").unwrap();
     socket.read_exact(&mut [0; 12]).unwrap();
-    front.kill().and_then(|()| front.wait()).unwrap();
     assert_eq!(statuses, [*b"HTTP/1.1 403", *b"HTTP/1.1 404"]);
-    let log = fs::read_to_string(log).unwrap();
+    let log = front.log();
     assert!(log.contains("/media/a") && !log.contains(signature), "{log}");
     assert!(log.contains("/media/b") && !log.contains(capability), "{log}");
 }

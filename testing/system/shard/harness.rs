@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_catalog::transport::{Remote, Role as MemberRole, ShardClient, ShardSet};
 use keelhaul_catalog::{Body, BucketName, Catalog, Error, WriteKey, WriteRequest};
+use keelhaul_lab::{first_panic, gave_up, was_killed};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
@@ -25,7 +26,8 @@ pub(crate) const CLUSTER_ID: &str = "test";
 /// Only a shard that is stuck makes a wait last this long.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Its members are killed when it is dropped.
+/// Its members are killed when it is dropped. That fails the test if one has panicked, or has ended
+/// without the test's [waiting](Member::wait) for that.
 pub(crate) struct Shard {
     pub(crate) members: Vec<Member>,
     pub(crate) authority: Authority,
@@ -190,14 +192,22 @@ impl Member {
         self.process.as_mut().is_some_and(|process| process.try_wait().unwrap().is_none())
     }
 
-    /// Ends it with `signal`, and waits until it has gone.
+    /// Ends it with `signal`, and waits until it has gone. It must not have ended by itself.
     pub(crate) fn stop(&mut self, signal: Signal) {
-        self.signal(signal);
-        self.wait();
+        if self.is_alive() {
+            self.signal(signal);
+        }
+        let status = self.wait();
+        let has_obeyed = was_killed(status) || status.success() && signal == Signal::TERM;
+        assert!(has_obeyed, "{} has ended by itself, with {status}", self.name);
     }
 
+    /// Waits until it has ended, which may be with an error, but not by a crash.
     pub(crate) fn wait(&mut self) -> ExitStatus {
-        self.process.take().unwrap().wait().unwrap()
+        let status = self.process.take().unwrap().wait().unwrap();
+        let is_orderly = status.success() || gave_up(status) || was_killed(status);
+        assert!(is_orderly, "{} has crashed, with {status}", self.name);
+        status
     }
 
     fn metrics(&self) -> SocketAddr {
@@ -214,13 +224,17 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
-        if self.is_up() {
-            self.stop(Signal::KILL);
-        }
-        if std::thread::panicking() {
-            let log = std::fs::read_to_string(&self.log).unwrap_or_default();
+        let status = self.process.take().and_then(|mut it| it.kill().and_then(|()| it.wait()).ok());
+        let log = std::fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let ending = status.filter(|status| !was_killed(*status));
+        let finding = first_panic(&log).or(ending.map(|it| format!("it has ended, with {it}")));
+        if std::thread::panicking() || finding.is_some() {
             let last: Vec<_> = log.lines().rev().take(40).collect();
             last.iter().rev().for_each(|line| eprintln!("{}: {line}", self.name));
+        }
+        if !std::thread::panicking() {
+            assert_eq!(finding, None, "of {}", self.name);
         }
     }
 }

@@ -203,6 +203,16 @@ async fn p1_e_a_full_shard_takes_deletes_and_takes_objects_again_with_a_larger_q
     put(&catalog, "new").await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it has ended")]
+async fn the_harness_fails_a_test_in_which_a_member_has_aborted() {
+    let mut shard = Shard::start(1, "").await;
+    shard.members[0].signal(Signal::ABORT);
+    while shard.members[0].is_alive() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
 async fn systemd_hears_of_readiness(size: usize) {
     let mut shard = Shard::plan(size, "");
     let path = shard.members[0].data_dir.with_extension("socket");

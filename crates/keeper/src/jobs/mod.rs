@@ -102,7 +102,8 @@ fn crash_point(name: impl std::fmt::Display) {
         && let Some(folder) = std::env::var_os("KEELHAUL_CRASH_POINTS")
         && std::fs::remove_file(std::path::Path::new(&folder).join(name.to_string())).is_ok()
     {
-        std::process::exit(1);
+        // As after SIGKILL, so that the test can tell this from an error.
+        std::process::exit(137);
     }
 }
 

@@ -2,8 +2,10 @@
 package testcluster
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,8 +21,8 @@ type Cluster struct {
 
 // Node is a line of `keelhaul cluster status`.
 type Node struct {
-	Name, Role, Address string
-	PID                 int
+	Name, Role, Address, Log string
+	PID                      int
 }
 
 // Binary is $KEELHAUL_BIN, or else what `make debug` builds.
@@ -31,6 +33,7 @@ func Binary() string {
 }
 
 // Main starts a cluster, runs a package's tests with $KEELHAUL_CONFIG set for it, and exits.
+// The tests fail if a node has panicked, or has ended by itself.
 func (c *Cluster) Main(m *testing.M) {
 	code, err := c.serve(m)
 	if err != nil {
@@ -59,7 +62,31 @@ func (c *Cluster) serve(m *testing.M) (code int, err error) {
 		return 0, err
 	}
 	os.Setenv("KEELHAUL_CONFIG", filepath.Join(c.Dir, "client.toml"))
-	return m.Run(), nil
+	code = m.Run()
+	return code, c.crashes()
+}
+
+// crashes says what the tests cannot see, since a client tries again when a node fails it.
+func (c *Cluster) crashes() error {
+	nodes, err := c.nodes()
+	for _, node := range nodes {
+		log, readErr := os.ReadFile(node.Log)
+		err = errors.Join(err, readErr)
+		if at := bytes.Index(log, []byte("panicked at")); at >= 0 {
+			err = errors.Join(err, fmt.Errorf("%s has %.300s", node.Name, log[at:]))
+		}
+		if node.PID == 0 {
+			err = errors.Join(err, fmt.Errorf("%s has ended by itself: %s", node.Name, log[max(len(log)-1000, 0):]))
+		}
+	}
+	return err
+}
+
+func (c *Cluster) nodes() ([]Node, error) {
+	var status struct{ Nodes []Node }
+	out, err := Run("cluster", "status", c.Dir, "--json")
+	err = cmp.Or(err, json.Unmarshal(out, &status))
+	return status.Nodes, err
 }
 
 // Run runs the binary, and returns its output.
@@ -74,12 +101,11 @@ func Run(args ...string) ([]byte, error) {
 // Node returns the node that listens at address.
 func (c *Cluster) Node(t testing.TB, address string) Node {
 	t.Helper()
-	var status struct{ Nodes []Node }
-	out, err := Run("cluster", "status", c.Dir, "--json")
-	if err := cmp.Or(err, json.Unmarshal(out, &status)); err != nil {
+	nodes, err := c.nodes()
+	if err != nil {
 		t.Fatal(err)
 	}
-	for _, node := range status.Nodes {
+	for _, node := range nodes {
 		if node.Address == address && node.PID != 0 {
 			return node
 		}

@@ -150,11 +150,17 @@ impl Fault {
         }
     }
 
-    /// Whether `node` has a reason to be down. A node may stop when its own disk fails it.
+    /// Whether `node` has a reason to be down.
     pub(crate) fn may_stop(&self, node: &str) -> bool {
-        use Kind::{Blackout, FailedSync, FullDisk, Kill, PowerCut, Terminate};
-        let stops = matches!(self.kind, Kill | Terminate | PowerCut | FullDisk | FailedSync);
-        self.kind == Blackout || node == self.node && (stops || self.kind.destroys())
+        use Kind::{Blackout, Kill, LostDisk, OldDisk, PowerCut, Terminate};
+        let kills = matches!(self.kind, Kill | Terminate | PowerCut | LostDisk | OldDisk);
+        self.kind == Blackout || node == self.node && kills || self.fails_disk_of(node)
+    }
+
+    /// Whether `node` may give up with an error. No fault lets it panic or crash.
+    pub(crate) fn fails_disk_of(&self, node: &str) -> bool {
+        use Kind::{FailedSync, FlippedBits, FullDisk};
+        node == self.node && matches!(self.kind, FullDisk | FailedSync | FlippedBits)
     }
 
     /// Whether `node` may also die as it starts. Only a catalog member's database does that, when

@@ -180,7 +180,7 @@ impl<'a> Suite<'a> {
     }
 
     /// Grows, shrinks or restarts the cluster under load, by `keelhaul cluster VERB DIR REST...`.
-    /// Keepers may die meanwhile, and are started again.
+    /// Keepers may die meanwhile at their crash points, and are started again.
     pub fn change(&mut self, words: &[&str]) {
         self.keep_loaded_for(Duration::from_secs(3));
         self.note(format!("cluster {}", words.join(" ")));
@@ -240,6 +240,9 @@ impl<'a> Suite<'a> {
                 for NodeStatus { name, .. } in dead {
                     let has_reason = faults.iter().any(|fault| fault.may_stop(&name));
                     assert!(has_reason, "{name} has stopped by itself");
+                    if faults.iter().any(|fault| fault.fails_disk_of(&name)) {
+                        self.lab.excuse_exit(&name);
+                    }
                     if faults.iter().any(|fault| fault.may_spoil_start(&name)) {
                         scope.spawn(move || self.lab.try_start_node(&name));
                     } else {

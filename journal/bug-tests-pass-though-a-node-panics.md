@@ -1,0 +1,22 @@
+# The tests passed although a node panicked or aborted
+
+**How it showed.** With a panic planted in one request of fifty, the fault suite passed with 457 panics in its gateways' logs.
+`.ci/run` also passed without root or ffmpeg, by leaving those tests out.
+
+**Cause.** A panic ends only its task, the cluster outlives any one node, and clients try again. No harness read the logs of a test
+that had passed, or asked how a node had ended.
+
+**Fix.** The lab's test process adopts the nodes, and so learns each one's exit status. When a cluster is dropped, its test fails on
+a panic in any log, even that of a node which has been removed, and on any end but a kill or a clean stop that was asked for. A test
+may excuse one process's exit with an error, but never a crash. The fault suite does so only for a node whose own disk it fails, and
+a keeper's crash point exits as if killed, so no other death of a keeper is excused. The shard's harness, S3 fronts, and the Go, Python
+and S3 harnesses check logs and processes too. `.ci/run` sets `CI=true`, with which no test is left out for want of root or a program.
+
+The one panic that is allowed is raft-engine's, which is how it reports a failed sync, and which a member catches.
+
+**Test.** `the_harness_fails_a_test_in_which_a_node_has_panicked` printed `a gateway panicked, and the test passed`, and the tests
+beside it do the same for an abort and for an error. By hand, `KEELHAUL_DEFECT=panics` now fails the Go, Python and S3 suites.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** None in the product. The check found no panic or crash in the suites as they were.
