@@ -306,6 +306,9 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [A stolen owner's token outlived its revocation, through S3](bug-stolen-token-outlives-revocation-through-s3.md)
 - [`presign --revoke` succeeded, and the URL still worked](bug-revoke-succeeds-and-url-lives.md)
 - [An `Idempotency-Key` was unknown at another front](bug-idempotency-key-unknown-at-another-front.md)
+- [Several S3 writes ignored their `Idempotency-Key`](bug-idempotency-key-not-honoured.md)
+- [A repeated S3 write got another answer than the first](bug-s3-repeat-gets-another-answer.md)
+- [After a large put was damaged, its retry with the same key was refused](bug-retry-after-bad-digest-refused.md)
 
 ### In the clients and commands
 

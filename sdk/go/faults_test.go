@@ -111,6 +111,32 @@ func TestO30AnUploadGoesOnFromItsCheckpoint(t *testing.T) {
 	}
 }
 
+func TestP3dAPipeThatDiffersFromACheckpointLeavesItsKeyUsable(t *testing.T) {
+	data, saved := random(40*mib), make(chan struct{}, 1)
+	s := newStore(t, through(t, func(fromClient bool, f *frame.Frame) bool {
+		if !fromClient && f.Type == frame.Note && len(saved) == 0 {
+			saved <- struct{}{}
+		}
+		return true
+	}))
+	options := &keelhaul.PutOptions{Key: keelhaul.Key{ID: "k"}}
+	dying := &tripwire{bytes.NewReader(data), 39 * mib, func() error { <-saved; return io.ErrUnexpectedEOF }}
+	if _, err := s.Put(t.Context(), s.bucket, "a", dying, options); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("got %v", err)
+	}
+	// It cannot keep all the bytes that it compares with the checkpoint.
+	short := s.with(memory(8 * mib))
+	put := func(data []byte) error {
+		return errorOf(short.Put(t.Context(), s.bucket, "a", pipe(bytes.NewReader(data)), options))
+	}
+	if err := put(data[1:]); !errors.Is(err, keelhaul.ErrCannotResume) {
+		t.Fatalf("got %v", err)
+	}
+	must(0, put(data[1:]))
+	expectFailure(t, put(data), keelhaul.ErrKeyReused)
+	s.expect("a", data[1:])
+}
+
 // loseAnswers cuts the connection in place of each of the next so many answers.
 func loseAnswers(count *atomic.Int32) testcluster.Tap {
 	return func(fromClient bool, f *frame.Frame) bool {

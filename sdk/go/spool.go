@@ -2,7 +2,6 @@ package keelhaul
 
 import (
 	"cmp"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -206,7 +205,7 @@ func (s *spool) skip(u *upload, saved checksum.Prefix) error {
 	case s.forgotten.Size == 0:
 		return errOtherBytes
 	}
-	return impossible{fmt.Errorf("%w: %v", ErrKeyReused, errOtherBytes)}
+	return errOtherBytesForgotten
 }
 
 func (s *spool) next(u *upload) (piece, error) {

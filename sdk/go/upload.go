@@ -65,6 +65,9 @@ type piece struct {
 
 var errOtherBytes = errors.New("what is saved under the key is of other bytes")
 
+// errOtherBytesForgotten is the same, for a source that no longer has its first bytes.
+var errOtherBytesForgotten error = impossible{fmt.Errorf("%w: %v", ErrKeyReused, errOtherBytes)}
+
 // upload sends one body, in as many attempts as it takes.
 type upload struct {
 	*operation
@@ -112,6 +115,10 @@ func (u *upload) run(body source) (ObjectInfo, error) {
 		if err == errOtherBytes { // O-30
 			u.hangUp(false)
 			err = u.attempt(body, false, true)
+		} else if err == errOtherBytesForgotten {
+			// This call cannot succeed. The next one can, unless what is saved is the key's result.
+			u.hangUp(false)
+			err = u.attempt(body, true, true)
 		}
 		u.tried = true
 		u.commitBegun = u.commitBegun || u.mayHaveBegunCommit(err)

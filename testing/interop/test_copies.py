@@ -78,7 +78,10 @@ class Copies(RawCase):
                 self.put("a", b"new")
                 self.assertEqual(self.signed("PUT", "/a", headers=headers)[0], 200)
                 self.assert_holds("a", b"new")
-                fresh = headers | {"Idempotency-Key": "new", "x-amz-copy-source-if-match": '"0"'}
+                fresh = headers | {
+                    "Idempotency-Key": f"new {field}",
+                    "x-amz-copy-source-if-match": '"0"',
+                }
                 self.assert_error(
                     self.signed("PUT", "/a", headers=fresh), 412, "PreconditionFailed"
                 )

@@ -36,6 +36,9 @@ pub enum Error {
     /// The write's condition was false. This is its recorded result.
     #[error("condition failed")]
     ConditionFailed,
+    /// The same, where it was false because there was no object.
+    #[error("condition failed: there is no such object")]
+    NothingToTest,
     /// A copy's source was missing. This is its recorded result.
     #[error("the source of the copy was not found")]
     SourceNotFound,
@@ -91,6 +94,9 @@ impl From<Error> for keelhaul_model::Error {
             Error::CursorExpired => return ErrorKind::CursorExpired.into(),
             Error::VersionGone => return ErrorKind::VersionGone.into(),
             Error::ConditionFailed => return ErrorKind::ConditionFailed.into(),
+            Error::NothingToTest => {
+                return Self { found_nothing: true, ..ErrorKind::ConditionFailed.into() };
+            }
             Error::KeyReused => return ErrorKind::KeyReused.into(),
             Error::KeyExpired => return ErrorKind::KeyExpired.into(),
             Error::Superseded => return ErrorKind::Superseded.into(),

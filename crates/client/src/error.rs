@@ -15,6 +15,7 @@ pub struct Error {
     /// What ended the operation.
     kind: ErrorKind,
     is_in_doubt: bool,
+    found_nothing: bool,
     reason: String,
     cause: Option<Arc<io::Error>>,
 }
@@ -24,6 +25,7 @@ impl Error {
         Self {
             kind,
             is_in_doubt: kind == ErrorKind::OutcomeUnknown,
+            found_nothing: false,
             reason: reason.into(),
             cause: None,
         }
@@ -62,6 +64,11 @@ impl Error {
     /// finding it out. That says nothing of whether the write took effect.
     pub fn cause_kind(&self) -> ErrorKind {
         self.kind
+    }
+
+    /// Whether a write's condition was false because there was no object, when it was first tested.
+    pub fn found_nothing(&self) -> bool {
+        self.found_nothing
     }
 
     /// Whether the write may have taken effect, or may yet. To find out, send it again with the
@@ -132,10 +139,17 @@ impl Fault {
         }
     }
 
+    /// Whether an upload's source has said that what it gave was damaged.
+    pub(crate) fn is_of_damaged_source(&self) -> bool {
+        matches!(self, Self::Fatal(Error { cause: Some(it), .. }) if it.kind() == io::ErrorKind::InvalidData)
+    }
+
     pub(crate) fn into_error(self) -> Error {
         let kind = self.kind();
         match self {
-            Self::Answered(error) => Error::new(kind, error.reason),
+            Self::Answered(error) => {
+                Error { found_nothing: error.found_nothing, ..Error::new(kind, error.reason) }
+            }
             Self::Lost(reason) => Error::new(kind, reason),
             Self::Garbled(reason) => Error::new(kind, reason),
             Self::Fatal(error) | Self::Impossible(error) => error,

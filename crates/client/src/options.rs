@@ -19,7 +19,7 @@ pub struct PutOptions {
     pub metadata: Metadata,
     /// Ask first how much an earlier process saved under `key`, and send only the rest. It costs
     /// a round trip. The saved part is compared with the source; if they differ, a replayable
-    /// source starts over and any other fails.
+    /// source starts over. Any other throws that part away and fails, and the next call starts over.
     pub resume: bool,
 }
 
@@ -72,6 +72,9 @@ pub struct CopyOptions {
     /// Copy only this version of the source, and fail with `SourceChanged` if it has another.
     /// Unlike a condition, it may differ between calls that share a `key`.
     pub based_on: Option<u64>,
+    /// For a caller that works out `metadata` or `source_condition` from what it has read: a digest
+    /// of what it was asked to do. Calls that share a `key` must agree in this, and not in those.
+    pub purpose: Option<u64>,
 }
 
 /// Options for [`Client::list`](crate::Client::list) and

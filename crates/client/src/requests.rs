@@ -68,6 +68,18 @@ impl Client {
         name: &str,
         options: CopyOptions,
     ) -> Result<Written> {
+        self.copy_and_describe((source_bucket, source_name), (bucket, name), options)
+            .await
+            .map(written)
+    }
+
+    /// The same as [`copy`](Self::copy), with the copy's tag in the result, but not its metadata.
+    pub async fn copy_and_describe(
+        &self,
+        (source_bucket, source_name): (&str, &str),
+        (bucket, name): (&str, &str),
+        options: CopyOptions,
+    ) -> Result<ObjectInfo> {
         let request = |key| {
             Request::Copy(object::Copy {
                 bucket: bucket.to_owned(),
@@ -80,10 +92,11 @@ impl Client {
                 source_condition: options.source_condition.map(Condition::to_wire),
                 based_on: options.based_on,
                 tag: options.tag.clone(),
+                purpose: options.purpose,
             })
         };
         let mut operation = Operation::write(self, options.key);
-        operation.call(request, Reply::SlowAnswer, |new: &Written| Some(new.version)).await
+        operation.call(request, Reply::SlowAnswer, |new: &ObjectInfo| Some(new.version)).await
     }
 
     /// Reads one page of names, in byte order. A page may be short, or even empty, without being
@@ -307,4 +320,10 @@ async fn read_document(exchange: &Exchange) -> Result<Bytes, Fault> {
     }
     exchange.stream.answer().await?;
     Ok(document.into())
+}
+
+pub(crate) fn written(
+    ObjectInfo { version, size, checksum, modified_ms, .. }: ObjectInfo,
+) -> Written {
+    Written { version, size, checksum, modified_ms }
 }

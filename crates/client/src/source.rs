@@ -17,7 +17,8 @@ use tokio::task::spawn_blocking;
 ///
 /// Reading has two steps, so that a source that is slow holds no memory while it waits, and one
 /// that is ready writes straight into the pages that go to the socket. An error from either step
-/// aborts the upload.
+/// aborts the upload. One of the kind `InvalidData` also throws away its checkpoint, so that no later
+/// call with the same key goes on from bytes that are damaged.
 ///
 /// [`Bytes`], [`FileSource`] and [`ReaderSource`] are sources.
 pub trait Source: Send {

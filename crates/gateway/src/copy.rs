@@ -38,14 +38,19 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         key,
         condition: copy.condition,
         metadata: copy.metadata.as_ref(),
-        source: Some(Source { bucket: &copy.source_bucket, name, condition }),
+        source: Some(Source {
+            bucket: &copy.source_bucket,
+            name,
+            condition,
+            purpose: copy.purpose,
+        }),
         based_on,
         upload: id,
     };
     let write = call.catalog().objects().begin(request).await?;
     // A replay gets the original result, whatever has become of the source since.
     if let Some(written) = write.lookup().await? {
-        return Ok(encode(&written));
+        return Ok(encode(&write.describe(written)));
     }
     let written = match source? {
         None => write.refuse(Refusal::SourceNotFound).await?,
@@ -62,7 +67,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
             write.commit(Body { sum, layout, metadata, tag }).await?
         }
     };
-    Ok(encode(&written))
+    Ok(encode(&write.describe(written)))
 }
 
 /// Writes the bytes of `source`, which must come to `sum`, into new chunks.

@@ -95,7 +95,7 @@ pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Ans
     let error = match whole {
         None => ErrorKind::UploadNotFound.into(),
         Some(whole) => match join(call, &complete, upload, (&write, id), whole).await {
-            Ok(written) => return Ok(encode(&written)),
+            Ok(written) => return Ok(encode(&write.describe(written))),
             Err(error) if error.outcome() != Outcome::Failed => return Err(error),
             Err(error) => error,
         },
@@ -105,7 +105,7 @@ pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Ans
     if whole.is_some_and(|it| (it.size, it.checksum) != (written.size, written.checksum)) {
         return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
     }
-    Ok(encode(&written))
+    Ok(encode(&write.describe(written)))
 }
 
 /// Joins the parts' layouts and checksums, and commits them if they come to `whole`.

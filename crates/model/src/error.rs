@@ -21,12 +21,14 @@ pub struct Error {
     pub reason: String,
     /// The least time to wait before another attempt.
     pub retry_after: Duration,
+    /// A write's condition was false because there was no object.
+    pub found_nothing: bool,
 }
 
 impl Error {
     /// An error with no retry delay.
     pub fn new(kind: ErrorKind, reason: impl Into<String>) -> Self {
-        Self { kind, reason: reason.into(), retry_after: Duration::ZERO }
+        Self { kind, reason: reason.into(), retry_after: Duration::ZERO, found_nothing: false }
     }
 
     /// Asks the peer to wait before it tries again.
@@ -45,6 +47,7 @@ impl Error {
         let failure = Failure {
             reason: self.reason[..self.reason.floor_char_boundary(MAX_REASON_BYTES)].to_owned(),
             retry_after_ms: self.retry_after.as_millis().try_into().unwrap_or(u32::MAX),
+            found_nothing: self.found_nothing,
         };
         (self.kind.code(), failure.encode_to_vec().into())
     }
@@ -52,8 +55,12 @@ impl Error {
     /// The error that a frame carried. The code alone is enough, so a bad payload is ignored.
     pub fn decode(code: Code, payload: &[u8]) -> Self {
         let failure = Failure::decode(payload).unwrap_or_default();
-        Self::new(ErrorKind::from_code(code), failure.reason)
-            .retry_after(Duration::from_millis(failure.retry_after_ms.into()))
+        Self {
+            kind: ErrorKind::from_code(code),
+            reason: failure.reason,
+            retry_after: Duration::from_millis(failure.retry_after_ms.into()),
+            found_nothing: failure.found_nothing,
+        }
     }
 }
 

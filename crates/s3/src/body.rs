@@ -15,7 +15,7 @@ use http::{HeaderMap, Method, StatusCode, Uri};
 use keelhaul_client::{Download, Pages, Source, Tag};
 use md5::{Digest, Md5};
 use s3s::dto::StreamingBlob;
-use s3s::{S3Error, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use crate::access::ByPrefixUrl;
 use crate::accounts::Account;
@@ -310,6 +310,10 @@ impl Source for &mut Body {
             self.order = overwrite.permit().await.map_or(Order::Overtaken, Order::Next);
         }
         match (&self.end, &self.order) {
+            // What came before the cut may be worth resuming from. After any other failure it is not.
+            (Some(Err(error)), _) if *error.code() == S3ErrorCode::IncompleteBody => {
+                Err(io::ErrorKind::UnexpectedEof.into())
+            }
             (Some(Err(_)), _) | (_, Order::Overtaken) => Err(io::ErrorKind::InvalidData.into()),
             _ => Ok(self.current.len() as u64),
         }

@@ -5,6 +5,8 @@ use keelhaul_client::{Error, ErrorKind};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use s3s::{S3Error, S3ErrorCode as Code};
 
+use crate::conditions;
+
 const NOT_IN_XML: &AsciiSet = &CONTROLS.add(b'&').add(b'<').add(b'>');
 
 /// `s3s` calls all of these `InvalidRequest`, and only the start of its message tells them apart.
@@ -48,14 +50,17 @@ pub(crate) fn custom(status: StatusCode, code: &'static str, message: String) ->
 
 /// S3 clients retry a 500 or a 503, and take any other status to mean that nothing happened.
 pub(crate) fn to_s3(error: Error) -> S3Error {
+    // S3 answers an If-Match that finds no object with a 404.
+    let kind = if error.found_nothing() { ErrorKind::NotFound } else { error.kind() };
     // Some clients go by the wording of the commonest errors.
-    let message = match error.kind() {
+    let message = match kind {
+        ErrorKind::ConditionFailed => return conditions::failed(),
         ErrorKind::NotFound => "The specified key does not exist.".into(),
         ErrorKind::BucketNotFound => "The specified bucket does not exist".into(),
         ErrorKind::UploadNotFound => "The specified upload does not exist.".into(),
         _ => error.to_string(),
     };
-    let code = match error.kind() {
+    let code = match kind {
         ErrorKind::NotFound => Code::NoSuchKey,
         ErrorKind::BucketNotFound => Code::NoSuchBucket,
         ErrorKind::UploadNotFound => Code::NoSuchUpload,
@@ -65,7 +70,6 @@ pub(crate) fn to_s3(error: Error) -> S3Error {
         ErrorKind::Invalid | ErrorKind::KeyExpired => Code::InvalidArgument,
         ErrorKind::Unsupported => Code::NotImplemented,
         ErrorKind::BadRange => Code::InvalidRange,
-        ErrorKind::ConditionFailed => Code::PreconditionFailed,
         ErrorKind::PartMismatch => Code::InvalidPart,
         ErrorKind::SizeMismatch => Code::IncompleteBody,
         ErrorKind::KeyReused => {

@@ -186,6 +186,27 @@ async fn p3_d_a_new_process_goes_on_only_from_a_checkpoint_of_its_own_bytes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p3_d_a_pipe_that_differs_from_a_checkpoint_leaves_its_key_usable() {
+    let farm = Farm::on(Cluster::builder().gateways(1).storage(3).start(), |_| {}).await;
+    let (first, second) = (random_bytes(1, 40 * MIB), random_bytes(2, 40 * MIB));
+    let mut unfinished = farm.client.upload(BUCKET, "a", None, keyed("k"));
+    unfinished.write(first.clone()).await.unwrap();
+    let has_checkpoint =
+        async || farm.cluster.metric("gateway-0", "keelhaul_checkpoints_total") > 0.0;
+    eventually("there is a checkpoint", has_checkpoint).await;
+    drop(unfinished);
+    let put = async |body: &Bytes| {
+        let options = PutOptions { resume: true, ..keyed("k") };
+        let pipe = keelhaul_client::ReaderSource::new(&body[..], None);
+        farm.client.put(BUCKET, "a", pipe, options).await.map_err(|error| error.cause_kind())
+    };
+    assert_eq!(put(&second).await, Err(ErrorKind::Superseded));
+    put(&second).await.unwrap();
+    assert_eq!(put(&first).await, Err(ErrorKind::KeyReused));
+    farm.assert_holds("a", &second).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p6_writes_take_effect_once_while_connections_keep_dropping() {
     let farm = Farm::replicated(|_| {}).await;
     let writer = async |seed: u64| {

@@ -58,6 +58,8 @@ pub struct Source<'a> {
     pub name: &'a str,
     /// What must be true of it.
     pub condition: Option<Condition>,
+    /// Identifies the request in place of that condition and of the metadata (O-71).
+    pub purpose: Option<u64>,
 }
 
 impl WriteRequest<'_> {
@@ -67,6 +69,16 @@ impl WriteRequest<'_> {
         let Some(source) = self.source else {
             return request_digest(&[b"put", &condition, &metadata]);
         };
+        if let Some(purpose) = source.purpose {
+            let (bucket, name) = (source.bucket.as_bytes(), source.name.as_bytes());
+            return request_digest(&[
+                b"copy for",
+                &condition,
+                &purpose.to_be_bytes(),
+                bucket,
+                name,
+            ]);
+        }
         request_digest(&[
             b"copy",
             &condition,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, Owner};
-use keelhaul_model::object::{Metadata, Tag, Written};
+use keelhaul_model::object::{Metadata, ObjectInfo, Tag, Written};
 use keelhaul_model::{PartSet, now_ms};
 use prost::Message;
 use tokio::time::Instant;
@@ -208,6 +208,13 @@ impl Write {
         self.written(self.finish(WriteStep::Refuse(outcome.into())).await?)
     }
 
+    /// `written`, which a call on this attempt has returned, with the tag that was stored then.
+    pub fn describe(&self, written: Written) -> ObjectInfo {
+        let Written { version, size, checksum, modified_ms } = written;
+        let tag = self.0.result.get().and_then(|receipt| receipt.tag.as_deref().cloned());
+        ObjectInfo { version, size, checksum, modified_ms, metadata: None, tag }
+    }
+
     async fn store(&self, body: Body, completes: Option<Completion>) -> Result<Written> {
         let Body { sum: BodySum { size, checksum }, layout, metadata, tag } = body;
         let content = Content { size, checksum, layout, metadata, tag, completes };
@@ -247,7 +254,7 @@ impl Write {
                 {
                     retry.deadline = router.retry().deadline;
                 }
-                Err(error) => break self.0.result.get().map(|it| **it).ok_or(error),
+                Err(error) => break self.0.result.get().map(|it| Receipt::clone(it)).ok_or(error),
             }
         };
         self.0.in_doubt.store(retry.in_doubt, Ordering::Relaxed);
@@ -257,12 +264,12 @@ impl Write {
     /// Takes a step that comes before the commit point. Whatever became of that step, the write
     /// has had no effect, so its outcome is never unknown.
     async fn step(&self, step: WriteStep) -> Result<Reply> {
-        if let Some(&receipt) = self.0.result.get().map(Box::as_ref) {
-            return Ok(Reply::Decided(receipt));
+        if let Some(receipt) = self.0.result.get() {
+            return Ok(Reply::Decided(Receipt::clone(receipt)));
         }
         match self.execute(&step, &mut self.0.catalog.router.retry()).await {
             Ok(Reply::Decided(receipt)) => {
-                Ok(Reply::Decided(**self.0.result.get_or_init(|| Box::new(receipt))))
+                Ok(Reply::Decided(Receipt::clone(self.0.result.get_or_init(|| Box::new(receipt)))))
             }
             Err(Error::Unknown(reason)) => Err(Error::Unavailable(reason)),
             reply => reply,
@@ -277,6 +284,9 @@ impl Write {
     }
 
     fn written(&self, receipt: Receipt) -> Result<Written> {
+        if receipt.tag.is_some() {
+            self.0.result.get_or_init(|| Box::new(receipt.clone()));
+        }
         let Receipt { version, size, checksum, modified_ms, .. } =
             receipt.answer(self.0.intent.request)?;
         Ok(Written { version: version.0, size, checksum, modified_ms })

@@ -92,12 +92,14 @@ impl Record {
             issued_ms: if self.brief { date_ms } else { 0 },
             started_ms: (!self.brief).then_some(date_ms),
             multipart: None,
+            found_nothing: false,
+            tag: self.info.tag.clone().map(Box::new),
         }
     }
 }
 
 /// What became of the write that had some idempotency key.
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
 pub(crate) struct Receipt {
     /// Of the commit.
@@ -129,6 +131,12 @@ pub(crate) struct Receipt {
     /// The multipart upload that the key began.
     #[prost(message, optional, tag = "11")]
     pub(crate) multipart: Option<UploadId>,
+    /// Its condition was false because there was no object.
+    #[prost(bool, tag = "12")]
+    pub(crate) found_nothing: bool,
+    /// Of the version written. A copy's or a completion's caller may not know it.
+    #[prost(message, optional, boxed, tag = "13")]
+    pub(crate) tag: Option<Box<Tag>>,
 }
 
 impl Receipt {
@@ -162,6 +170,7 @@ impl Receipt {
         }
         match Outcome::try_from(self.outcome) {
             Ok(Outcome::Done) => Ok(self),
+            Ok(Outcome::ConditionFailed) if self.found_nothing => Err(Error::NothingToTest),
             Ok(Outcome::ConditionFailed) => Err(Error::ConditionFailed),
             Ok(Outcome::SourceNotFound) => Err(Error::SourceNotFound),
             Ok(Outcome::BucketExists) => Err(Error::BucketExists),

@@ -31,7 +31,7 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
     let mut is_reserved = false;
     if let Some(digest) = put_key.map(|key| key.digest()) {
         let receipt = view.get::<Receipt>(&at.receipt(&digest))?;
-        is_reserved = receipt.is_some_and(|receipt| receipt.is_reservation());
+        is_reserved = receipt.as_ref().is_some_and(Receipt::is_reservation);
         if receipt.is_some() && !is_reserved
             || view.has(&at.checkpoint(&digest))
             || view.get::<Record>(&at.object())?.is_some_and(|record| *record.key == digest)

@@ -24,7 +24,7 @@ use crate::format::replies::Reply;
 use crate::{Error, Result};
 
 /// A record of one of the kinds that are purged.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) enum Purgeable {
     Receipt(Receipt),
     Tombstone(Tombstone),

@@ -56,6 +56,12 @@ impl State {
     fn meets(&self, intent: &Intent) -> bool {
         holds(intent.condition.as_ref(), self.record.as_ref().map(|record| &record.info))
     }
+
+    /// Makes `receipt` that of a write whose condition is false.
+    fn fail(&self, receipt: &mut Receipt) {
+        receipt.set_outcome(Outcome::ConditionFailed);
+        receipt.found_nothing = self.record.is_none();
+    }
 }
 
 pub(super) fn step(view: &mut View<'_>, Write { intent, step }: Write) -> Result<Reply> {
@@ -104,7 +110,7 @@ fn admit(view: &mut View<'_>, intent: &Intent) -> Result<ControlFlow<Reply, Stat
         Some(record) if *record.key == digest => Some(record.receipt()),
         _ => view.get(&position.receipt(&digest))?,
     };
-    let is_reserved = receipt.is_some_and(|receipt| receipt.is_reservation());
+    let is_reserved = receipt.as_ref().is_some_and(Receipt::is_reservation);
     if let Some(receipt) = receipt.filter(|_| !is_reserved && !Defect::NoReceipt.is_planted()) {
         return Ok(Break(Reply::Decided(receipt)));
     }
@@ -144,7 +150,7 @@ fn store(
     let (size, checksum) = (content.size, content.checksum);
     let mut receipt = Receipt { size, checksum, ..new_receipt(view, intent) };
     if intent.part.is_none() && !state.meets(intent) {
-        receipt.set_outcome(Outcome::ConditionFailed);
+        state.fail(&mut receipt);
         note_loser(view, intent, content, &receipt);
         return Ok(keep(view, intent, receipt));
     }
@@ -167,6 +173,7 @@ fn store(
     receipt.version = last_version.next();
     // The receipt lives in the object's record, so a fresh upload writes one key.
     let Content { layout, metadata, tag, .. } = content;
+    receipt.tag = tag.clone().map(Box::new);
     view.put(position.object(), &Record::new(&intent.key, &receipt, layout, metadata, tag));
     if state.is_reserved {
         view.remove(position.receipt(&intent.key.digest()));
@@ -178,7 +185,7 @@ fn store(
 fn delete(view: &mut View<'_>, intent: &Intent, state: &mut State) -> Result<Receipt> {
     let (position, mut receipt) = (&intent.position, new_receipt(view, intent));
     if !state.meets(intent) {
-        receipt.set_outcome(Outcome::ConditionFailed);
+        state.fail(&mut receipt);
     } else if let Some(old) = state.record.take() {
         receipt.version = retire(view, position, old);
         view.remove(position.object());

@@ -123,7 +123,9 @@ async fn conditions_decide_at_the_commit() {
     ];
     for (test, version) in cases {
         let result = gateway.put_if("a", new_key(), test).await.map(|written| written.version);
-        assert_eq!(result, version.ok_or(Error::ConditionFailed), "{test:?}");
+        let exists = gateway.version("a").await.is_some();
+        let failure = if exists { Error::ConditionFailed } else { Error::NothingToTest };
+        assert_eq!(result, version.ok_or(failure), "{test:?}");
     }
     let racers =
         (0..8).map(|_| async { world.gateway().put_if("a", new_key(), Test::Version(4)).await });
@@ -149,7 +151,8 @@ async fn a_refused_copy_stays_refused() {
     let world = World::start().await;
     let gateway = world.gateway();
     let copy = |key| {
-        let source = Some(Source { bucket: "media", name: "source", condition: None });
+        let source =
+            Some(Source { bucket: "media", name: "source", condition: None, purpose: None });
         gateway.start(WriteRequest { source, ..request("copy", key) })
     };
     let refused = copy(key("a")).await.write.refuse(Refusal::SourceNotFound).await;

@@ -12,10 +12,10 @@ use keelhaul_model::object::request::Operation as Request;
 use keelhaul_model::object::{self, MultipartCreated, PartId, Progress};
 
 use crate::operation::Operation;
-use crate::requests::Reply;
+use crate::requests::{Reply, written};
 use crate::{
-    Client, Condition, Error, ErrorKind, Key, Metadata, MultipartPage, PartInfo, PartPage,
-    PutOptions, Result, Source, Tag, Written,
+    Client, Condition, Error, ErrorKind, Key, Metadata, MultipartPage, ObjectInfo, PartInfo,
+    PartPage, PutOptions, Result, Source, Tag, Written,
 };
 
 /// Tells apart the multipart uploads of one name. As text, it is 32 hexadecimal digits.
@@ -201,12 +201,13 @@ impl Multipart {
         }
         let BodySum { size, checksum } = BodySum::of_parts(parts);
         let whole = Progress { size, checksum, ..Progress::default() };
-        self.send_completion(numbers().collect(), Some(whole), options).await
+        self.send_completion(numbers().collect(), Some(whole), options).await.map(written)
     }
 
     /// The result that a completion with these `options` had, for a caller that no longer knows
-    /// the parts. If their key has none, it fails with `UploadNotFound`.
-    pub async fn earlier_result(&self, options: CompleteOptions) -> Result<Written> {
+    /// the parts. It has the object's tag, but not its metadata. If their key has no result, it fails
+    /// with `UploadNotFound`.
+    pub async fn earlier_result(&self, options: CompleteOptions) -> Result<ObjectInfo> {
         self.send_completion(PartSet::default(), None, options).await
     }
 
@@ -224,7 +225,7 @@ impl Multipart {
         parts: PartSet,
         whole: Option<Progress>,
         options: CompleteOptions,
-    ) -> Result<Written> {
+    ) -> Result<ObjectInfo> {
         let request = |key| {
             let (bucket, name, id) = self.address();
             Request::CompleteMultipart(object::CompleteMultipart {
@@ -241,7 +242,7 @@ impl Multipart {
             })
         };
         let mut operation = Operation::write(&self.client, options.key.clone());
-        operation.call(request, Reply::SlowAnswer, |new: &Written| Some(new.version)).await
+        operation.call(request, Reply::SlowAnswer, |new: &ObjectInfo| Some(new.version)).await
     }
 
     fn address(&self) -> (String, String, Vec<u8>) {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::limits::SMALL_BYTES;
-use keelhaul_model::object::{PartId, Put, PutEnd, request};
+use keelhaul_model::object::{IdempotencyKey, PartId, Put, PutEnd, PutStart, request};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
 use prost::Message;
@@ -64,13 +64,14 @@ impl Client {
         options: PutOptions,
     ) -> Result<Written> {
         let size = source.size();
+        let is_key_kept = options.key.is_some();
         let mut operation = Operation::put(self, options.key);
         let mut body = Body::new(source, self, options.resume);
         let mut is_small = false;
         loop {
             let (resume, salt) = (body.should_resume(), rand::random());
             let start_over = body.checkpoint == Checkpoint::Useless;
-            let request = |key| {
+            let request = |key, resume, start_over| {
                 request::Operation::Put(Put {
                     bucket: bucket.to_owned(),
                     name: name.to_owned(),
@@ -92,7 +93,8 @@ impl Client {
             is_small |= opening.is_small;
             opening.is_small = is_small;
 
-            let mut exchange = operation.open(request, opening).await?;
+            let mut exchange =
+                operation.open(|key| request(key, resume, start_over), opening).await?;
             let sender = Sender::new(&mut operation, &mut body, &mut exchange);
             let fault = match sender.run(resume, first_blocks).await {
                 Ok(written) => {
@@ -107,7 +109,19 @@ impl Client {
                 }
                 // A pipe's bytes cannot have changed, so it is the key that has other bytes.
                 Err(stop @ Stop::SourceChanged) if resume => {
-                    Fault::Impossible(stop.into_fault().into_error())
+                    let differs = stop.into_fault();
+                    operation.end_attempt(exchange, &differs);
+                    let left =
+                        Box::pin(discard(&mut operation, |key| request(key, true, true))).await?;
+                    return Err(operation.give_up(left.explain(differs)));
+                }
+                Err(Stop::Fault(fault))
+                    if fault.is_of_damaged_source() && is_key_kept && body.should_resume() =>
+                {
+                    operation.end_attempt(exchange, &fault);
+                    // If this fails, the next call finds the damage as above.
+                    _ = Box::pin(discard(&mut operation, |key| request(key, true, true))).await;
+                    return Err(operation.give_up(fault));
                 }
                 Err(stop) => stop.into_fault(),
             };
@@ -119,6 +133,43 @@ impl Client {
                 body.checkpoint = Checkpoint::Expected;
             }
             operation.recover(exchange, fault).await?;
+        }
+    }
+}
+
+/// What a key has, once its checkpoint has been thrown away.
+enum Left {
+    Nothing,
+    Result,
+}
+
+impl Left {
+    /// Why a call fails whose source `differs` from what the key had.
+    fn explain(self, differs: Fault) -> Fault {
+        let reason = "an unfinished call had other bytes, which are now gone: try again";
+        match self {
+            Self::Nothing => Error::new(ErrorKind::Superseded, reason).into(),
+            Self::Result => Fault::Impossible(differs.into_error()),
+        }
+    }
+}
+
+/// Throws away the key's checkpoint, by a `request` that starts over and resumes, and sends no body.
+async fn discard(
+    operation: &mut Operation,
+    request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
+) -> Result<Left> {
+    loop {
+        let exchange = operation.open(&request, Opening::default()).await?;
+        let head = operation.wait("the checkpoint", exchange.stream.head()).await;
+        match head.and_then(|head| Ok(PutStart::decode(head.ok_or(send::EARLY_ANSWER)?)?)) {
+            Ok(PutStart { saved, .. }) => {
+                let reason = "it only threw a checkpoint away";
+                operation.end_attempt(exchange, &Error::new(ErrorKind::Cancelled, reason).into());
+                let has_bytes = saved.is_some_and(|saved| saved.size > 0);
+                return Ok(if has_bytes { Left::Result } else { Left::Nothing });
+            }
+            Err(fault) => operation.recover(exchange, fault).await?,
         }
     }
 }

@@ -248,7 +248,8 @@ impl<'a, S: Source> Sender<'a, S> {
     }
 }
 
-const EARLY_ANSWER: Fault = Fault::Garbled("the gateway answered before the body had ended");
+pub(super) const EARLY_ANSWER: Fault =
+    Fault::Garbled("the gateway answered before the body had ended");
 
 /// Why an upload has stopped waiting for its source.
 enum Wake {

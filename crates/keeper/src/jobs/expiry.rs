@@ -186,7 +186,11 @@ async fn delete(
         .await
     {
         Ok(_) => _ = keeper.metrics.expired_objects.inc(),
-        Err(catalog::Error::ConditionFailed | catalog::Error::BucketNotFound) => {}
+        Err(
+            catalog::Error::ConditionFailed
+            | catalog::Error::NothingToTest
+            | catalog::Error::BucketNotFound,
+        ) => {}
         Err(error) => return Err(error.into()),
     }
     Ok(())

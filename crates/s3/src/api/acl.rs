@@ -67,6 +67,10 @@ pub(super) async fn check_acl(
     acl: Option<&ObjectCannedACL>,
 ) -> S3Result<()> {
     match acl {
+        // The front tests this itself, so a repeat could be refused where the first was saved.
+        Some(acl) if acl.as_str() == PUBLIC_READ && caller.key.is_some() => {
+            Err(s3_error!(NotImplemented, "A write that asks for an ACL takes no Idempotency-Key."))
+        }
         Some(acl) if acl.as_str() == PUBLIC_READ => expect_public(caller, bucket, name, true).await,
         _ => Ok(()),
     }

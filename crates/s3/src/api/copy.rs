@@ -2,26 +2,32 @@
 //! The bytes of a part come through the front.
 
 use http::HeaderMap;
-use keelhaul_client::{CopyOptions, Download, ErrorKind, GetOptions, Metadata, ObjectInfo, Range};
+use keelhaul_client::{
+    Condition, CopyOptions, Download, GetOptions, Metadata, ObjectInfo, Range, Tag,
+};
+use md5::{Digest, Md5};
+use prost::Message;
 use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource, ETag,
     UploadPartCopyInput, UploadPartCopyOutput,
 };
-use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::acl::check_acl;
 use super::multipart::{prepare_part, store_part, upload};
 use super::read::head;
-use super::write::explain;
 use super::{Caller, unversioned};
 use crate::body::{Body, Claims};
-use crate::checksum::{Algorithm, Checksum, with_checksum};
+use crate::checksum::{Algorithm, with_checksum};
 use crate::conditions::{self, Preconditions};
 use crate::detail::checksum_of;
 use crate::error::to_s3;
 use crate::etag;
 use crate::metadata::{metadata_in, timestamp};
 use crate::tags::Tags;
+
+/// The beginnings of the headers, besides its metadata, that say how a copy is to be made.
+const DIRECTIONS: &[&str] = &["x-amz-checksum-algorithm", "x-amz-copy-source-if-", "x-amz-tagging"];
 
 /// The object that a copy reads.
 struct Original {
@@ -88,58 +94,65 @@ pub(super) async fn copy_object(
         return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
     }
 
-    let mut options =
-        CopyOptions { key: caller.key.clone(), condition, metadata, ..CopyOptions::default() };
-    let (source, refusal) = match examine(caller, &from, algorithm).await {
-        Ok(source) => {
-            // The gateway reads the source again, and must find the one that was examined.
+    let sent = request
+        .headers
+        .iter()
+        .filter(|(name, _)| DIRECTIONS.iter().any(|it| name.as_str().starts_with(it)));
+    let mut asked: Vec<_> =
+        sent.map(|(name, value)| [name.as_ref(), &b":"[..], value.as_bytes()].concat()).collect();
+    asked.sort();
+    asked.extend(metadata.as_ref().map(Message::encode_to_vec));
+    let (key, purpose) = (caller.key.clone(), Some(purpose(&asked)));
+    let mut options = CopyOptions { key, condition, metadata, purpose, ..CopyOptions::default() };
+
+    // The gateway reads the source again, and must find the one that was examined. With a key, a
+    // refusal is left to it, so that the key gets a result, or gives the one that it has (O-70).
+    match head(caller, &from.bucket, &from.name).await {
+        Ok(source) if from.check(&source).is_ok() => {
             let keeps_some = combine(&mut options.metadata, tags, &source);
             let is_examined = keeps_some || from.conditions.are_given() || algorithm.is_some();
             options.based_on = is_examined.then_some(source.version);
-            options.tag = algorithm.and(source.tag.clone());
-            (Some(source), None)
+            if let Some(algorithm) = algorithm {
+                options.tag = tag_with(caller, &from, source, algorithm).await?;
+            }
         }
-        // A replay gets its result, whatever has become of the source since (O-70).
-        Err(error) if caller.key.is_some() && is_about_the_source(&error) => {
-            options.based_on = Some(0);
-            (None, Some(error))
+        Ok(source) if caller.key.is_some() => {
+            options.source_condition = Some(Condition::NotVersion(source.version));
+            options.based_on = Some(source.version);
+        }
+        Ok(_) => return Err(conditions::failed()),
+        Err(error) if caller.key.is_some() && is_missing(error.code()) => {
+            options.based_on = Some(0)
         }
         Err(error) => return Err(error),
-    };
-    let written = match caller.client.copy(&from.bucket, &from.name, to.0, to.1, options).await {
-        Ok(written) => written,
-        Err(error) => {
-            let refusal = refusal.filter(|_| error.kind() == ErrorKind::SourceChanged);
-            let error = refusal.unwrap_or_else(|| to_s3(error));
-            return Err(explain(caller, to, condition, error).await);
-        }
-    };
-    // The copy has its source's tag. That is known already, unless the source has changed.
-    let is_same = |it: &ObjectInfo| (it.size, it.checksum) == (written.size, written.checksum);
-    let copy = match source.filter(is_same) {
-        Some(source) => Some(source),
-        None => caller.client.head(to.0, to.1, None).await.ok().filter(is_same),
-    };
-    let (size, checksum) = (written.size, written.checksum);
-    let copy = copy.unwrap_or(ObjectInfo { size, checksum, ..ObjectInfo::default() });
-    Ok(copied(etag::of(&copy), Some(checksum_of(&copy)), written.modified_ms))
+    }
+    let copy = caller.client.copy_and_describe((&from.bucket, &from.name), to, options).await;
+    Ok(copied(&copy.map_err(to_s3)?))
 }
 
-/// Describes the source, if it meets its conditions, with the tag that its copy is to have.
-async fn examine(
+/// A digest of what a request asks for, which is the same at every front (O-71).
+pub(super) fn purpose(parts: &[Vec<u8>]) -> u64 {
+    let mut md5 = Md5::new();
+    for part in parts {
+        md5.update((part.len() as u64).to_be_bytes());
+        md5.update(part);
+    }
+    u128::from_be_bytes(md5.finalize().into()) as u64
+}
+
+/// The tag for a copy of `source` whose checksum is to be by `algorithm`.
+async fn tag_with(
     caller: &Caller,
     from: &Original,
-    wanted: Option<Algorithm>,
-) -> S3Result<ObjectInfo> {
-    let source = head(caller, &from.bucket, &from.name).await?;
-    from.check(&source)?;
-    if wanted.is_none_or(|algorithm| algorithm == checksum_of(&source).algorithm()) {
-        return Ok(source);
+    source: ObjectInfo,
+    algorithm: Algorithm,
+) -> S3Result<Option<Tag>> {
+    if algorithm == checksum_of(&source).algorithm() {
+        return Ok(source.tag);
     }
-    let download = open(caller, from, None).await?;
-    let source = download.info().clone();
-    let tag = Body::copied(download, Claims::none(wanted)).into_tag().await?;
-    Ok(ObjectInfo { tag: Some(tag), ..source })
+    let options = GetOptions { version: Some(source.version), ..GetOptions::default() };
+    let download = caller.client.get(&from.bucket, &from.name, options).await.map_err(to_s3)?;
+    Body::copied(download, Claims::none(Some(algorithm))).into_tag().await.map(Some)
 }
 
 pub(super) async fn upload_part_copy(
@@ -208,17 +221,18 @@ fn combine(metadata: &mut Option<Metadata>, tags: Option<Tags>, source: &ObjectI
     keeps_some
 }
 
-fn is_about_the_source(error: &S3Error) -> bool {
-    matches!(error.code(), S3ErrorCode::NoSuchKey | S3ErrorCode::PreconditionFailed)
+pub(super) fn is_missing(code: &S3ErrorCode) -> bool {
+    matches!(code, S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchBucket)
 }
 
-fn copied(etag: ETag, checksum: Option<Checksum>, modified_ms: u64) -> CopyObjectOutput {
+fn copied(copy: &ObjectInfo) -> CopyObjectOutput {
+    let checksum = checksum_of(copy);
     let result = CopyObjectResult {
-        e_tag: Some(etag),
-        last_modified: Some(timestamp(modified_ms)),
-        checksum_type: checksum.as_ref().map(Checksum::kind),
+        e_tag: Some(etag::of(copy)),
+        last_modified: Some(timestamp(copy.modified_ms)),
+        checksum_type: Some(checksum.kind()),
         ..CopyObjectResult::default()
     };
-    let copy_object_result = Some(with_checksum!(result, checksum));
+    let copy_object_result = Some(with_checksum!(result, Some(checksum)));
     CopyObjectOutput { copy_object_result, ..CopyObjectOutput::default() }
 }

@@ -2,7 +2,7 @@
 
 use http::StatusCode;
 use keelhaul_client::{
-    CompleteOptions, ErrorKind, Key, Multipart, MultipartOptions, PartInfo, PartPage, Tag,
+    CompleteOptions, ErrorKind, Key, Multipart, MultipartOptions, PartInfo, PartPage, Tag, Written,
 };
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::limits::MAX_PARTS;
@@ -17,7 +17,6 @@ use s3s::{S3Error, S3Request, S3Result, s3_error};
 use tokio::task::spawn_blocking;
 
 use super::acl::check_acl;
-use super::write::explain;
 use super::{Caller, page_size};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
@@ -81,9 +80,13 @@ pub(super) async fn prepare_part(
     match upload.parts_page(0, 0).await {
         Ok(page) => planned(&page).map_or(Ok(()), |plan| claims.require(plan.algorithm())),
         // A replay gets its result even after the upload has ended.
-        Err(error) if error.kind() == ErrorKind::UploadNotFound && caller.key.is_some() => Ok(()),
+        Err(error) if has_ended(&error) && caller.key.is_some() => Ok(()),
         Err(error) => Err(to_s3(error)),
     }
+}
+
+fn has_ended(error: &keelhaul_client::Error) -> bool {
+    matches!(error.kind(), ErrorKind::UploadNotFound | ErrorKind::BucketNotFound)
 }
 
 pub(super) async fn store_part(
@@ -116,8 +119,7 @@ pub(super) async fn complete_multipart_upload(
     let key = Some(Key::new(request_digest.to_vec()));
     let mut options = CompleteOptions { key, condition, ..CompleteOptions::default() };
 
-    let place = (&*input.bucket, &*input.key);
-    let (written, checksum) = match tokio::try_join!(upload.parts_page(0, 0), upload.parts()) {
+    let checksum = match tokio::try_join!(upload.parts_page(0, 0), upload.parts()) {
         Ok((page, saved)) => {
             if detail_of(&page).id_suffix != upload_id::suffix(begun_with)? {
                 return Err(upload_id::unknown());
@@ -129,22 +131,21 @@ pub(super) async fn complete_multipart_upload(
             // If the parts are of several versions, the oldest is no longer current.
             let versions = parts.iter().filter_map(|it| Detail::of(it.tag.as_ref()).based_on);
             options.based_on = versions.min();
-            (upload.complete(&parts, options).await, checksum)
+            let own = |it: Written| Checksum::from_crc(Algorithm::Crc64Nvme, it.checksum);
+            upload.complete(&parts, options).await.map(|it| checksum.unwrap_or_else(|| own(it)))
         }
-        Err(error) if error.kind() == ErrorKind::UploadNotFound => {
-            let object = caller.client.head(place.0, place.1, None).await.ok();
-            let checksum = object.filter(|it| it.etag() == etag).as_ref().map(checksum_of);
-            (upload.earlier_result(options).await, checksum)
+        Err(error) if has_ended(&error) => {
+            upload.earlier_result(options).await.map(|it| checksum_of(&it))
         }
         Err(error) => return Err(to_s3(error)),
     };
-    let checksum = match written {
-        Ok(new) => checksum.unwrap_or(Checksum::from_crc(Algorithm::Crc64Nvme, new.checksum)),
+    let checksum = match checksum {
+        Ok(checksum) => checksum,
         Err(error) if error.kind() == ErrorKind::SourceChanged => {
             let message = "The object has changed since parts were copied from it.".into();
             return Err(custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message));
         }
-        Err(error) => return Err(explain(caller, place, condition, to_s3(error)).await),
+        Err(error) => return Err(to_s3(error)),
     };
     let output = CompleteMultipartUploadOutput {
         location: Some(request.uri.path().to_owned()),

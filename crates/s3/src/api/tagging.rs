@@ -1,6 +1,7 @@
 //! The tags of objects and of buckets.
 
-use keelhaul_client::{CopyOptions, ErrorKind};
+use keelhaul_client::{CopyOptions, ErrorKind, Metadata, ObjectInfo};
+use prost::Message;
 use s3s::dto::{
     DeleteBucketTaggingInput, DeleteBucketTaggingOutput, DeleteObjectTaggingInput,
     DeleteObjectTaggingOutput, GetBucketTaggingInput, GetBucketTaggingOutput,
@@ -9,6 +10,7 @@ use s3s::dto::{
 };
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
+use super::copy::{is_missing, purpose};
 use super::read::head;
 use super::settings::{document, not_set, set_document};
 use super::{Caller, unversioned};
@@ -51,14 +53,20 @@ pub(super) async fn delete_object_tagging(
 /// Versions never change, so this copies the object onto itself. The copy is based on the
 /// version whose metadata it keeps, and so cannot undo a write that comes in between.
 async fn set_tags(caller: &Caller, bucket: &str, name: &str, tags: Tags) -> S3Result<()> {
+    let asked = [b"tags".to_vec(), tags.stored_in(Metadata::default()).encode_to_vec()];
+    let (key, purpose) = (&caller.key, Some(purpose(&asked)));
     for _ in 0..MAX_ATTEMPTS {
-        let object = head(caller, bucket, name).await?;
-        if Tags::of(object.metadata.as_ref()) == tags {
+        // A key must get its result even where there is nothing to do, or a repeat might do it.
+        let object = match head(caller, bucket, name).await {
+            Err(error) if key.is_some() && is_missing(error.code()) => ObjectInfo::default(),
+            object => object?,
+        };
+        if key.is_none() && Tags::of(object.metadata.as_ref()) == tags {
             return Ok(());
         }
+        let (key, based_on) = (key.clone(), Some(object.version));
         let metadata = Some(tags.stored_in(object.metadata.unwrap_or_default()));
-        let options =
-            CopyOptions { metadata, based_on: Some(object.version), ..CopyOptions::default() };
+        let options = CopyOptions { key, metadata, based_on, purpose, ..CopyOptions::default() };
         match caller.client.copy(bucket, name, bucket, name, options).await {
             Err(error) if error.kind() == ErrorKind::SourceChanged => {}
             result => return result.map(drop).map_err(to_s3),

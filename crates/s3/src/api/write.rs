@@ -4,12 +4,12 @@ use std::mem;
 
 use futures::{StreamExt, stream};
 use http::Method;
-use keelhaul_client::{Condition, DeleteOptions, ErrorKind, Metadata, PutOptions, Written};
+use keelhaul_client::{Condition, DeleteOptions, Metadata, PutOptions, Written};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, ETagCondition, ObjectIdentifier, PutObjectInput, PutObjectOutput,
 };
-use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::acl::check_acl;
 use super::{Caller, form, unversioned};
@@ -84,29 +84,7 @@ async fn store(
         Order::Next(permit) if result.is_ok() => permit.committed(),
         _ => {}
     }
-    match result {
-        Ok(written) => Ok(Some(written)),
-        Err(error) => Err(explain(caller, (bucket, name), condition, body.blame(error)).await),
-    }
-}
-
-/// S3 answers an If-Match that finds no object with a 404.
-pub(super) async fn explain(
-    caller: &Caller,
-    (bucket, name): (&str, &str),
-    condition: Option<Condition>,
-    error: S3Error,
-) -> S3Error {
-    if *error.code() != S3ErrorCode::PreconditionFailed {
-        return error;
-    }
-    if condition.is_some_and(|condition| condition != Condition::Absent)
-        && let Err(missing) = caller.client.head(bucket, name, None).await
-        && missing.kind() == ErrorKind::NotFound
-    {
-        return to_s3(missing);
-    }
-    conditions::failed()
+    result.map(Some).map_err(|error| body.blame(error))
 }
 
 pub(super) async fn delete_object(
@@ -191,6 +169,5 @@ async fn delete_one(caller: &Caller, bucket: &str, object: &ObjectIdentifier) ->
         caller.client.delete(bucket, name, options).await.map_err(to_s3)
     };
     let Err(error) = attempt.await else { return Ok(()) };
-    let error = explain(caller, (bucket, name), condition, error).await;
     if *error.code() == S3ErrorCode::NoSuchKey { Ok(()) } else { Err(error) }
 }

@@ -80,7 +80,7 @@ type Hello struct {
 	// Tells apart clients that share a token. It is part of the identity that scopes idempotency
 	// keys, so a client that wants to replay a key after a restart must use the same label.
 	Label string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
-	// Asks to be dealt a gateway for each of so many connections: the first so many in the welcome.
+	// Asks to be assigned a gateway for each of so many connections: the first so many in the welcome.
 	Homes uint32 `protobuf:"varint,3,opt,name=homes,proto3" json:"homes,omitempty"`
 	// Asks for reserved slots, in which small operations go on when there are no others (T-19).
 	ReservedSlots bool `protobuf:"varint,4,opt,name=reserved_slots,json=reservedSlots,proto3" json:"reserved_slots,omitempty"`
@@ -234,7 +234,9 @@ type Failure struct {
 	// For people.
 	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The least time to wait before another attempt.
-	RetryAfterMs  uint32 `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With ConditionFailed, from a write: it was for want of any object that its condition was false.
+	FoundNothing  bool `protobuf:"varint,3,opt,name=found_nothing,json=foundNothing,proto3" json:"found_nothing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *Failure) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Failure) GetFoundNothing() bool {
+	if x != nil {
+		return x.FoundNothing
+	}
+	return false
 }
 
 // The payload of OPEN.
@@ -1406,7 +1415,7 @@ func (x *PutEnd) GetTag() *Tag {
 	return nil
 }
 
-// The answer to Put and Copy. A replay gets the same one.
+// The answer to Put, and the beginning of that to Copy and CompleteMultipart. A replay gets the same one.
 type Written struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2327,7 +2336,7 @@ func (x *ChangePage) GetMore() bool {
 	return false
 }
 
-// Writes a new object with another's bytes. The answer is Written.
+// Writes a new object with another's bytes. The answer is an ObjectInfo with no metadata.
 type Copy struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Bucket    string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -2342,7 +2351,9 @@ type Copy struct {
 	// The version of the source that the client has examined. No other is copied.
 	BasedOn *uint64 `protobuf:"varint,9,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
 	// In place of the source's.
-	Tag           *Tag `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag *Tag `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Stands for `metadata` and `source_condition` when attempts are compared (O-71).
+	Purpose       *uint64 `protobuf:"fixed64,11,opt,name=purpose,proto3,oneof" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2445,6 +2456,13 @@ func (x *Copy) GetTag() *Tag {
 		return x.Tag
 	}
 	return nil
+}
+
+func (x *Copy) GetPurpose() uint64 {
+	if x != nil && x.Purpose != nil {
+		return *x.Purpose
+	}
+	return 0
 }
 
 // Begins a multipart upload. The answer is MultipartCreated.
@@ -4216,10 +4234,11 @@ const file_object_proto_rawDesc = "" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
 	"\bgateways\x18\x03 \x03(\tR\bgateways\x12!\n" +
 	"\fstripe_bytes\x18\b \x01(\rR\vstripeBytes\x12\x17\n" +
-	"\acut_off\x18\t \x01(\bR\x06cutOff\"G\n" +
+	"\acut_off\x18\t \x01(\bR\x06cutOff\"l\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\xa0\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12#\n" +
+	"\rfound_nothing\x18\x03 \x01(\bR\ffoundNothing\"\xa0\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
@@ -4382,7 +4401,7 @@ const file_object_proto_rawDesc = "" +
 	"ChangePage\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.keelhaul.object.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xb8\x03\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xe3\x03\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -4395,8 +4414,11 @@ const file_object_proto_rawDesc = "" +
 	"\x10source_condition\x18\b \x01(\v2\x1a.keelhaul.object.ConditionR\x0fsourceCondition\x12\x1e\n" +
 	"\bbased_on\x18\t \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12&\n" +
 	"\x03tag\x18\n" +
-	" \x01(\v2\x14.keelhaul.object.TagR\x03tagB\v\n" +
-	"\t_based_on\"\xe8\x01\n" +
+	" \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x1d\n" +
+	"\apurpose\x18\v \x01(\x06H\x01R\apurpose\x88\x01\x01B\v\n" +
+	"\t_based_onB\n" +
+	"\n" +
+	"\b_purpose\"\xe8\x01\n" +
 	"\x0fCreateMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +

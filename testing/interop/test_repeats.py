@@ -1,0 +1,101 @@
+"""A write that is repeated gets its first answer, and does nothing, whatever has happened since."""
+
+import base64
+import hashlib
+
+from .harness import MIB, RawCase, noise
+
+
+def tagging(state: str) -> bytes:
+    tag = f"<Tag><Key>state</Key><Value>{state}</Value></Tag>"
+    return f"<Tagging><TagSet>{tag}</TagSet></Tagging>".encode()
+
+
+class Repeats(RawCase):
+    def first(self, status: int, method: str, target: str, body=b"", headers=None):
+        """Sends a write with a key, and gives what checks a repeat of it."""
+
+        def send() -> tuple[int, bytes]:
+            key = {"Idempotency-Key": target}
+            found, xml = self.signed(method, target, body, key | (headers or {}))
+            return found, xml.split(b"<RequestId>")[0]
+
+        answer = send()
+        self.assertEqual(answer[0], status, answer)
+        return lambda: self.assertEqual(send(), answer)
+
+    def delete(self, *names: str):
+        for name in names:
+            self.s3.delete_object(**self.at(name))
+
+    def test_p3_a_a_change_of_tags_does_not_undo_a_later_one(self):
+        self.put("changed")
+        self.put("same", Tagging="state=queued")
+        for name, status in [("changed", 200), ("same", 200), ("absent", 404)]:
+            repeat = self.first(status, "PUT", f"/{name}?tagging", tagging("queued"))
+            self.put(name, Tagging="state=encoded", Metadata={"by": "another"})
+            repeat()
+            [tag] = self.s3.get_object_tagging(**self.at(name))["TagSet"]
+            self.assertEqual(tag["Value"], "encoded")
+        other = self.signed(
+            "PUT", "/same?tagging", tagging("x"), {"Idempotency-Key": "/same?tagging"}
+        )
+        self.assert_error(other, 400, "IdempotencyParameterMismatch")
+
+    def test_p3_a_a_copy_is_not_judged_again_by_what_its_source_has_become(self):
+        self.put("source", b"first", Tagging="state=encoded")
+        source = {"x-amz-copy-source": f"{self.bucket}/source"}
+        later = {"x-amz-copy-source-if-match": f'"{hashlib.md5(b"later").hexdigest()}"'}
+        repeats = [
+            self.first(412, "PUT", "/refused", b"", source | later),
+            self.first(
+                200, "PUT", "/renamed", b"", source | {"x-amz-metadata-directive": "REPLACE"}
+            ),
+        ]
+        for change in [lambda: self.put("source", b"later"), lambda: self.delete("source")]:
+            change()
+            for repeat in repeats:
+                repeat()
+        self.assertEqual(self.names(), ["renamed"])
+
+    def test_p3_a_write_that_could_not_honour_a_key_refuses_it(self):
+        self.put("a", b"old")
+        upload = self.s3.create_multipart_upload(**self.at("b"))["UploadId"]
+        source = {"x-amz-copy-source": f"{self.bucket}/a"}
+        self.first(501, "PUT", "?policy", b'{"Statement": []}')
+        self.first(501, "DELETE", "/a", b"", {"x-amz-if-match-size": "3"})
+        self.first(501, "PUT", f"/b?partNumber=1&uploadId={upload}", b"", source)
+        self.assert_holds("a", b"old")
+
+    def test_p3_a_an_answer_does_not_depend_on_what_is_there_now(self):
+        for name in ["put", "delete", "source"]:
+            self.put(name, b"first")
+        other, source = {"If-Match": '"other"'}, {"x-amz-copy-source": f"{self.bucket}/source"}
+        begun = self.s3.create_multipart_upload(**self.at("parts"), ChecksumAlgorithm="CRC32")
+        upload = begun["UploadId"]
+        etag = self.s3.upload_part(**self.at("parts"), UploadId=upload, PartNumber=1, Body=b"x")[
+            "ETag"
+        ]
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+        parts = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+        repeats = [
+            self.first(412, "DELETE", "/delete", b"", other),
+            self.first(412, "PUT", "/put", b"x", other),
+            self.first(404, "PUT", "/absent", b"x", other),
+            self.first(200, "PUT", "/copy", b"", source),
+            self.first(200, "POST", f"/parts?uploadId={upload}", parts),
+        ]
+        self.delete("put", "delete", "source", "copy", "parts")
+        self.put("absent")
+        for number, repeat in enumerate(repeats):
+            with self.subTest(number):
+                repeat()
+
+    def test_p3_d_the_retry_of_a_large_put_that_was_damaged_succeeds(self):
+        true = noise(100 * MIB)
+        damaged = bytes([true[0] ^ 1]) + true[1:]
+        md5 = base64.b64encode(hashlib.md5(true).digest()).decode()
+        headers = {"Idempotency-Key": "job", "Content-MD5": md5}
+        self.assert_error(self.signed("PUT", "/a", damaged, headers), 400, "BadDigest")
+        self.assertEqual(self.signed("PUT", "/a", true, headers), (200, b""))
+        self.assert_holds("a", true)
