@@ -8,8 +8,8 @@ slices' lengths, and not the buffers that they kept alive.
 
 **Fix.** `s3s` no longer reads from the connection (`crates/s3/src/intake.rs`). It gets copies of a
 form in pieces of 16 KiB, and a form with no signature is refused as soon as its fields have ended.
-Whatever is read whole has a deadline. A query may have 100 parameters, and a preflight may name 100
-headers.
+Whatever is read whole has a deadline. A form's fields may have 32 KiB, where they had 64. A query
+may have 16 KiB and 100 parameters, and a preflight may name 100 headers.
 
 **Test.** `test_s_8_a_form_that_comes_a_byte_at_a_time_costs_no_more_than_its_bytes`, in
 `testing/interop/test_memory.py`. Without the fix: `67702784 not less than 16777216`. Also

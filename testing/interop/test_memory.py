@@ -48,7 +48,7 @@ class Strangers(RawCase):
         self.assertEqual(stranger.recv(12), b"HTTP/1.1 400")
 
     def test_s_8_a_query_may_not_have_thousands_of_parameters(self):
-        self.assert_error(fetch("GET", f"{self.root}/a?{'a=1&' * 10_000}"), 400, "InvalidArgument")
+        self.assert_error(fetch("GET", f"{self.root}/a?{'a=1&' * 3000}"), 400, "InvalidArgument")
 
     def test_s_8_a_header_that_is_signed_many_times_is_not_copied_as_often(self):
         more = {"x-amz-content-sha256": "UNSIGNED-PAYLOAD", "a": "x" * 30_000}

@@ -4,6 +4,7 @@ import base64
 import socket
 import ssl
 import time
+import tomllib
 import urllib.parse
 
 from .harness import (
@@ -228,6 +229,25 @@ class Attacks(PrefixCase):
         self.assert_denied("PUT", url + "a")
         with self.assertRaisesRegex(AssertionError, "not among the keys"):
             self.tool("keelhaul", "presign", "--revoke", url)
+
+    def test_it_works_only_in_the_tenant_in_which_it_would_be_revoked(self):
+        (self.folder / "keys.toml").write_text(
+            '[[key]]\naccess_key = "bare"\nsecret_key = "secret"\n'
+        )
+        token = run("keelhaul", "token", cluster(), "--tenant=host", "--grant=all:*").strip()
+        config = tomllib.loads((cluster() / "client.toml").read_text())
+        other = f'gateways = {config["gateways"]}\nca = "{cluster()}/ca.pem"\ntoken = "{token}"\n'
+        (self.folder / "other.toml").write_text(other)
+        self.front = Front(
+            "--keys", self.folder / "keys.toml", "--config", self.folder / "other.toml"
+        )
+        self.addCleanup(self.front.stop)
+        self.front.client().create_bucket(Bucket=self.bucket)
+        url = self.prefix_url("", "PUT", "--keys=keys.toml", "--config=other.toml")
+        self.assertEqual(fetch("PUT", url + "a", b"x")[0], 200)
+        with self.assertRaisesRegex(AssertionError, "another tenant's"):
+            self.tool("keelhaul", "presign", "--revoke", url, "--keys=keys.toml")
+        self.assert_denied("PUT", self.prefix_url("", "PUT", "--keys=keys.toml") + "a")
 
     def test_a_put_that_was_held_open_saves_nothing_once_it_is_revoked(self):
         url = urllib.parse.urlsplit(self.all + "own")

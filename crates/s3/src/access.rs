@@ -36,6 +36,12 @@ impl ByPrefixUrl {
     /// Fails if the URL has been revoked, or its key removed.
     pub(crate) async fn check_in_force(&self) -> S3Result<()> {
         let account = self.accounts.get(self.url.access_key())?;
+        if !self.url.is_for(account.tenant) {
+            return Err(s3_error!(
+                AccessDenied,
+                "The URL was made for another tenant than its key's."
+            ));
+        }
         if account.key.secret_key != self.account.key.secret_key
             || account.settings(self.url.bucket()).await?.revoked_urls.contains(&self.url.id())
         {

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use crate::clients::{ClientLease, Clients};
 use crate::error::to_s3;
 use crate::settings::{Settings, SettingsCache};
-use crate::{AccessKey, Error, intake};
+use crate::{AccessKey, Error, intake, prefix_url};
 
 /// The keys that a front accepts. They can be replaced while it serves.
 pub(crate) struct Accounts {
@@ -30,6 +30,8 @@ pub(crate) struct Account {
     pub(crate) key: AccessKey,
     /// Bytes, for its share of the memory for bodies that are read whole.
     pub(crate) allowance: Arc<Semaphore>,
+    /// That of its token, as a URL for a prefix names it.
+    pub(crate) tenant: u64,
     clients: Clients,
     settings: SettingsCache,
 }
@@ -101,8 +103,9 @@ impl Account {
         // config's own label is left out, because every front must know a key's earlier writes.
         config.label = format!("/s3/{}", key.access_key);
         let allowance = Arc::new(Semaphore::new(intake::allowance_of_a_key(config.memory)));
+        let tenant = prefix_url::tenant_of(&config.token);
         let clients = Clients::new(config, budget.clone());
-        Arc::new(Self { key, allowance, clients, settings: SettingsCache::default() })
+        Arc::new(Self { key, allowance, tenant, clients, settings: SettingsCache::default() })
     }
 
     /// This waits for one connection, so a gateway that is down delays nothing.

@@ -78,17 +78,18 @@ pub(crate) fn to_s3(error: Error) -> S3Error {
         ErrorKind::StorageFull => {
             return custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message);
         }
-        ErrorKind::Busy => Code::SlowDown,
-        ErrorKind::Draining
-        | ErrorKind::Unavailable
-        | ErrorKind::Superseded
-        | ErrorKind::SourceChanged
-        | ErrorKind::VersionGone
-        | ErrorKind::TimedOut => Code::ServiceUnavailable,
+        // Neither of the next two says whether a write took effect.
+        _ if error.cause_kind() == ErrorKind::Busy => Code::SlowDown,
+        _ if is_passing(error.cause_kind()) => Code::ServiceUnavailable,
         _ => Code::InternalError,
     };
     if code.status_code().is_some_and(|status| status.is_server_error()) {
         tracing::warn!(%error, "a request failed");
     }
     S3Error::with_message(code, message)
+}
+
+fn is_passing(kind: ErrorKind) -> bool {
+    use ErrorKind::{Draining, SourceChanged, Superseded, TimedOut, Unavailable, VersionGone};
+    matches!(kind, Draining | SourceChanged | Superseded | TimedOut | Unavailable | VersionGone)
 }

@@ -41,7 +41,7 @@ const KEPT_FOR_OTHER_KEYS: usize = 2 * MAX_DOCUMENT_BYTES;
 
 /// The most that is read before a signature is checked. A form has its signature among the fields
 /// that come before its file, and S3 allows those 20 KB.
-const MAX_UNSIGNED_BYTES: usize = 64 << 10;
+const MAX_UNSIGNED_BYTES: usize = 32 << 10;
 
 /// `s3s` refuses a form if a piece of 64 KiB follows one that ends as a boundary might begin.
 const FORM_PIECE_BYTES: usize = 16 << 10;
@@ -188,7 +188,7 @@ impl Intake {
         let too_large = || s3_error!(EntityTooLarge, "A form may not exceed 32 MiB.");
         match signer {
             None if copied >= MAX_UNSIGNED_BYTES => {
-                return Err(s3_error!(AccessDenied, "There is no signature in the first 64 KiB."));
+                return Err(s3_error!(AccessDenied, "There is no signature in the first 32 KiB."));
             }
             Some(account) if copied >= OWN_BYTES && self.set_aside.get().is_none() => {
                 let length = Some(self.length.unwrap_or(MAX_FORM_BYTES));

@@ -14,6 +14,7 @@ use aws_lc_rs::hmac;
 use base64_simd::URL_SAFE_NO_PAD as BASE64;
 use http::{Method, Uri};
 use keelhaul_client::RevokedUrl;
+use keelhaul_node::token::Claims;
 use percent_encoding::{percent_decode_str, utf8_percent_encode};
 use prost::Message;
 use s3s::{S3Error, S3Result, s3_error};
@@ -46,10 +47,15 @@ struct Grant {
     /// How much of the decoded `BUCKET/NAME` is signed.
     #[prost(uint32, tag = "5")]
     scope_bytes: u32,
+    /// A digest of the tenant whose bucket is meant, and in which a revocation is therefore written.
+    /// 0 if its maker did not say.
+    #[prost(fixed64, tag = "6")]
+    tenant: u64,
 }
 
 /// A URL to which any relative name may be added, and with which anyone can then do one of
 /// `methods` to it, until `lifetime` after `start`. `scope` is `BUCKET/`, or `BUCKET/PREFIX/`.
+/// If `key` has a token, the URL works only where the key has one of the same tenant.
 pub fn presign_prefix(
     endpoint: &str,
     key: &AccessKey,
@@ -73,6 +79,7 @@ pub fn presign_prefix(
         expires: expires.as_millis().div_ceil(1000) as u64,
         methods: METHODS.iter().filter(|it| is_granted(it)).map(bit).sum(),
         scope_bytes: scope.len() as u32,
+        tenant: key.token.as_deref().map_or(0, tenant_of),
     };
     let grant = grant.encode_to_vec();
     let signature = hmac::sign(&signing_key(key), &statement(&grant, scope));
@@ -80,12 +87,13 @@ pub fn presign_prefix(
     Ok(format!("{scheme}://{host}{START}{capability}/{}", utf8_percent_encode(scope, IN_PATH)))
 }
 
-/// Which of `keys` made a URL for a prefix, the URL's bucket, and what revokes it there. The bucket
-/// is that of the key's tenant.
+/// What revokes a URL for a prefix that one of `keys` made: a token of its tenant, its bucket, and
+/// the entry for that. The token is `own` if that will do, as it is the likelier to have the right.
 pub fn revocation_of<'a>(
     url: &str,
     keys: &'a [AccessKey],
-) -> Result<(&'a AccessKey, String, RevokedUrl), Error> {
+    own: &'a str,
+) -> Result<(&'a str, String, RevokedUrl), Error> {
     let url = url.parse::<Uri>().ok().and_then(|uri| PrefixUrl::parse(uri.path()).ok());
     let url = url.ok_or_else(|| Error::Config("that is not a URL for a prefix".into()))?;
     let name = url.access_key();
@@ -94,7 +102,14 @@ pub fn revocation_of<'a>(
         Error::Config(format!("the URL is cut short, or its key {name:?} is not among the keys"))
     };
     let revoked = RevokedUrl { id: url.grant.id, expires: url.grant.expires };
-    Ok((key.ok_or_else(unknown)?, url.bucket().to_owned(), revoked))
+    let of_key = key.ok_or_else(unknown)?.token.as_deref().unwrap_or(own);
+    let token = if tenant_of(of_key) == tenant_of(own) { own } else { of_key };
+    if !url.is_for(tenant_of(token)) {
+        return Err(Error::Config(
+            "the URL is another tenant's: use the config that made it".into(),
+        ));
+    }
+    Ok((token, url.bucket().to_owned(), revoked))
 }
 
 /// A request's path that has a capability. Nothing in it is to be trusted before [`Self::verify`].
@@ -138,6 +153,11 @@ impl PrefixUrl {
         format!("/{}", utf8_percent_encode(&self.target, IN_PATH))
     }
 
+    /// Whether it may be used with the rights of a token that has this [`tenant_of`].
+    pub(crate) fn is_for(&self, tenant: u64) -> bool {
+        [0, tenant].contains(&self.grant.tenant)
+    }
+
     fn is_signed_by(&self, key: &AccessKey) -> bool {
         let (grant, signature) = self.capability.split_at(self.capability.len() - SIGNATURE_BYTES);
         self.target.get(..self.grant.scope_bytes as usize).is_some_and(|scope| {
@@ -167,6 +187,11 @@ impl PrefixUrl {
 /// saves objects as files, may take it for `b`.
 pub(crate) fn has_dot_segment(name: &str) -> bool {
     name.split(['/', '\\']).any(|segment| segment == "." || segment == "..")
+}
+
+/// A URL is shown to strangers, so it has a digest in place of its tenant's name.
+pub(crate) fn tenant_of(token: &str) -> u64 {
+    Claims::unverified(token).map_or(0, |claims| keelhaul_model::etag_digest(&claims.tenant))
 }
 
 fn bit(method: &Method) -> u32 {

@@ -23,11 +23,15 @@ const LIST: &str = "SignedHeaders=";
 /// Far more than any operation takes. Each one costs some memory while its request lasts.
 const MAX_PARAMETERS: usize = 100;
 
+/// Enough for a list whose prefix, delimiter and markers are all as long as a name can be.
+const MAX_QUERY_BYTES: usize = 16 << 10;
+
 /// Refuses, before anyone's signature is worked out, a request for which that would cost far more
 /// than its size. The text that is signed has a header's value once for each time that it is listed.
 pub(crate) fn check_cost(headers: &HeaderMap, uri: &Uri) -> S3Result<()> {
-    if parameters(uri).nth(MAX_PARAMETERS).is_some() {
-        return Err(s3_error!(InvalidArgument, "A query may have {MAX_PARAMETERS} parameters."));
+    let is_long = uri.query().is_some_and(|query| query.len() > MAX_QUERY_BYTES);
+    if is_long || parameters(uri).nth(MAX_PARAMETERS).is_some() {
+        return Err(s3_error!(InvalidArgument, "A query may have 100 parameters, and 16 KiB."));
     }
     let in_header = authorization(headers)?.and_then(signed_headers).map(str::to_owned);
     let in_query = parameters(uri).filter(|it| it.0 == "x-amz-signedheaders").map(|it| it.1);

@@ -5,7 +5,6 @@ use std::time::SystemTime;
 use anyhow::{Context, bail};
 use keelhaul_client::Client;
 use keelhaul_model::units::Time;
-use keelhaul_node::token::Claims;
 use keelhaul_s3::{presign, presign_prefix, revocation_of};
 
 use super::s3::Keys;
@@ -55,7 +54,12 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let validity = (SystemTime::now(), args.expires.0);
     Ok(output::line(if args.prefix {
         path.extend((!path.ends_with('/')).then_some('/'));
-        presign_prefix(&args.endpoint, key, (&methods, &path), validity)?
+        // The URL names its tenant, so that it works only where its revocation would be seen.
+        let mut key = key.clone();
+        if key.token.is_none() {
+            key.token = Some(args.cluster.config()?.token);
+        }
+        presign_prefix(&args.endpoint, &key, (&methods, &path), validity)?
     } else {
         url.expect_object()?;
         let [method] = &methods[..] else { bail!("only a URL for a prefix has several methods") };
@@ -66,15 +70,12 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
 /// A front looks for a revocation in the bucket of the tenant whose token the URL's key has.
 async fn revoke(url: &str, args: &Args) -> anyhow::Result<()> {
     let (keys, mut config) = (args.keys.load(&args.cluster)?, args.cluster.config()?);
-    let (key, bucket, revoked) = revocation_of(url, &keys)?;
-    let tenant = |token: &str| Claims::unverified(token).map(|claims| claims.tenant);
-    // Where the config's token will do, it is the likelier to have the right.
-    let client = match key.token.as_ref().filter(|it| tenant(it) != tenant(&config.token)) {
-        Some(token) => {
-            (config.token, config.token_file) = (token.clone(), None);
-            Client::new(config)?
-        }
-        None => args.cluster.connect()?,
+    let (token, bucket, revoked) = revocation_of(url, &keys, &config.token)?;
+    let client = if token == config.token {
+        args.cluster.connect()?
+    } else {
+        (config.token, config.token_file) = (token.to_owned(), None);
+        Client::new(config)?
     };
     Ok(client.revoke_url(&bucket, revoked).await?)
 }
