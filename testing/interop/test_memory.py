@@ -10,7 +10,7 @@ import unittest
 import zlib
 from datetime import UTC, datetime
 
-from .harness import MIB, RawCase, fetch, noise
+from .harness import MIB, RawCase, fetch, key_entry, noise
 
 AS_FORM = "Content-Type: multipart/form-data; boundary=edge\r\n"
 FIELD = '--edge\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
@@ -121,6 +121,20 @@ class Clients(RawCase):
         self.assert_holds("a", b"old")
         self.assertEqual(fetch("PUT", url, framed, headers)[0], 200)
         self.assert_holds("a", body)
+
+    def test_p5_one_key_cannot_take_all_the_memory_for_documents(self):
+        keys = self.folder / "keys.toml"
+        keys.write_text("".join(key_entry(name, "--grant=all:*") for name in ["rude", "other"]))
+        self.use_front("--memory=32MiB", "--keys", keys)
+        request = self.sign("POST", "?delete")
+        head = lines(dict(request.headers) | {"Content-Length": 4 * MIB, "Expect": "100-continue"})
+        # A document is asked for once it has its memory. These have all that their key may.
+        for _ in range(8):
+            self.assertEqual(self.start(request.url, "POST", head).recv(12), b"HTTP/1.1 100")
+        for _ in range(40):
+            self.start(request.url, "POST", head)
+        doomed = {"Objects": [{"Key": f"{number:01000}"} for number in range(200)]}
+        self.front.client(("other", "secret")).delete_objects(Bucket=self.bucket, Delete=doomed)
 
     @unittest.skipIf(resource.getrlimit(resource.RLIMIT_NOFILE)[1] < 3000, "too few open files")
     def test_p5_puts_that_stall_inside_a_block_keep_no_page(self):
