@@ -14,6 +14,8 @@ the same server, starts no such jobs.
 waits behind the scrapes`. The script that first showed it, `abandoned-scrapes-fill-memory.py`, now
 exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The metrics ports of a gateway and of an S3 front were flooded with
+hang-ups, with 500 requests at a time that were never read, and with half-sent heads. Neither grew
+by more than 7 MiB, and `/healthz` answered. The script is right on the release program.
 
 **Cost.** None: scrapes already ran one at a time.

@@ -18,7 +18,11 @@ that is repeated after the upload has ended has it.
 501)`. The script that first showed it, `condition-on-multipart-upload-ignored.py`, now exits with
 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The condition's suffix was cut from the upload's id and swapped for
+another, the completion gave another condition, and a put came in between. None overwrote, and each
+repeat got the same answer. Some fifty other conditions and ranges on [every kind of
+write](inherited-behaviour.md), most of which had been ignored, are now refused. The script is right
+on the release program.
 
 **Cost.** Such an upload's id is longer, and its condition fails only at the completion. A client
 that sent a header which was ignored now gets `501`.

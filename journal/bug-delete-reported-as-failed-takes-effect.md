@@ -17,7 +17,10 @@ way.
 waiting for an answer", and yet the object is gone`. Both seeds pass, and `make test` replays them. The
 script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** From Python, a delete, a copy, the making and the deleting of a bucket, and
+two small puts were each left behind a full socket until they timed out. The first four were
+unknown, and the puts, which failed for certain, never took effect. The Go side was only read. The
+script is right on the release program.
 
 **Cost.** A write other than a put that gives up with its OPEN still queued is now unknown, even if the
 connection then dies and nothing is sent.

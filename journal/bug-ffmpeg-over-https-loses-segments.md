@@ -15,6 +15,9 @@ writes 20 streams. Without the fix: `104 files of 120`. That depends on a race, 
 itself: `True is not false`. The script that first showed it, `ffmpeg-over-https-loses-segments.py`,
 now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Over HTTPS, with the machine's load above 100, ffmpeg 5.1 wrote six streams
+each with a persistent connection, with fMP4, with `delete_segments` and as DASH. No segment was
+missing, different or left over. Links with delay were not tried. The script is right on the release
+program.
 
 **Cost.** No session of TLS 1.3 is resumed, so each connection has a full handshake.

@@ -13,6 +13,8 @@ body but a form's before that, the request is refused.
 `testing/interop/test_memory.py`. Without the fix: `b'HTTP/1.1 100' != b'HTTP/1.1 400'`. The script
 that first showed it, `forged-signature-takes-shared-memory.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script is right on the release program. All of `s3s`'s ways to check a
+signature were read, and in none but the one that is now refused does it read on between asking for
+the secret and comparing.
 
 **Cost.** None.

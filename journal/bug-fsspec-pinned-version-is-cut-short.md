@@ -11,6 +11,8 @@ the same mistake.
 **Test.** `test_p4_g_a_version_has_its_own_size` printed `assert (b'012', 2) == (b'0123456789', 1)`. The
 script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An old version was read with each of seven kinds of cache and a false
+`size`, after pickling, and when it was empty. All gave its own bytes, and a version that never
+existed was an error. The script is right on the release program.
 
 **Cost.** Unpickling an open file makes one more request.

@@ -10,6 +10,8 @@ different versions.
 **Test.** `p4_e_all_the_ranges_of_one_call_are_of_one_version` printed `left: [1, 1, 1, 1, 1, 1, 1, 1,
 1, 1, 2, 2]`. The patch's test passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only read. Every range but the first waits for the first one's head and
+names its version, and a failed first get leaves the choice to the next. The crate's `BufReader`
+still makes unrelated gets, which [no store can pin](inherited-behaviour.md).
 
 **Cost.** A call with several distant ranges takes one more round trip.

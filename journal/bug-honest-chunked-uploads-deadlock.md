@@ -16,7 +16,10 @@ access key cannot take all of that memory.
 `test_p2_c_signed_chunks_are_saved_only_if_every_signature_is_right` guards the new decoder. The
 script that first showed it, `honest-chunked-uploads-deadlock.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The new decoder was given signed bodies, with and without a trailer, cut at
+each byte and with a bit flipped in each byte: about 1,300 in all. It accepted only changes of white
+space around the trailers, and saved no wrong byte. Bodies of twelve sizes around the blocks' edges,
+in odd pieces, came back right. The script is right on the release program.
 
 **Cost.** A decoder of our own. The least allowance is 40 MiB and not 32. A large form has its
 memory from the start, so fewer slow ones run at once.

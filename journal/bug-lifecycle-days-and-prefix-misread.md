@@ -17,7 +17,10 @@ Without the fix: `200 != 400`. For other documents, `test_nothing_in_a_document_
 `200 not found in (400, 403, 501)`. The script that first showed it,
 `lifecycle-days-and-prefix-misread.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Fourteen rules had a prefix outside its place, in an attribute or in an
+entity, or days with a comment, an entity, a space or an exponent in them. All were refused, as were
+misspelt parts, deletes and tags. A sound rule with a byte order mark, CR LF and `&amp;` is
+accepted. The script is right on the release program.
 
 **Cost.** XML that S3 might one day extend is refused until the table knows it. A stored policy that
 has an unknown field now allows nothing. Rules that were misread earlier stay as they were stored.

@@ -12,6 +12,9 @@ has been copied.
 **Test.** `no_two_sources_land_on_one_file_through_a_link` printed `mv -j1 kh://farm/take
 kh://farm/latest out: exit status: 0`. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Two objects were moved into a folder where one name was a symbolic or a
+hard link to the other, with and without `-r`, and with DEST spelt three ways. Symbolic links were
+refused, hard links were replaced apart, and no bytes were lost. The script is right on the release
+program.
 
 **Cost.** `cp` and `mv` write through a link only when they have one source.

@@ -11,6 +11,8 @@ which a script may take for harmless.
 **Test.** `a_move_keeps_a_source_that_was_replaced_meanwhile` had expected 4, and now expects 1. It
 printed `left: Some(4)`. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A file was edited during its upload, once with a new link as well, so that
+only the last check could see it. Both moves exited with 1 and kept the file. The guide now names
+another code than it did, but one that holds on every path.
 
 **Cost.** A script that looked for 4 here must look for 1.

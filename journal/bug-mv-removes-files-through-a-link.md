@@ -10,6 +10,8 @@
 **Test.** `a_move_leaves_a_source_that_is_a_link_to_a_folder` printed ``assertion `left == right`
 failed: link``. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The link was given as `link`, `link/`, `link//`, `link/./` and `./link/.`,
+alone and beside a real folder. The files and the empty folder behind it always stayed. The script
+is right on the release program.
 
 **Cost.** None.

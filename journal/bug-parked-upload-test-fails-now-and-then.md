@@ -14,6 +14,7 @@ and turns the allocator's caches off, which raises the figure a little.
 
 **Test.** The same one. Before, it printed `it takes 4124, and is charged 4096`. Six runs on a busy machine now gave 3,852 to 3,886.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Four more runs, with the machine's load above 100, gave 3,827 to 3,872
+bytes. The limit, and what is measured, are as they were.
 
 **Cost.** One small allocation when a stream ends. The test takes about ten seconds longer.

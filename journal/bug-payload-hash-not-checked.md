@@ -14,6 +14,8 @@ gives. One that it could not check is refused.
 `testing/interop/test_refusals.py`. Without the fix: `200 != 400`. The script that first showed it,
 `payload-hash-not-checked.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Wrong, empty, repeated and unknown digests were sent in headers, in the
+query, in trailers and in forms, on puts, copies and completions. None was saved. The script is
+right on the release program.
 
 **Cost.** A hash that was ignored is now computed.

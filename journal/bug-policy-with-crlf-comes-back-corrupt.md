@@ -10,6 +10,7 @@
 fix, the policy began `{&#13;`. The script that first showed it,
 `policy-with-crlf-comes-back-corrupt.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only the script was run, which is right on the release program. Lifecycle
+XML with CR LF is still accepted.
 
 **Cost.** None.

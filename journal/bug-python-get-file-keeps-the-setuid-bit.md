@@ -10,6 +10,7 @@ that mode.
 **Test.** `test_a_download_does_not_keep_the_setuid_bit` printed `assert (36328 & 4095) == 488`. The
 script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A download through fsspec's `get`, by way of a link to a file of mode 7755,
+left mode 755. The script is right on the release program.
 
 **Cost.** None.

@@ -16,6 +16,8 @@ Without the fix: `a has other bytes`. And
 multi-delete's race has no test. The script that first showed it, `refused-request-takes-effect.py`,
 now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Forms with a relative `redirect`, with a control character in their
+redirect, and with each kind of field that is refused all left the old object. The bucket's and the
+multi-delete's fixes were only read, beyond the script, which is right on the release program.
 
 **Cost.** Making a public bucket takes two more reads.

@@ -10,6 +10,8 @@ whether or not they are listed, and compares their bytes. That includes the chec
 **Test.** `a_lost_record_is_caught` printed `7 saved objects are gone`, with no violation. It deletes them a step later than the first
 patch did, when there is sure to be one, and now wants the violation to be `NoLoss`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only read. An object is noted as soon as its write is confirmed and before
+it is read back, and the check goes through the union of the notes and the list, so a lost record
+and wrong bytes both show.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ process 65,530.
 
 **Test.** `threads_that_have_ended_leave_next_to_no_mappings` printed `48 mappings, and then 6048`. The seed now passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only read. The stacks without guard pages belong to threads that only
+sleep.
 
 **Cost.** None. What a killed node had allocated is still never freed, so that seed takes 5 GB.

@@ -15,7 +15,10 @@ time would have left it to a source that drips.
 `testing/interop/test_memory.py`. Without the fix: `ServiceUnavailable ... timed out: waiting for
 memory`. The script that first showed it, `stalled-puts-stop-the-front.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A front of 32 MiB had up to 2,200 puts stalled after 17,000, 40,000 or
+270,000 bytes, or inside a body of unknown length. Beside each kind, a put and a get of 500 KB took
+under a second. Bodies that end on and around a block's edge came back right. The script is right on
+the release program.
 
 **Cost.** A read that ends inside a block copies that part twice more, and that includes the last
 block of every put. An upload has up to 16 KiB outside the budget, which is within what a stalled

@@ -18,7 +18,10 @@ has been rotated since it was written: then remove its first pair by hand.
 rotation, which was this bug. It now requires that pair to be refused, and the new one to work. The
 script that first showed it, `stolen-token-outlives-revocation-through-s3.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The token key was rotated with no revocation, and then the new token
+revoked with no rotation. Each time, signed requests and a URL for a prefix got 403, and after the
+revocation so did a put that had been held open, and all of them after a restart. The script is
+right on the release program.
 
 **Cost.** Applications that use the first pair need the new one after a rotation, which also drops
 any comments from `keys.toml`. If a front's folder is stolen, revoking that pair's token revokes the

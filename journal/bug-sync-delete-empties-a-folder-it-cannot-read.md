@@ -12,7 +12,9 @@ deleted lies under such an entry, the command makes its copies, deletes nothing,
 **Test.** `sync_deletes_nothing_under_a_link_that_it_could_not_follow` printed `sync in kh://farm
 --delete --include *.ts: exit status: 0`. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The link was made to lead to itself, through a plain file, through another
+dead link and to nothing, with objects two levels below it and with `--size-only`. Each time the
+command deleted nothing and exited with 1. The script is right on the release program.
 
 **Cost.** A link whose folder has gone for good must be removed, or its names excluded, before
 `--delete` acts again.

@@ -17,6 +17,8 @@ The one panic that is allowed is raft-engine's, which is how it reports a failed
 **Test.** `the_harness_fails_a_test_in_which_a_node_has_panicked` printed `a gateway panicked, and the test passed`, and the tests
 beside it do the same for an abort and for an error. By hand, `KEELHAUL_DEFECT=panics` now fails the Go, Python and S3 suites.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The four tests of the harness were run again, and pass. By reading, two
+things still pass unseen: any panic inside raft-engine, and a node that the kernel kills for lack of
+memory, which looks like a test's own kill.
 
 **Cost.** None in the product. The check found no panic or crash in the suites as they were.

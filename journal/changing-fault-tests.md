@@ -39,3 +39,6 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The tests of parked streams](bug-parked-upload-test-fails-now-and-then.md) measure more streams, with the allocator's caches off | The limit and the measure are the same. With less noise, a stream that is over the limit can no longer pass by luck. The caches hid part of the cost, so the mean is higher without them. |
 | [The checker's reference](bug-checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |
 | [Harnesses fail on a panic or a crash](bug-tests-pass-though-a-node-panics.md). Three tests say that their node is to stop, and five start their front through the lab | These only add checks. No assertion or limit changed. |
+| [Tests that expected a definite failure](bug-resend-of-a-saved-write-is-called-a-failure.md) under a chosen key use a key that is known to be new, or none | They were wrong: a chosen key may have been sent before. Faults, limits and expected errors are the same. The Go test that keeps its key now also checks that no object exists. |
+| [A move whose source was replaced](bug-mv-of-a-changing-file-exits-with-1.md) is expected to exit with 1, not 4 | It still wants one exact code, and that the newer source stays. |
+| [The pair of S3 keys from before a rotation](bug-stolen-token-outlives-revocation-through-s3.md) must be refused | The old test required the bug. Its other checks now run with the new pair. |
