@@ -483,9 +483,11 @@ class Judge:
                         write.first,
                     )
                 if write.op == "copy" and write.source == name and write.code:
+                    # Nobody was told the bytes of a copy that was never settled, but only its size.
+                    is_blind = before.version and before.content is None
                     self.check(
                         [58],
-                        state.content == before.content,
+                        state.size == before.size if is_blind else state.content == before.content,
                         "a copy onto itself undid a write",
                         write.first,
                     )
