@@ -14,7 +14,9 @@ places left.
 `p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others`. OLD4 The script now
 exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, and the rest was only read. A
+gateway abandons a chunk only when it drops it, so no honest append is refused but a late third
+copy, which repair makes. The count for each tenant is kept on every path out of the table.
 
 **Cost.** Up to 4 MiB of memory for the abandons, and a count to update when a chunk is opened or
 closed.

@@ -14,7 +14,11 @@ command fails.
 ``called `Result::unwrap_err()` on an `Ok` value``, since the command succeeded. The script now
 exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. Three storage nodes and a shard
+were then deleted from the topology, and `cluster add storage` was killed after five delays from 20
+ms to 2.5 s, with every node killed too (`power_cuts.delete_and_add` in the audit's search). Each
+time `cluster apply` finished the change, and every object read back once the old folders were
+wiped.
 
 **Cost.** The folders of a shard that was removed by editing the topology must be moved away by hand
 before one of that number is added.

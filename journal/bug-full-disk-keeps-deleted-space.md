@@ -14,7 +14,10 @@ holes are punched in 32 further segments each time.
 `p1_e_deleting_makes_room_although_another_program_has_taken_the_reserve` both printed ``called
 `Result::unwrap()` on an `Err` value: Full``. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. A single server on a file system
+of 130 MB was then filled with objects of 900 bytes to 30 KB six times, and had a random quarter of
+them deleted. In three rounds another file took every free block, and in each the server was killed
+twice while it reclaimed. Every object read back, and a put of 1 MiB succeeded each time.
 
 **Cost.** A nearly full disk may copy up to a hundred bytes to free one. With no reserve at all,
 only whole pages of garbage can be freed.

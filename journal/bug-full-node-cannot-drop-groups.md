@@ -12,7 +12,9 @@ twice, and the halves are written and synced in turn, so one is always whole.
 **Test.** `p1_e_a_disk_with_no_free_block_drops_a_group_and_keeps_its_epoch` printed ``called
 `Result::unwrap()` on an `Err` value: Full``. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, and the order of the two writes
+was read. A single server with no free block recorded damage in its superblock, was killed, and
+started with that record. A power cut between the two halves was not tried.
 
 **Cost.** None. It does not help on a file system that copies on write, or at the moment when the
 superblock outgrows its pages.

@@ -10,6 +10,8 @@ being refused.
 **Test.** `p1_e_garbage_goes_before_the_disk_is_full` printed `after 5 overwrites, left: Full,
 right: Good`. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. The rounds of filling, deleting
+and killing in [the other attempt](bug-full-disk-keeps-deleted-space.md) ran on this code too, and
+lost nothing. The cost of the extra copying was not measured.
 
 **Cost.** Disks that are more than about three quarters full reclaim sooner, and so copy more.

@@ -12,7 +12,9 @@ well, and that lasts for two seconds, the report has a problem.
 **Test.** `p1_h_two_followers_that_cannot_reach_each_other_are_reported`, which without the fix
 printed "gave up waiting until member N has the flaw". The script says "the status is not healthy".
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. A link was then cut in one
+direction only, so that one follower could not dial the other, and the report named both. Members
+whose syncs took up to 340 ms were not wrongly called unreachable.
 
 **Cost.** One more probe of each member for a report, which takes two seconds longer while there is
 such a flaw.

@@ -14,6 +14,9 @@ start. No file is harmed, and a restart mends it.
 **Test.** `p1_a_no_call_of_a_start_costs_a_write_by_failing::thread`, which without the fix printed
 "sound files count as damaged". The script says "the members tried again, and serve".
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. The audit's search failed the
+first, the last and a middle start of each kind of thread, and no file counted as damaged. A thread
+that the runtime or RocksDB cannot start still ends the process at the first failure, and a restart
+then found every object.
 
 **Cost.** None.

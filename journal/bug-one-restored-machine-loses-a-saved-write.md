@@ -13,7 +13,10 @@ three, at the price of five.
 **Test.** `p1_h_a_domain_may_have_only_one_member_of_a_shard_if_there_are_three`. It replaces a test
 which asserted that `a a b b c` passes, and passed. The script accepts the refusal.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, by the refusal, and the rest was
+only read. The changed test refuses all that the old one did. The check goes by failure domains, so
+an operator who gives two members on one machine different domains gets round it. A shard that
+already has two such pairs must have both mended in one topology.
 
 **Cost.** A shard of five needs five domains. A cluster that has one in fewer is reported, and takes
 no new topology until that is mended.

@@ -18,7 +18,10 @@ start now makes three attempts, and only the last may write anything off.
 `p1_b_of_a_damaged_copy_and_its_replacement_only_the_good_one_is_ever_found_again` and
 `p1_b_one_error_during_a_start_costs_nothing` guard the rest. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. Four nodes then had some 1,600
+chunks damaged, one node at a time and beside overwrites, and each was killed three times while it
+was being repaired. No object was lost, no write failed, and nothing hung. Failing each call of a
+single server's start in turn lost nothing either.
 
 **Cost.** Replacing a damaged copy takes two syncs that no other replacement shares, where it took
 one. A disk with a bad sector is scanned three times at each start.

@@ -11,7 +11,10 @@ and at a clean stop. A start reads each of them, and marks those that still fail
 **Test.** `p1_h_a_known_loss_outlasts_a_restart_of_the_storage_nodes` failed at its last assertion,
 with an empty `lost_objects`. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. A single server was then killed
+with SIGKILL after it had found damage to a small object, to a large one, and on a disk with no free
+block, and stayed unhealthy each time. With 400 damaged objects on such a disk the list could not
+grow, so the restart remembered only 142 as lost, but the report was still unhealthy.
 
 **Cost.** A start reads the chunks that were damaged. The superblock has a new field, and old
 folders open as before.

@@ -10,6 +10,8 @@ however long it ran.
 **Test.** `p4_f_the_scrubber_gets_round_every_group_however_fast_new_chunks_come`, which is the test
 that showed the bug, printed `writes are the faster, left: 1, right: 2`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** It was read, and its test is the patch that showed the bug. With real
+nodes, a fast scrubber found damage beside steady overwrites and restarts. Writes that outrun the
+scrubber were not tried on a whole cluster.
 
 **Cost.** None.

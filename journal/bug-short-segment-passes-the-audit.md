@@ -11,6 +11,9 @@ places with the file's size.
 **Test.** `p1_h_chunks_beyond_the_end_of_a_segment_that_was_cut_short_do_not_count_as_copies`
 printed `left: (3, 0), right: (2, 1)`. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. The `.small` files of each
+stopped node were then cut in turn by one byte, by half, to 100 bytes and to nothing, and its
+`.large` and `.heap` files likewise, with the scrubber off and only a healthy report in between.
+Every object read back.
 
 **Cost.** None.
