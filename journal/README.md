@@ -310,6 +310,12 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [A repeated S3 write got another answer than the first](bug-s3-repeat-gets-another-answer.md)
 - [After a large put was damaged, its retry with the same key was refused](bug-retry-after-bad-digest-refused.md)
 
+- [Uploads that ended during a pause of the catalog deadlocked their gateway](bug-uploads-deadlock-on-working-memory.md)
+- [Overtaken uploads froze a gateway for all tenants](bug-overtaken-uploads-freeze-a-gateway.md)
+- [Small downloads kept their pages with no credit](bug-small-downloads-keep-pages-without-credit.md)
+- [A full gateway ended uploads that were under way](bug-full-gateway-ends-long-uploads.md)
+- [Links that were dialled late took the pages of admitted streams](bug-links-take-the-pages-of-admitted-streams.md)
+- [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
 ### In the clients and commands
 
 - [A delete that was reported as a definite failure took effect later](bug-delete-reported-as-failed-takes-effect.md)

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::coded::StripePool;
 use crate::hedge::Hedging;
 use crate::link::{Linker, mux_config};
-use crate::link_limit::LinkLimit;
+use crate::link_limit::{LinkLimit, most_links};
 use crate::metrics::Metrics;
 use crate::node::recent_latency;
 use crate::scope::RequestScope;
@@ -54,6 +54,12 @@ pub struct Config {
     pub max_chunk_age: Duration,
     /// A link that has not been used for this long is closed.
     pub link_idle: Duration,
+    /// How many links may be open at once, until [`StorageClient::allow_links`] allows more. By
+    /// default, [as many as half of the budget holds](most_links).
+    pub links: Option<usize>,
+    /// The memory in which manifests are written, if that is not the process's budget. An upload
+    /// waits for it while it holds other memory, so clients must not be able to fill it.
+    pub manifest_memory: Option<Budget>,
 }
 
 impl Default for Config {
@@ -62,6 +68,8 @@ impl Default for Config {
             replica_lag: Duration::from_millis(500),
             max_chunk_age: Duration::from_secs(60),
             link_idle: Duration::from_secs(60),
+            links: None,
+            manifest_memory: None,
         }
     }
 }
@@ -97,7 +105,8 @@ impl StorageClient {
         maps: watch::Receiver<Arc<ClusterMap>>,
         config: Config,
     ) -> Self {
-        let (link_limit, stripes) = (LinkLimit::new(&budget), StripePool::new(&budget));
+        let link_limit = LinkLimit::new(config.links.unwrap_or_else(|| most_links(&budget)));
+        let stripes = StripePool::new(&budget);
         let dialer = Dialer { tls, budget, config: mux_config() };
         let linker = Arc::new(Linker { dialer, link_limit, close_after: config.link_idle });
         let topology = Topology::new(maps.borrow().clone(), None, &linker);
@@ -122,6 +131,11 @@ impl StorageClient {
     #[must_use]
     pub fn for_request(&self, context: RequestContext, waits: Waits) -> Self {
         Self { shared: self.shared.clone(), scope: RequestScope { context, waits } }
+    }
+
+    /// Lets so many links be open at once, if that is more than before. Any others take turns.
+    pub fn allow_links(&self, links: usize) {
+        self.shared.linker.link_limit.raise_to(links);
     }
 
     /// Opens a stream to the storage node with this id.

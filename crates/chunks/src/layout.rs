@@ -16,32 +16,39 @@ use keelhaul_mux::Account;
 use prost::Message;
 
 use crate::chunk::{Destination, OpenChunk};
-use crate::client::StorageClient;
+use crate::client::{Shared, StorageClient};
 
 /// An extent takes under 100 bytes, so a manifest always fits in one block.
-pub(crate) const MAX_EXTENTS: usize = 64;
+pub const MAX_EXTENTS: usize = 64;
 
-/// Manifests are charged to no tenant: a stream's own pages may all be waiting on one.
-const MANIFEST_ACCOUNT: &str = "";
+/// A layout can be kept to this many extents however long its object grows, by more and deeper
+/// manifests: ten levels for 8 GB.
+pub const FEWEST_EXTENTS: usize = 3;
 
-/// Adds a sealed chunk to the end of `layout`, and writes a manifest if that makes it too long.
-pub(crate) async fn push(
+/// Adds a sealed chunk to the end of `layout`. It may then need to be [folded](fold).
+pub(crate) fn push(layout: &mut Layout, chunk: Chunk) {
+    layout.extents.push(Extent { chunk: Some(chunk), depth: 0, span: 0 });
+}
+
+/// Writes manifests until `layout` has at most so many extents.
+pub(crate) async fn fold(
     layout: &mut Layout,
-    chunk: Chunk,
+    most: usize,
     destination: &Arc<Destination>,
 ) -> Result<(), Error> {
-    layout.extents.push(Extent { chunk: Some(chunk), depth: 0, span: 0 });
-    if let Some(run) = run_to_fold(&layout.extents) {
+    while let Some(run) = run_to_fold(&layout.extents, most) {
         let manifest = Box::pin(write_manifest(&layout.extents[run.clone()], destination)).await?;
         layout.extents.splice(run, [manifest]);
     }
+    // It is kept while the upload waits for its client.
+    layout.extents.shrink_to_fit();
     Ok(())
 }
 
-/// The longest run of equally deep extents, if there are too many. Folding that one keeps the
-/// tree wide and shallow.
-fn run_to_fold(extents: &[Extent]) -> Option<Range<usize>> {
-    if extents.len() <= MAX_EXTENTS {
+/// The longest run of equally deep extents, if there are too many; or else the last two, which are
+/// the least deep. Folding those keeps the tree wide and shallow.
+fn run_to_fold(extents: &[Extent], most: usize) -> Option<Range<usize>> {
+    if extents.len() <= most.clamp(FEWEST_EXTENTS, MAX_EXTENTS) {
         return None;
     }
     let mut end = 0;
@@ -49,7 +56,8 @@ fn run_to_fold(extents: &[Extent]) -> Option<Range<usize>> {
         end += run.len();
         end - run.len()..end
     });
-    let run = runs.max_by_key(Range::len).filter(|run| run.len() > 1).unwrap_or(0..MAX_EXTENTS);
+    let last_two = extents.len() - 2..extents.len();
+    let run = runs.max_by_key(Range::len).filter(|run| run.len() > 1).unwrap_or(last_two);
     Some(run.start..run.end.min(run.start + MAX_EXTENTS))
 }
 
@@ -64,7 +72,10 @@ pub(crate) async fn write_manifest(
     destination: &Arc<Destination>,
 ) -> Result<Extent, Error> {
     let bytes = Layout { extents: extents.to_vec(), ..Layout::default() }.encode_to_vec();
-    let account = destination.storage.shared.linker.dialer.budget.account(MANIFEST_ACCOUNT).child();
+    // It is charged to no tenant: a stream's own pages may all be waiting on it.
+    let Shared { config, linker, .. } = &*destination.storage.shared;
+    let budget = config.manifest_memory.as_ref().unwrap_or(&linker.dialer.budget);
+    let account = budget.account("").child();
     // It must survive whatever its chunks do.
     let scheme = if has_coded(extents) {
         destination.storage.topology().map.scheme()
@@ -227,7 +238,7 @@ mod tests {
         let mut manifests: Vec<Vec<Extent>> = Vec::new();
         for _ in 0..MAX_OBJECT_BYTES / u64::from(MAX_CHUNK_BYTES) {
             extents.push(data(MAX_CHUNK_BYTES));
-            if let Some(run) = run_to_fold(&extents) {
+            if let Some(run) = run_to_fold(&extents, MAX_EXTENTS) {
                 let chunk = Chunk { origin: manifests.len() as u64, ..Chunk::default() };
                 let manifest = folded(&extents[run.clone()], chunk);
                 manifests.push(extents.splice(run, [manifest]).collect());
@@ -245,6 +256,22 @@ mod tests {
             assert_eq!(start, offset - offset % u64::from(MAX_CHUNK_BYTES));
         }
         assert_eq!(find(&extents, 0, MAX_OBJECT_BYTES), None);
+    }
+
+    #[test]
+    fn p5_g_a_layout_that_is_kept_to_the_fewest_extents_stays_shallow() {
+        for (bytes, deepest) in [(8 << 30, 10), (MAX_OBJECT_BYTES, 60)] {
+            let mut extents = Vec::new();
+            for _ in 0..bytes / u64::from(MAX_CHUNK_BYTES) {
+                extents.push(data(MAX_CHUNK_BYTES));
+                while let Some(run) = run_to_fold(&extents, FEWEST_EXTENTS) {
+                    let manifest = folded(&extents[run.clone()], Chunk::default());
+                    extents.splice(run, [manifest]);
+                }
+            }
+            assert_eq!(extents.iter().map(span).sum::<u64>(), bytes);
+            assert!(extents.iter().all(|extent| extent.depth <= deepest), "{extents:?}");
+        }
     }
 
     #[test]

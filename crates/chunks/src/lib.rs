@@ -32,6 +32,8 @@ pub use chunk::Upload;
 pub use client::{Config, StorageClient};
 pub use coded::{Recovery, Rows};
 pub use joiner::Joiner;
+pub use layout::{FEWEST_EXTENTS, MAX_EXTENTS};
+pub use link_limit::most_links;
 pub use reader::Reader;
 pub use waits::Waits;
 pub use writer::{Saved, Writer};

@@ -14,7 +14,7 @@ use keelhaul_mux::{Account, Block};
 use crate::chunk::{Destination, OpenChunk, Upload};
 use crate::client::{StorageClient, for_client};
 use crate::coded::{Batch, Stripe, Striper};
-use crate::layout;
+use crate::layout::{self, MAX_EXTENTS};
 
 /// A prefix of a body that is durable.
 #[derive(Clone, Debug, Default)]
@@ -40,6 +40,8 @@ pub struct Writer {
     open: Option<OpenChunk>,
     sealing: Option<BoxFuture<'static, Result<Saved, Error>>>,
     coding: Option<Box<Coding>>,
+    /// The most extents that `saved` may have.
+    most_extents: u8,
 }
 
 /// What stands between the body and its chunks, if some of them may be coded.
@@ -54,7 +56,28 @@ impl Writer {
     pub fn new(storage: &StorageClient, upload: Upload, saved: Saved) -> Self {
         let destination = Arc::new(Destination::new(storage.clone(), upload));
         let (size, sum) = (saved.sum.size, saved.sum);
-        Self { destination, size, sum, saved, open: None, sealing: None, coding: None }
+        let most_extents = MAX_EXTENTS as u8;
+        Self {
+            destination,
+            size,
+            sum,
+            saved,
+            open: None,
+            sealing: None,
+            coding: None,
+            most_extents,
+        }
+    }
+
+    /// Keeps the layout to `most` extents from the next chunk on, by folding it into manifests
+    /// sooner. So a body of any length can be written in the memory that its owner has.
+    pub fn limit_extents(&mut self, most: usize) {
+        self.most_extents = most.min(MAX_EXTENTS) as u8;
+    }
+
+    /// Folds the layout that it was resumed with to `most` extents. Call it before any write.
+    pub async fn fold_to(&mut self, most: usize) -> Result<(), Error> {
+        layout::fold(&mut self.saved.layout, most, &self.destination).await.map_err(for_client)
     }
 
     /// Has blocks that come fast enough erasure-coded, if the cluster can do that. The memory for it
@@ -165,7 +188,8 @@ impl Writer {
         if let Some(chunk) = last {
             let end = chunk.origin + u64::from(chunk.size);
             assert_eq!(end, expected.size, "the last chunk does not end where the body does");
-            layout::push(&mut layout, chunk, &self.destination).await.map_err(for_client)?;
+            layout::push(&mut layout, chunk);
+            layout::fold(&mut layout, MAX_EXTENTS, &self.destination).await.map_err(for_client)?;
         }
         Ok(layout)
     }
@@ -276,7 +300,8 @@ impl Writer {
             && let Some(open) = self.open.take_if(|open| open.is_due())
         {
             let saved = Saved { sum: self.sum, layout: self.saved.layout.clone() };
-            self.sealing = Some(Box::pin(save(open.seal(), saved, self.destination.clone())));
+            let (most, destination) = (self.most_extents.into(), self.destination.clone());
+            self.sealing = Some(Box::pin(save(open.seal(), saved, most, destination)));
             progressed = true;
         }
         Ok(progressed)
@@ -287,12 +312,14 @@ impl Writer {
 async fn save(
     seal: impl Future<Output = Result<Chunk, Error>>,
     mut saved: Saved,
+    most_extents: usize,
     destination: Arc<Destination>,
 ) -> Result<Saved, Error> {
     let chunk = seal.await?;
     let end = chunk.origin + u64::from(chunk.size);
     assert_eq!(end, saved.sum.size, "a checkpoint would vouch for bytes that are in no chunk");
-    layout::push(&mut saved.layout, chunk, &destination).await?;
+    layout::push(&mut saved.layout, chunk);
+    layout::fold(&mut saved.layout, most_extents, &destination).await?;
     Ok(saved)
 }
 

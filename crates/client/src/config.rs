@@ -61,6 +61,10 @@ pub struct Config {
     /// Which code encrypts and decrypts TLS records.
     #[serde(default)]
     pub tls_records: RecordLayer,
+    /// Whether the client makes only an operator's requests. Gateways then serve it from memory that
+    /// no tenant can fill, and refuse its other requests. It cannot be set in a file.
+    #[serde(skip)]
+    pub for_operator: bool,
 }
 
 impl Config {
@@ -77,6 +81,7 @@ impl Config {
             timeout: default_timeout(),
             discover: default_discover(),
             tls_records: RecordLayer::default(),
+            for_operator: false,
         }
     }
 

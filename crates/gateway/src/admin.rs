@@ -28,7 +28,7 @@ const NO_KEEPER: &str =
 
 pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;
-    body::send_report(call, (&call.gateway.status_memory, MAX_REPORT_BYTES as u64), async {
+    body::send_report(call, (&call.gateway.memory.status, MAX_REPORT_BYTES as u64), async {
         // A keeper makes few reports at a time. If it made those that nobody waits for, callers
         // that time out and ask again would keep it from ever answering in time.
         tokio::select! {
@@ -43,7 +43,7 @@ pub(crate) async fn view(call: Call<'_>, request: AdminView) -> Answer {
     check_token(call)?;
     let gateway = call.gateway.clone();
     let look = move || serde_json::to_vec(&observe::view(&gateway, &request.text));
-    body::send_report(call, (&call.gateway.admin_memory, VIEW_WORKING_BYTES), async {
+    body::send_report(call, (&call.gateway.memory.admin, VIEW_WORKING_BYTES), async {
         let json = tokio::task::spawn_blocking(look).await.ok().and_then(Result::ok);
         json.ok_or_else(|| Error::new(ErrorKind::Internal, "the view could not be made"))
     })
@@ -56,8 +56,8 @@ pub(crate) async fn apply(call: Call<'_>, request: AdminApply) -> Answer {
     if request.cluster_id != node.cluster_id() {
         return Err(Error::new(ErrorKind::Invalid, "that roster is for another cluster"));
     }
-    call.hold(MAX_ROSTER_BYTES as u64)?;
-    let roster = document::receive(call.stream, MAX_ROSTER_BYTES).await?;
+    let roster =
+        document::receive_charging(call.stream, MAX_ROSTER_BYTES, |it| call.hold(it)).await?;
     if roster.is_empty() {
         return Err(Error::new(ErrorKind::Invalid, "there is no roster"));
     }
@@ -74,7 +74,7 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         let by = &call.session.pass.claims;
         tracing::info!(by.tenant, by.subject, ?change, "asked to change the policy");
     }
-    body::send_report(call, (&call.gateway.admin_memory, policy::MAX_POLICY_BYTES as u64), async {
+    body::send_report(call, (&call.gateway.memory.admin, policy::MAX_POLICY_BYTES as u64), async {
         Ok(policy::change(&call.gateway.catalog, change).await?.encode_to_vec())
     })
     .await

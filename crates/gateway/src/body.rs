@@ -4,6 +4,7 @@
 //! memory that all tenants share. What waits is charged to the client's tenant, at its real size.
 
 use bytes::Bytes;
+use futures::FutureExt;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
@@ -23,12 +24,16 @@ const PAGE_OVERHEAD_BYTES: usize = 2 << 10;
 ///
 /// `make` is told how many bytes there are for entries, and must cut the list short there (O-47).
 /// What `working_memory` gives is kept until `make` has ended.
-pub(crate) async fn send_list<W, F: Future<Output = Result<Vec<u8>, Error>>>(
+pub(crate) async fn send_list<W, M, F>(
     call: Call<'_>,
-    working_memory: impl Future<Output = Result<W, Error>>,
+    working_memory: impl Fn() -> M,
     most_bytes: usize,
     make: impl FnOnce(usize) -> F,
-) -> Answer {
+) -> Answer
+where
+    M: Future<Output = Result<W, Error>>,
+    F: Future<Output = Result<Vec<u8>, Error>>,
+{
     let body = ListBody::reserve(call, working_memory, most_bytes).await?;
     let list = make(body.entry_bytes()).await?;
     body.send(list)?.await
@@ -44,15 +49,22 @@ pub(crate) struct ListBody<'a, W> {
 
 impl<'a, W> ListBody<'a, W> {
     /// Waits for the client's credit, for `working_memory`, and for pages for up to `most_bytes`.
-    pub(crate) async fn reserve(
+    pub(crate) async fn reserve<M: Future<Output = Result<W, Error>>>(
         call: Call<'a>,
-        working_memory: impl Future<Output = Result<W, Error>>,
+        working_memory: impl Fn() -> M,
         most_bytes: usize,
     ) -> Result<Self, Error> {
         call.stream.room(0).await.map_err(gone)?;
-        let _working_memory = working_memory.await?;
-        let lease = lease(call, most_bytes + PAGE_OVERHEAD_BYTES).await?;
-        Ok(Self { call, lease, _working_memory })
+        let pages = || lease(call, most_bytes + PAGE_OVERHEAD_BYTES);
+        let _working_memory = working_memory().await?;
+        if let Some(lease) = pages().now_or_never() {
+            return Ok(Self { call, lease: lease?, _working_memory });
+        }
+        // The tenant's clients may keep its pages for as long as they like, and other tenants need
+        // the working memory meanwhile.
+        drop(_working_memory);
+        let lease = pages().await?;
+        Ok(Self { call, lease, _working_memory: working_memory().await? })
     }
 
     /// How many bytes the pages that could be had have for entries.

@@ -104,11 +104,8 @@ impl Call<'_> {
         self,
         memory: &WorkingMemory,
         bytes: u64,
-    ) -> Result<(Charge, Vec<Permit>), Error> {
-        let take = async {
-            let permits = memory.acquire(self.context, self.tenants_queue(memory), bytes).await;
-            (self.gateway.node.budget().charge(bytes).await, permits)
-        };
+    ) -> Result<Vec<Permit>, Error> {
+        let take = memory.acquire(self.context, self.tenants_queue(memory), bytes);
         tokio::select! {
             biased;
             error = self.stream.closed() => Err(gone(error)),

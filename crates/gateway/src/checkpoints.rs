@@ -3,13 +3,13 @@
 //! A checkpoint lets the upload go on through another gateway, and tells the collector that its
 //! chunks are not orphans. An upload that ends within its first chunk never makes one.
 
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use keelhaul_catalog::{Checkpoint, Error as CatalogError, Write};
-use keelhaul_chunks::Writer;
+use keelhaul_chunks::{FEWEST_EXTENTS, MAX_EXTENTS, Saved, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Extent;
 use keelhaul_model::object::Progress;
@@ -24,8 +24,8 @@ use crate::timers::{CHECK_EVERY, SLOW_CLIENT};
 /// `abandon_after`.
 const REFRESH_EVERY: Duration = Duration::from_secs(60);
 
-/// An upload's layout is held by its writer, with room to grow, by the chunk that is being sealed,
-/// by the latest checkpoint, and by the one that is being recorded.
+/// An upload's layout is held by its writer, by the chunk that is being sealed, with room to grow, by
+/// the latest checkpoint, and by the one that is being recorded.
 const BYTES_PER_EXTENT: u64 = 6 * size_of::<Extent>() as u64;
 
 pub(crate) struct Checkpoints<'a> {
@@ -42,12 +42,13 @@ pub(crate) struct Checkpoints<'a> {
     reserve_at: Option<Instant>,
     /// Only a prefix whose size is a multiple of this is recorded.
     alignment: u64,
-    /// The length of the longest layout that has been charged for (P5.l).
+    /// The length of the longest layout that has been paid for (P5.l). The slot pays for the first few.
     charged_extents: usize,
 }
 
 impl<'a> Checkpoints<'a> {
-    pub(crate) fn new(call: Call<'a>, write: &'a Write) -> Self {
+    /// The layout of `saved` [has been paid for](pay_for_first_layout).
+    pub(crate) fn new(call: Call<'a>, write: &'a Write, saved: &Saved) -> Self {
         // A client's body cannot go on after a short block.
         let alignment = BLOCK_SIZE as u64;
         // By the key's age, or attempts that each ended within the time would never reserve it.
@@ -62,13 +63,13 @@ impl<'a> Checkpoints<'a> {
             looked_up: false,
             reserve_at,
             alignment,
-            charged_extents: 0,
+            charged_extents: saved.layout.extents.len().max(FEWEST_EXTENTS),
         }
     }
 
     /// The source of a copy has a short block wherever one of its parts ended.
     pub(crate) fn for_copy(call: Call<'a>, write: &'a Write) -> Self {
-        Self { alignment: 1, ..Self::new(call, write) }
+        Self { alignment: 1, ..Self::new(call, write, &Saved::default()) }
     }
 
     pub(crate) fn want(&mut self, size: u64) {
@@ -77,6 +78,7 @@ impl<'a> Checkpoints<'a> {
 
     /// Takes note of what `writer` has saved, and hurries it if the client is waiting.
     pub(crate) fn follow(&mut self, writer: &mut Writer) {
+        self.pay_for_layout(writer);
         let (saved, position) = (writer.saved(), writer.position());
         let known = self.latest.as_deref().map_or(0, |(checkpoint, _)| checkpoint.sum.size);
         if saved.sum.size > known && saved.sum.size.is_multiple_of(self.alignment) {
@@ -92,7 +94,6 @@ impl<'a> Checkpoints<'a> {
     /// Records the next checkpoint when it is due, and tells the client. Cancel-safe. An error
     /// means that the upload cannot succeed.
     pub(crate) async fn keep(&mut self) -> Result<(), Error> {
-        self.charge_for_layout()?;
         if self.recording.is_none() {
             let due = self.latest.as_deref().map(|(_, due)| *due).or(self.reserve_at);
             let Some(due) = due else { return pending().await };
@@ -140,13 +141,16 @@ impl<'a> Checkpoints<'a> {
         Ok(())
     }
 
-    fn charge_for_layout(&mut self) -> Result<(), Error> {
-        let extents = self.latest.as_deref().map_or(0, |(latest, _)| latest.layout.extents.len());
-        if extents > self.charged_extents {
-            self.call.hold((extents - self.charged_extents) as u64 * BYTES_PER_EXTENT)?;
+    /// Pays for the extents of the chunk that is being sealed and of the open one, before they exist.
+    /// If there is no memory for them, the writer folds the layout instead. So an upload that has
+    /// begun never needs more than it has (P5.g).
+    fn pay_for_layout(&mut self, writer: &mut Writer) {
+        let extents = MAX_EXTENTS.min(writer.saved().layout.extents.len() + 2);
+        let unpaid = extents.saturating_sub(self.charged_extents);
+        if unpaid > 0 && self.call.hold(unpaid as u64 * BYTES_PER_EXTENT).is_ok() {
             self.charged_extents = extents;
         }
-        Ok(())
+        writer.limit_extents(self.charged_extents);
     }
 
     async fn reserve(&mut self) -> Result<(), Error> {
@@ -157,12 +161,33 @@ impl<'a> Checkpoints<'a> {
         Ok(())
     }
 
+    /// Waits for `future`. A checkpoint that is being recorded goes on meanwhile, since it holds
+    /// memory that `future` may be waiting for.
+    pub(crate) fn beside<F: Future + Unpin>(
+        &mut self,
+        mut future: F,
+    ) -> impl Future<Output = F::Output> + Unpin + use<'_, 'a, F> {
+        poll_fn(move |cx| {
+            self.recording.take_if(|recording| recording.poll_unpin(cx).is_ready());
+            future.poll_unpin(cx)
+        })
+    }
+
     /// Waits for a checkpoint that is being recorded, so that it does not race with the commit.
     pub(crate) async fn settle(&mut self) {
         if let Some(recording) = self.recording.take() {
             let _ = recording.await;
         }
     }
+}
+
+/// Pays for the layout that `writer` was resumed with, or else folds it to what a slot pays for.
+pub(crate) async fn pay_for_first_layout(call: Call<'_>, writer: &mut Writer) -> Result<(), Error> {
+    let unpaid = writer.saved().layout.extents.len().saturating_sub(FEWEST_EXTENTS);
+    if unpaid > 0 && call.hold(unpaid as u64 * BYTES_PER_EXTENT).is_err() {
+        Box::pin(writer.fold_to(FEWEST_EXTENTS)).await?;
+    }
+    Ok(())
 }
 
 /// Returns the checkpoint's sum, or `None` if another attempt holds the checkpoint or has

@@ -24,6 +24,7 @@ mod metrics;
 mod multipart;
 mod names;
 mod observe;
+mod own_memory;
 mod policy;
 mod put;
 mod reach;
@@ -52,9 +53,9 @@ use access::Access;
 use clock::Welcomes;
 use connections::Observer;
 use cpu_queue::CpuQueue;
-use memory::WorkingMemory;
 use metrics::Metrics;
 use observe::Gauges;
+use own_memory::OwnMemory;
 use reach::Reachability;
 use state::Gateway;
 
@@ -94,15 +95,18 @@ pub async fn run(
 
     let budget = node.budget().clone();
     let access = Access::new(verifier, &maps.borrow(), &budget);
+    let memory = OwnMemory::set_aside(&budget).ok_or(Error::Config("node.memory is too small"))?;
+    let links = Some(memory.pay_for_links(&maps.borrow()));
+    let manifest_memory = Some(memory.manifests.clone());
+    let storage_config = keelhaul_chunks::Config { links, manifest_memory, ..config.storage() };
     let storage =
-        StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), config.storage());
+        StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), storage_config);
     let metrics = Metrics::default();
     node.register(|registry| {
         metrics.register(registry);
         storage.register(registry);
         catalog.register(registry);
     });
-    let memory = budget.usage().limit;
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
     let next_gateway = u64::from(rand::random::<u32>()).into();
@@ -112,9 +116,7 @@ pub async fn run(
         cpu: Arc::new(CpuQueue::new()),
         reach: Reachability::default(),
         welcomes: Welcomes::default(),
-        list_memory: WorkingMemory::new(memory / 32),
-        status_memory: WorkingMemory::new(memory / 64),
-        admin_memory: WorkingMemory::new(memory / 64),
+        memory,
         lifecycle_changes: FairQueue::new([1]),
         observer,
         access,
@@ -142,6 +144,7 @@ pub async fn run(
         () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.reach.watch(&gateway.catalog, &gateway.storage) => {}
+        () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.welcomes.watch(&gateway.maps) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }

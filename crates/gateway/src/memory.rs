@@ -51,7 +51,7 @@ impl Footprint {
     }
 }
 
-/// A fixed part of the budget, in which answers of one kind are made.
+/// A part of the budget that has been set aside, in which answers of one kind are made.
 ///
 /// Making a page of a list takes megabytes for a few milliseconds, so only a few are made at once,
 /// and tenants get equal shares. No request may wait for its client while it has a permit.

@@ -45,7 +45,7 @@ pub(crate) async fn abort(call: Call<'_>, abort: AbortMultipart) -> Answer {
 pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
     let upload = authorise(call, &list.bucket, &list.name, &list.id)?;
     let limit = list.limit.min(MAX_LIST_PARTS);
-    let working_memory = async { call.charge(u64::from(limit + 1) * PART_BYTES) };
+    let working_memory = || async { call.charge(u64::from(limit + 1) * PART_BYTES) };
     body::send_list(call, working_memory, limit as usize * PART_INFO_BYTES, |bytes| async move {
         let limit = limit.min((bytes / PART_INFO_BYTES) as u32);
         Ok(call.catalog().multiparts().list_parts(upload, list.after, limit).await?.encode_to_vec())
@@ -62,7 +62,7 @@ pub(crate) async fn list(call: Call<'_>, list: ListMultiparts) -> Answer {
     )?;
     let list = &list;
     let tenant = call.session.bucket(Verb::List, &list.bucket, &list.prefix)?.tenant;
-    let working_memory = async { call.charge(UPLOAD_PAGE_BYTES) };
+    let working_memory = || async { call.charge(UPLOAD_PAGE_BYTES) };
     body::send_list(call, working_memory, UPLOAD_LIST_BYTES, |bytes| async move {
         let mut page = call.catalog().multiparts().list(tenant, list).await?;
         if body::cut_short(&mut page.uploads, bytes) {

@@ -38,8 +38,8 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
     }
     call.session.bucket(Verb::List, &list.bucket, &list.prefix)?;
     let tenant = &call.session.pass.claims.tenant;
-    call.admit_to(&call.gateway.list_memory)?;
-    let working_memory = call.take(&call.gateway.list_memory, LIST_WORKING_BYTES);
+    call.admit_to(&call.gateway.memory.lists)?;
+    let working_memory = || call.take(&call.gateway.memory.lists, LIST_WORKING_BYTES);
     body::send_list(call, working_memory, list.limit as usize * ENTRY_BYTES, |bytes| async move {
         list.limit = list.limit.min((bytes / ENTRY_BYTES) as u32);
         Ok(call.catalog().objects().list(tenant, &list).await?.encode_to_vec())
@@ -79,7 +79,7 @@ pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answe
 pub(crate) async fn list_buckets(call: Call<'_>, list: ListBuckets) -> Answer {
     validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;
     let claims = &call.session.pass.claims;
-    let working_memory = async { call.charge(BUCKET_PAGE_WORKING_BYTES) };
+    let working_memory = || async { call.charge(BUCKET_PAGE_WORKING_BYTES) };
     body::send_list(call, working_memory, BUCKET_PAGE_BYTES, |bytes| async move {
         let mut start_after = list.start_after;
         loop {

@@ -13,14 +13,15 @@ use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
-use keelhaul_mux::Block;
+use keelhaul_mux::{Block, Charge};
 use keelhaul_node::token::Verb;
 use prost::Message;
 use tokio::time::timeout;
 
 use crate::call::{Answer, Call, encode, gone};
-use crate::checkpoints::Checkpoints;
+use crate::checkpoints::{self, Checkpoints};
 use crate::cpu_queue::Step;
+use crate::memory::WORK_BYTES;
 use crate::validate;
 
 /// How long a body's last blocks wait for the end mark, so that they can travel with the seal.
@@ -43,17 +44,25 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
         Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
     let metadata = put.metadata.take().map(Box::new);
     drop(put);
-    let mut checkpoints = Checkpoints::new(call, &write);
+    let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
     intake.forward(&mut writer, &mut checkpoints).await?;
 
-    let _work = driving(&mut writer, call.charge_work()).await?;
+    let work = driving(&mut writer, checkpoints.beside(call.charge_work())).await?;
     Box::pin(async {
         let (sum, tag) = end_mark(call, intake.declared)?;
         let (layout, ()) = tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
         let body = Body { sum, layout: layout?, metadata: metadata.map(|it| *it), tag };
-        Ok(encode(&write.commit(body).await?))
+        commit(call, &write, body, work).await
     })
     .await
+}
+
+/// Commits in `work`, the memory that all tenants share for waiting on other nodes. If a later
+/// attempt has taken over, the wait is for a client, and the tenant must pay for it instead.
+async fn commit(call: Call<'_>, write: &Write, body: Body, work: Charge) -> Answer {
+    let mut work = Some(work);
+    let may_wait = move || call.hold(WORK_BYTES).map(|()| drop(work.take())).is_ok();
+    Ok(encode(&write.commit_unless_overtaken(body, may_wait).await?))
 }
 
 /// What is left for an attempt to do.
@@ -86,6 +95,7 @@ async fn start(call: Call<'_>, put: &Put) -> Result<(Write, Start), Error> {
     }
     let upload = Upload { id, owner: write.owner(), salt };
     let mut writer = Writer::new(&call.storage(*call.context), upload, saved);
+    checkpoints::pay_for_first_layout(call, &mut writer).await?;
     if put.size.is_none_or(|size| size > SMALL_BYTES) {
         writer = writer.coding_bursts(call.stream.account());
     }
@@ -152,7 +162,8 @@ async fn replay(call: Call<'_>, put: Put, write: Write, committed: BodySum) -> A
     if body.sum != committed {
         return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
     }
-    Ok(encode(&call.work(|| write.commit(body)).await?))
+    let work = call.charge_work().await;
+    Box::pin(commit(call, &write, body, work)).await
 }
 
 fn send_start(call: Call<'_>, saved: BodySum, salt: u64) {

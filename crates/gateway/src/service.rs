@@ -10,7 +10,7 @@ use futures::{FutureExt, TryFutureExt};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
-use keelhaul_mux::{Admitted, Code, Hello, Probe, ServerStream, Service};
+use keelhaul_mux::{Admitted, Budget, Code, Hello, Probe, ServerStream, Service};
 use keelhaul_queue::RequestContext;
 use prost::Message;
 use tracing::Instrument;
@@ -61,7 +61,11 @@ impl Call<'_> {
                 error.encode()
             }
         };
-        self.stream.finish(code, payload);
+        match self.activity.kind() {
+            // A small download is answered while its blocks are still queued.
+            Kind::Get | Kind::WaitingGet => self.stream.finish_repeatable(code, payload),
+            _ => self.stream.finish(code, payload),
+        }
     }
 }
 
@@ -81,6 +85,10 @@ impl Service for Gateway {
 
     fn reserved_slots(session: &Session) -> u32 {
         if session.wants_reserved_slots { RESERVED_SLOTS } else { 0 }
+    }
+
+    fn own_budget(&self, session: &Session) -> Option<&Budget> {
+        self.memory.for_an_operator().filter(|_| session.is_for_operator)
     }
 
     fn connected(&self, session: &Session, probe: Probe) {
@@ -196,6 +204,14 @@ fn decode(request: Bytes) -> (u64, u32, Result<Operation, Error>) {
 /// Each operation's future is boxed, so that a parked stream pays only for its own. The four common
 /// ones and a watch take their working memory only while they need it. The rest are charged at once.
 fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer>, Error> {
+    if call.session.is_for_operator && !matches!(call.activity.kind(), Kind::Admin) {
+        return Err(validate::invalid("this connection is only for an operator's requests"));
+    }
+    // Blocks that nobody reads would keep their pages for as long as the client liked (O-4).
+    let takes_body = matches!(operation, Operation::Put(_) | Operation::AdminApply(_));
+    if !takes_body && !call.stream.decline_body() {
+        return Err(validate::invalid("this request has no body"));
+    }
     match operation {
         Operation::Put(_) | Operation::Get(_) | Operation::Head(_) | Operation::Delete(_) => {}
         Operation::Watch(_) => {}

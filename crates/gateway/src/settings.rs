@@ -65,7 +65,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
             ));
         }
     }
-    body::send_report(call, (&call.gateway.list_memory, WORKING_BYTES), async {
+    body::send_report(call, (&call.gateway.memory.lists, WORKING_BYTES), async {
         let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
         settings.lifecycle.retain(|rule| map.expiry_rules.contains(&bucket.expiry_rule(rule)));

@@ -14,8 +14,8 @@ use crate::access::Access;
 use crate::clock::Welcomes;
 use crate::connections::Observer;
 use crate::cpu_queue::CpuQueue;
-use crate::memory::WorkingMemory;
 use crate::metrics::Metrics;
+use crate::own_memory::OwnMemory;
 use crate::reach::Reachability;
 
 pub(crate) struct Gateway {
@@ -24,12 +24,7 @@ pub(crate) struct Gateway {
     pub(crate) cpu: Arc<CpuQueue>,
     pub(crate) reach: Reachability,
     pub(crate) welcomes: Welcomes,
-    /// For lists of objects, and pages of feeds.
-    pub(crate) list_memory: WorkingMemory,
-    /// For status reports, which may wait long for a keeper.
-    pub(crate) status_memory: WorkingMemory,
-    /// For operators' other requests.
-    pub(crate) admin_memory: WorkingMemory,
+    pub(crate) memory: OwnMemory,
     pub(crate) lifecycle_changes: FairQueue,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,

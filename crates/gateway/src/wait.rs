@@ -51,7 +51,7 @@ pub(crate) async fn watch(call: Call<'_>, watch: Watch) -> Answer {
     validate::at_most("the prefix", prefix.len(), MAX_NAME_BYTES)?;
     let bucket = call.session.bucket(Verb::List, &bucket, &prefix)?;
     let until = end_of_wait(call, wait_ms)?;
-    let memory = &call.gateway.list_memory;
+    let memory = &call.gateway.memory.lists;
     call.admit_to(memory)?;
     let mut reader = {
         let _working_memory = call.take(memory, FeedReader::READ_BYTES).await?;
@@ -73,7 +73,7 @@ async fn send_changes<'a>(
     reader: &mut FeedReader,
     until: Instant,
 ) -> Result<Option<impl Future<Output = Answer> + use<'a>>, Error> {
-    let working_memory = call.take(&call.gateway.list_memory, FeedReader::READ_BYTES);
+    let working_memory = || call.take(&call.gateway.memory.lists, FeedReader::READ_BYTES);
     let body = ListBody::reserve(call, working_memory, FeedReader::PAGE_BYTES).await?;
     let page = reader.read(body.entry_bytes()).await?;
     if page.changes.is_empty() && Instant::now() < until {

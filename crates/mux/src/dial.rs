@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::budget::{Account, Budget, Purpose};
 use crate::driver::Driver;
-use crate::socket::{CONNECTION_BYTES, Socket};
+use crate::socket::Socket;
 use crate::state::{Shared, Signals};
 use crate::{ClientStream, Config, Error, Loss, Open, Repeatable, task};
 
@@ -43,7 +43,7 @@ impl Dialer {
     ) -> Result<(Connection, Bytes), Error> {
         // Boxed, because a TLS handshake is large and callers keep this future for each stream.
         let handshake = Box::pin(async {
-            let charge = self.budget.wait_for(Purpose::Essential, CONNECTION_BYTES).await;
+            let charge = self.budget.open_link().await;
             let (socket, reply) = self.exchange_hello(address, server_name, hello).await?;
             Ok((charge, socket, reply))
         });

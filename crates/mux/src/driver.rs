@@ -14,7 +14,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::Loss;
 use crate::batch_size::BatchSize;
-use crate::budget::{Buffer, Charge};
+use crate::budget::Buffer;
 use crate::config::PEER_GRACE;
 use crate::socket::{Batch, Socket};
 use crate::state::Shared;
@@ -22,7 +22,8 @@ use crate::state::Shared;
 /// More would spread the timers of connections further, and make pings and take-backs less punctual.
 const MAX_SKEW_MS: u64 = 32;
 
-pub(crate) struct Driver {
+/// `M` is what pays for the connection's memory, for as long as it runs.
+pub(crate) struct Driver<M> {
     shared: Arc<Shared>,
     socket: Socket,
     timer: Pin<Box<Sleep>>,
@@ -34,11 +35,11 @@ pub(crate) struct Driver {
     /// Added to every wait for the timer. Connections that were dialled together would otherwise
     /// wake together for ever, and small requests would queue behind each burst.
     skew: Duration,
-    _charge: Charge,
+    _charge: M,
 }
 
-impl Driver {
-    pub(crate) fn new(shared: Arc<Shared>, socket: Socket, charge: Charge) -> Self {
+impl<M> Driver<M> {
+    pub(crate) fn new(shared: Arc<Shared>, socket: Socket, charge: M) -> Self {
         let batch_size = BatchSize::new(shared.account.budget().clone());
         let (timer, frames) = (Box::pin(sleep(Duration::ZERO)), Vec::new());
         let skew = Duration::from_millis(RandomState::new().hash_one(()) % MAX_SKEW_MS);
@@ -165,7 +166,7 @@ impl Driver {
     }
 }
 
-impl Drop for Driver {
+impl<M> Drop for Driver<M> {
     /// The runtime may drop the task at any await; its streams must not be left waiting.
     fn drop(&mut self) {
         self.shared.lose(Loss::Closed);

@@ -31,7 +31,9 @@ mod stream;
 pub mod task;
 
 pub use accept::{Incoming, Permit, accept, accept_within};
-pub use budget::{Account, Block, Budget, Charge, Lease, Page, Quota, Usage, trim_free_pages};
+pub use budget::{
+    Account, Block, Budget, Charge, Lease, LinkMemory, Page, Quota, Usage, trim_free_pages,
+};
 pub use config::Config;
 pub use dial::{Connection, Dialer};
 pub use error::{Error, Loss};

@@ -61,6 +61,12 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// A budget that no other peer can fill, if this peer has a right to one. The connection and its
+    /// requests are charged to that, unless it has no room for the connection.
+    fn own_budget(&self, _session: &Self::Session) -> Option<&Budget> {
+        None
+    }
+
     /// A connection that was admitted is about to be served.
     fn connected(&self, _session: &Self::Session, _probe: Probe) {}
 
@@ -106,6 +112,7 @@ pub struct Server {
 /// A connection that has been welcomed.
 struct Accepted<S> {
     socket: Socket,
+    budget: Budget,
     charge: Charge,
     admitted: Admitted<S>,
 }
@@ -185,15 +192,19 @@ impl Server {
         let verdict = verdict.and_then(|admitted| {
             let reserved = S::reserved_slots(&admitted.session);
             let bytes = CONNECTION_BYTES + u64::from(reserved) * self.config.stream_charge;
-            let charge = self.budget.admit(&admitted.tenant, bytes, 1 + reserved);
+            let mut budgets =
+                service.own_budget(&admitted.session).into_iter().chain([&self.budget]);
+            let charge = budgets.find_map(|budget| {
+                Some((budget.clone(), budget.admit(&admitted.tenant, bytes, 1 + reserved)?))
+            });
             Ok((admitted, charge.ok_or_else(|| (Code::BUSY, service.busy()))?))
         });
         match verdict {
-            Ok((admitted, charge)) => {
+            Ok((admitted, (budget, charge))) => {
                 drop(handshake_charge);
                 let welcome = Content::Welcome(admitted.welcome.clone());
                 socket.write_one(Frame::connection(welcome)).await?;
-                Ok(Accepted { socket, charge, admitted })
+                Ok(Accepted { socket, budget, charge, admitted })
             }
             Err((code, payload)) => {
                 let refusal = Content::GoAway { last: StreamId::CONNECTION, code, payload };
@@ -227,7 +238,7 @@ impl Connections {
             let _ = new.socket.move_here();
         }
         let reserved = S::reserved_slots(&new.admitted.session);
-        let shared = Shared::server(&server.budget, &new.admitted.tenant, &server.config, reserved);
+        let shared = Shared::server(&new.budget, &new.admitted.tenant, &server.config, reserved);
         let driver = Driver::new(shared.clone(), new.socket, new.charge);
         let state = Arc::downgrade(&shared);
         service.connected(&new.admitted.session, Probe(state.clone()));

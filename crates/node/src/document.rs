@@ -23,6 +23,15 @@ pub async fn send(stream: &Stream, document: &[u8]) -> Result<(), keelhaul_mux::
 
 /// Reads and verifies the rest of the peer's body, which may have up to `limit` bytes.
 pub async fn receive(stream: &Stream, limit: usize) -> Result<Vec<u8>, Error> {
+    receive_charging(stream, limit, |_| Ok(())).await
+}
+
+/// Like [`receive`], but before it takes so many more bytes of memory, it asks `charge`.
+pub async fn receive_charging(
+    stream: &Stream,
+    limit: usize,
+    charge: impl Fn(u64) -> Result<(), Error>,
+) -> Result<Vec<u8>, Error> {
     let mut document = Vec::new();
     while let Some(block) = stream.recv().await.map_err(stream_error)? {
         let position = BlockPosition { salt: 0, offset: document.len() as u64 };
@@ -31,6 +40,11 @@ pub async fn receive(stream: &Stream, limit: usize) -> Result<Vec<u8>, Error> {
         }
         if document.len() + block.len() > limit {
             return Err(Error::new(ErrorKind::Invalid, format!("a body has over {limit} bytes")));
+        }
+        let capacity = (document.len() + block.len()).next_power_of_two().min(limit);
+        if capacity > document.capacity() {
+            charge((capacity - document.capacity()) as u64)?;
+            document.reserve_exact(capacity - document.len());
         }
         document.extend_from_slice(&block);
     }

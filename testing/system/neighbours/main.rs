@@ -2,8 +2,10 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod full;
 mod memory;
 mod parked;
+mod peer;
 mod rude;
 mod slots;
 mod strangers;

@@ -172,7 +172,8 @@ impl Cluster {
     }
 
     fn client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(Config::load(self.dir.join("client.toml"))?)?)
+        let config = Config::load(self.dir.join("client.toml"))?;
+        Ok(Client::new(Config { for_operator: true, ..config })?)
     }
 
     /// Changes the topology file, and then all that is generated from it.

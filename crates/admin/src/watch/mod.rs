@@ -46,7 +46,7 @@ pub struct Watcher {
 impl Watcher {
     /// Fails unless a gateway answers, and takes the token for an admin's.
     pub async fn start(config: Config) -> anyhow::Result<Self> {
-        let config = Config { connections: 1, ..config };
+        let config = Config { connections: 1, for_operator: true, ..config };
         let any_gateway = Client::new(config.clone())?;
         any_gateway.admin_view("").await?;
         Ok(Self { config, any_gateway, gateways: BTreeMap::new(), report: None, next_report: None })

@@ -182,7 +182,17 @@ impl Write {
     /// If a later attempt took over from this one, it waits for that one's result for as long as
     /// that one makes progress. Chunks that lose are noted as garbage; the caller never deletes any.
     pub async fn commit(&self, body: Body) -> Result<Written> {
-        self.store(body, None).await
+        self.commit_unless_overtaken(body, || true).await
+    }
+
+    /// Like [`commit`](Self::commit). A client can make the wait for a later attempt last as long as
+    /// it likes, so `may_wait` is asked first. If it says no, this one fails as superseded.
+    pub async fn commit_unless_overtaken(
+        &self,
+        body: Body,
+        may_wait: impl FnMut() -> bool,
+    ) -> Result<Written> {
+        self.store(body, None, may_wait).await
     }
 
     /// The commit point of a multipart upload: stores the `used` parts, which `layout` joins, and
@@ -196,7 +206,7 @@ impl Write {
     ) -> Result<Written> {
         let Multipart { id, replacements, metadata, .. } = parts.upload;
         let completion = Completion { id, replacements, used: used.0 };
-        self.store(Body { sum, layout, metadata, tag }, Some(completion)).await
+        self.store(Body { sum, layout, metadata, tag }, Some(completion), || true).await
     }
 
     /// Makes `refusal` the key's result, and returns it; or the result that the key already had.
@@ -205,7 +215,7 @@ impl Write {
             Refusal::SourceNotFound => Outcome::SourceNotFound,
             Refusal::ConditionFailed => Outcome::ConditionFailed,
         };
-        self.written(self.finish(WriteStep::Refuse(outcome.into())).await?)
+        self.written(self.finish(WriteStep::Refuse(outcome.into()), || true).await?)
     }
 
     /// `written`, which a call on this attempt has returned, with the tag that was stored then.
@@ -215,10 +225,15 @@ impl Write {
         ObjectInfo { version, size, checksum, modified_ms, metadata: None, tag }
     }
 
-    async fn store(&self, body: Body, completes: Option<Completion>) -> Result<Written> {
+    async fn store(
+        &self,
+        body: Body,
+        completes: Option<Completion>,
+        may_wait: impl FnMut() -> bool,
+    ) -> Result<Written> {
         let Body { sum: BodySum { size, checksum }, layout, metadata, tag } = body;
         let content = Content { size, checksum, layout, metadata, tag, completes };
-        let receipt = self.finish(WriteStep::Store(content)).await?;
+        let receipt = self.finish(WriteStep::Store(content), may_wait).await?;
         if self.0.same_body && (receipt.size, receipt.checksum) != (size, checksum) {
             return Err(Error::KeyReused);
         }
@@ -226,7 +241,7 @@ impl Write {
     }
 
     /// Gives the key a result, unless it has one.
-    async fn finish(&self, step: WriteStep) -> Result<Receipt> {
+    async fn finish(&self, step: WriteStep, mut may_wait: impl FnMut() -> bool) -> Result<Receipt> {
         // The chunks are durable, and would have to be written again if this gave up (P6.d).
         let mut router = self.0.catalog.router.clone();
         let timeout = COMMIT_TIMEOUTS * router.maps.options.timeout;
@@ -238,6 +253,9 @@ impl Write {
         let result = loop {
             match self.execute(&step, retry).await {
                 Ok(Reply::Decided(receipt)) => break Ok(receipt),
+                Ok(Reply::Overtaken(_)) if successor.is_none() && !may_wait() => {
+                    break Err(Error::Superseded);
+                }
                 Ok(Reply::Overtaken(size)) => {
                     if successor.replace(size) != Some(size) {
                         router.context.deadline = Some(limit());

@@ -56,7 +56,7 @@ enum Command {
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
-    let client = args.cluster.connect()?;
+    let client = args.cluster.connect_as_operator()?;
     match args.command {
         Command::Status { json } => status(&client, json).await,
         Command::Other(command) => {

@@ -33,7 +33,16 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn connect(&self) -> anyhow::Result<Client> {
-        let client = Client::new(self.config()?)?;
+        Self::connect_with(self.config()?)
+    }
+
+    /// A client for an operator's requests alone, which a full gateway still serves.
+    pub(crate) fn connect_as_operator(&self) -> anyhow::Result<Client> {
+        Self::connect_with(Config { for_operator: true, ..self.config()? })
+    }
+
+    fn connect_with(config: Config) -> anyhow::Result<Client> {
+        let client = Client::new(config)?;
         tokio::spawn(report_outages(client.with_timeout(OUTAGE_NOTICE_AFTER)));
         Ok(client)
     }

@@ -34,6 +34,7 @@ pub(super) struct Directory {
     pub(super) stripe_size: StripeSize,
     budget: Budget,
     label: String,
+    for_operator: bool,
 }
 
 /// Why a dial failed.
@@ -57,6 +58,7 @@ impl Directory {
             stripe_size: StripeSize::default(),
             budget,
             label: config.label.clone(),
+            for_operator: config.for_operator,
         })
     }
 
@@ -89,6 +91,7 @@ impl Directory {
             label: self.label.clone(),
             homes: wanted,
             reserved_slots: true,
+            for_operator: self.for_operator,
         };
         let hello = Bytes::from(hello.encode_to_vec());
         // This is the first part of the time that it takes to notice a silent gateway, or a slow one.

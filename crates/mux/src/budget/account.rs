@@ -177,7 +177,7 @@ impl Account {
 
     fn try_for_progress(&self, bytes: u64) -> Option<Charge> {
         let charge = self.budget().try_take(Purpose::Progress, bytes);
-        charge.or_else(|| self.tenant().take_reserve(self.budget(), bytes))
+        charge.or_else(|| self.tenant().take_reserve_pages(self.budget(), bytes))
     }
 
     /// Turns a charge for one page into a lease of it.

@@ -7,36 +7,38 @@
 //! The arithmetic is for the design's gateway: 1 GiB, of which 1% is 10 MiB, with 60 connections and
 //! 7,680 streams. It shows that each band is enough for that load, not that it is the best size.
 
-/// Links and requests to other nodes. Without them, no page that is held could be passed on.
+/// Requests to other nodes, and links that were not paid for in advance. Without them, no page that
+/// is held could be passed on.
 pub(super) const ESSENTIAL: u64 = 100;
 
 /// What a request holds while other nodes work for it. It is above all that pages can fill, since a
-/// request that waits for it may hold some. The 1% above it is 64 new links of 160 KiB.
+/// request that waits for it may hold some. The 1% above it is 10,000 such requests.
 pub(super) const WORK: u64 = ESSENTIAL - 1;
 
 /// Handshakes. They are above all that a tenant's connections and streams can fill, so that a full
 /// server can still say that it is full. The 1% above is the work of 640 requests, at under a page each.
 pub(super) const HANDSHAKE: u64 = WORK - 1;
 
-/// The pages of small requests, when the surplus has gone. They come back within milliseconds, so
-/// they may share the handshakes' band.
-pub(super) const SMALL: u64 = HANDSHAKE;
+/// A tenant that finds the server filled by others. The 1% above is 128 handshakes of 80 KiB.
+pub(super) const NEWCOMER: u64 = HANDSHAKE - 1;
+
+/// The pages of small requests, when the surplus has gone. They usually come back within
+/// milliseconds, but a peer that does not read its socket keeps them. So this is the most that a
+/// tenant can fill, unless it holds little, and the 3% above is for newcomers alone.
+pub(super) const SMALL: u64 = NEWCOMER - 3;
 
 /// The most that those pages take beyond the surplus: 200 bodies of 256 KiB, which is a quarter of a
 /// second of the gateway's 750 operations a second, if every one were that large.
 pub(super) const SMALL_SHARE: u64 = 5;
 
-/// A tenant that finds the server filled by others. The 1% above is 128 handshakes of 80 KiB.
-pub(super) const NEWCOMER: u64 = HANDSHAKE - 1;
-
 /// Connections, and what requests hold beyond their slots. They go further than streams, or a busy
 /// server could never be joined, and a request that had just been given a slot would be refused.
-/// The band above is for small requests and newcomers, which bulk must not be able to shut out.
-pub(super) const CONNECTION: u64 = NEWCOMER - SMALL_SHARE;
+pub(super) const CONNECTION: u64 = PROGRESS + 1;
 
 /// The one page that a stream cannot move without. The 1% above is 64 connections of 160 KiB: all
-/// those of a neighbour that has died.
-pub(super) const PROGRESS: u64 = CONNECTION - 1;
+/// those of a neighbour that has died. Small requests have all their share above it, so that bulk
+/// cannot shut them out.
+pub(super) const PROGRESS: u64 = SMALL - SMALL_SHARE;
 
 /// Only streams whose readers wait get such a page. This is one for half of all streams at once.
 const PROGRESS_BAND: u64 = 6;

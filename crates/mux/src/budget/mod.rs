@@ -8,6 +8,7 @@
 mod account;
 mod ceilings;
 mod free_list;
+mod links;
 mod page;
 mod tenant;
 
@@ -26,6 +27,7 @@ use tokio::sync::{Notify, oneshot};
 
 pub use self::account::{Account, Lease};
 pub use self::free_list::trim_free_pages;
+pub use self::links::LinkMemory;
 pub(crate) use self::page::Buffer;
 pub use self::page::{Block, Page};
 pub use self::tenant::Quota;
@@ -50,8 +52,10 @@ pub(crate) enum Purpose {
     Connection,
     /// What a request holds beyond its slot's charge.
     Request,
-    /// Any of those, or a stream's first page, for a tenant that finds the server filled by others.
+    /// Any of those, for a tenant that finds the server filled by others.
     Newcomer,
+    /// A stream's first page, for a tenant that finds the pages taken by others.
+    NewcomerPage,
     /// Whatever only makes things faster.
     Surplus,
 }
@@ -69,6 +73,7 @@ impl Purpose {
             Self::Work => (WORK, 100),
             Self::Handshake => (HANDSHAKE, 100),
             Self::Newcomer => (NEWCOMER, NEWCOMER_OVERHEAD),
+            Self::NewcomerPage => (NEWCOMER, 100),
             Self::Connection => (CONNECTION, CONNECTION_OVERHEAD),
             Self::Request => (CONNECTION, REQUEST_OVERHEAD),
             Self::Progress => (PROGRESS, 100),
@@ -80,7 +85,7 @@ impl Purpose {
     /// Whether the memory comes back soon, whatever the peer does. It then does not count towards
     /// the ceilings on overhead.
     fn is_brief(self) -> bool {
-        matches!(self, Self::Work | Self::Progress | Self::Handshake)
+        matches!(self, Self::Work | Self::Progress | Self::NewcomerPage | Self::Handshake)
     }
 }
 
@@ -117,6 +122,7 @@ struct Inner {
     queues: Mutex<[Backlog<Waiter>; Purpose::QUEUED.len()]>,
     tenants: Mutex<HashMap<(String, Class), Weak<account::Node>>>,
     shares: tenant::Tenants,
+    links: Mutex<links::Links>,
 }
 
 struct Waiter {
@@ -192,6 +198,7 @@ impl Budget {
             queues: Mutex::default(),
             tenants: Mutex::default(),
             shares: tenant::Tenants::default(),
+            links: Mutex::default(),
         }))
     }
 
@@ -217,6 +224,12 @@ impl Budget {
     /// Only a thirty-second of the budget is sure to come free, so no more than that is charged.
     pub async fn charge(&self, bytes: u64) -> Charge {
         self.wait_for(Purpose::Progress, bytes.min(PAGE_BYTES.max(self.0.limit / 32))).await
+    }
+
+    /// Takes memory for a use of the process's own, which must not depend on what its peers do.
+    /// Call it before serving them. `None` if the budget is too small.
+    pub fn set_aside(&self, bytes: u64) -> Option<Charge> {
+        self.take(Purpose::Connection, bytes)
     }
 
     /// Takes memory that is not pages, if there is surplus.

@@ -159,6 +159,15 @@ impl Tenant {
         is_newcomer.then(|| budget.take(Purpose::Newcomer, bytes))?
     }
 
+    /// Takes pages that a stream cannot move without from the same reserve, if the tenant holds few
+    /// pages. So one whose pages come back goes on, however many streams it has, beside one that
+    /// keeps its pages.
+    pub(super) fn take_reserve_pages(&self, budget: &Budget, bytes: u64) -> Option<Charge> {
+        let is_modest = self.connected.load(Relaxed) > 1
+            && self.page_bytes() <= 2 * budget.room(Purpose::NewcomerPage);
+        is_modest.then(|| budget.take(Purpose::NewcomerPage, bytes))?
+    }
+
     /// Whether it has used half of what some limit allows. Slots given on a guess could then be
     /// missed on its other connections.
     pub(crate) fn is_near_limit(&self) -> bool {

@@ -29,6 +29,10 @@ pub(crate) struct Entry {
     pub(super) on_freed: Option<Waker>,
     /// It is in the connection's queue for a page from the reserve.
     pub(super) is_starving: bool,
+    /// Nobody will read a body, so the peer gets no credit for one.
+    pub(super) declines_body: bool,
+    /// It has been answered, and ends as busy if its queued blocks lose their credit.
+    pub(super) yields_blocks: bool,
 
     /// These four are boxed, since a stream that is parked has none of them.
     pub(super) head: Option<Box<Bytes>>,
@@ -61,6 +65,8 @@ impl Entry {
             receiver,
             on_freed: None,
             is_starving: false,
+            declines_body: false,
+            yields_blocks: false,
             head: None,
             note: None,
             trailer: None,

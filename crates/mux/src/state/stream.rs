@@ -54,7 +54,9 @@ impl StreamState<'_> {
                 entry.note = Some(Box::new(note));
                 Interest::Note
             }
+            Event::CreditChanged { .. } if entry.yields_blocks => return self.yield_stranded(),
             Event::CreditChanged { .. } => Interest::Write,
+            Event::Wanted { .. } if entry.declines_body => return,
             Event::Wanted { blocks, answered, .. } => {
                 let receiver = entry.receiver_under(&self.supply.account);
                 receiver.window.on_sender_waiting(blocks, answered, self.supply.bounds());
@@ -104,6 +106,12 @@ impl StreamState<'_> {
             }
             self.renew();
         }
+    }
+
+    /// Returns false if the peer has been given credit for a body already, or has asked for some.
+    pub(crate) fn decline_body(&mut self) -> bool {
+        self.entry.declines_body = self.entry.receiver.is_none();
+        self.entry.declines_body
     }
 
     pub(crate) fn keep_credit(&mut self, blocks: u32) {
@@ -291,6 +299,20 @@ impl StreamState<'_> {
             return self.poll_flushed(cx);
         }
         self.poll_flushed(cx).map_ok(|()| self.close(Code::OK, Bytes::new()))
+    }
+
+    /// Closes a server's stream whose request can be repeated.
+    pub(crate) fn close_repeatable(&mut self, code: Code, payload: Bytes) {
+        self.close(code, payload);
+        self.entry.yields_blocks = true;
+        self.yield_stranded();
+    }
+
+    /// The task that served the stream has ended, so nobody else could free these pages.
+    fn yield_stranded(&mut self) {
+        if self.wire.give_up_stranded(self.id, Code::BUSY) {
+            self.wakers.wake_driver();
+        }
     }
 
     pub(crate) fn close(&mut self, code: Code, payload: Bytes) {

@@ -35,6 +35,13 @@ impl ServerStream {
         self.with(|state| state.treat_as_small(&self.shared.small_account));
     }
 
+    /// Says that no body will be read, so the peer is given no credit for one, and cannot make the
+    /// stream hold pages. Returns false if it is too late: the request must then be refused.
+    #[must_use]
+    pub fn decline_body(&self) -> bool {
+        self.with(|state| state.decline_body())
+    }
+
     /// Charges the client's tenant for memory that this request holds beyond what its slot pays
     /// for. `None` if the tenant is at its limit, or the server is full.
     pub fn try_charge(&self, bytes: u64) -> Option<Charge> {
@@ -65,6 +72,12 @@ impl ServerStream {
     /// Answers. [`Code::OK`] follows the queued blocks; any other code drops them.
     pub fn finish(&self, code: Code, answer: Bytes) {
         self.with(|state| state.close(code, answer));
+    }
+
+    /// Like [`finish`](Self::finish), for a request that has had no effect. If blocks that are still
+    /// queued lack credit, now or later, they are dropped, and the answer is [`Code::BUSY`].
+    pub fn finish_repeatable(&self, code: Code, answer: Bytes) {
+        self.with(|state| state.close_repeatable(code, answer));
     }
 
     /// Makes the stream visible to its connection's [`Probe`](crate::Probe).

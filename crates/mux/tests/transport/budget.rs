@@ -15,7 +15,7 @@ use crate::support::{MIB, PAGE, used, within};
 const LIMIT: u64 = 100 * MIB;
 
 /// How full the budget may be before a charge has to wait.
-const RESERVE_PERCENT: usize = 91;
+const RESERVE_PERCENT: usize = 89;
 
 /// Streams that take all that they can, and keep it.
 fn hoard(connection: &Account, streams: usize) -> Vec<Lease> {
@@ -78,7 +78,7 @@ fn streams_that_compete_end_up_with_equal_shares() {
 #[tokio::test]
 async fn p5_g_with_no_surplus_an_account_gets_one_page_and_then_waits_for_its_own() {
     let budget = Budget::new(LIMIT);
-    let _full = fill(&budget, 90).await;
+    let _full = fill(&budget, RESERVE_PERCENT - 1).await;
     let stream = budget.account("farm").child();
     let first = stream.lease(16).await;
     assert_eq!(first.pages(), 1);

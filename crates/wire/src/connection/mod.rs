@@ -178,6 +178,21 @@ impl<B> Connection<B> {
         self.balance.close_inflow(inflow.flatten());
     }
 
+    /// If a stream's CLOSE waits behind blocks that lack credit, drops its blocks, and closes with
+    /// the error `code` instead. Returns whether it did.
+    pub fn give_up_stranded(&mut self, id: StreamId, code: Code) -> bool {
+        assert!(code != Code::OK, "a body that has lost blocks must not pass for whole");
+        let is_stranded = |it: &Stream<B>| it.is_closing() && it.blocks.len() as u64 > it.credit();
+        let gives_up = self.streams.get(&id).is_some_and(|it| is_stranded(it));
+        if gives_up {
+            self.change(id, |stream| {
+                stream.blocks.clear();
+                stream.last = Some(Last::Close(code, Bytes::new()));
+            });
+        }
+        gives_up
+    }
+
     /// Forgets a stream and its queued blocks without telling the peer, because the connection
     /// has been lost.
     pub fn abandon(&mut self, id: StreamId) {

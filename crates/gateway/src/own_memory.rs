@@ -1,0 +1,91 @@
+//! The memory that a gateway sets aside before it admits any client.
+//!
+//! Clients can fill the rest of the budget, and keep it for as long as they like. So whatever other
+//! work must be able to rely on is taken first: links, lists, manifests and operators' requests.
+
+use std::sync::Arc;
+
+use keelhaul_chunks::{StorageClient, most_links};
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_mux::{Budget, Charge, LinkMemory};
+use tokio::sync::watch;
+
+use crate::memory::WorkingMemory;
+use crate::timers::CHECK_EVERY;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// One for small operations, and one for bulk.
+const LINKS_PER_STORAGE_NODE: usize = 2;
+/// A keeper is dialled for each report, and few reports are made at once.
+const LINKS_TO_KEEPERS: usize = 2;
+
+pub(crate) struct OwnMemory {
+    /// For lists of objects, and pages of feeds.
+    pub(crate) lists: WorkingMemory,
+    /// For status reports, which may wait long for a keeper.
+    pub(crate) status: WorkingMemory,
+    /// For operators' other requests.
+    pub(crate) admin: WorkingMemory,
+    /// For the pages in which manifests are written.
+    pub(crate) manifests: Budget,
+    /// For operators' connections, and the streams on them.
+    operators: Budget,
+    links: LinkMemory,
+    most_links: usize,
+    _charge: Charge,
+}
+
+impl OwnMemory {
+    /// Takes all but the links' share from `budget`. That is 5% of 1 GiB, and 12% of 32 MiB.
+    pub(crate) fn set_aside(budget: &Budget) -> Option<Self> {
+        let limit = budget.usage().limit;
+        let lists = limit / 32;
+        // Two of the largest reports at once.
+        let reports = (limit / 64).min(4 * MIB);
+        // From one coded manifest at a time, to sixty.
+        let manifests = (limit / 256).clamp(128 * KIB, 4 * MIB);
+        // From the four connections of one command, to two dozen.
+        let operators = (limit / 64).clamp((limit / 16).min(1536 * KIB), 8 * MIB);
+        Some(Self {
+            _charge: budget.set_aside(lists + 2 * reports + manifests + operators)?,
+            lists: WorkingMemory::new(lists),
+            status: WorkingMemory::new(reports),
+            admin: WorkingMemory::new(reports),
+            manifests: Budget::new(manifests),
+            operators: Budget::new(operators),
+            links: LinkMemory::new(budget),
+            most_links: most_links(budget),
+        })
+    }
+
+    /// The budget for one more operator's connection, unless it would leave too little for requests.
+    pub(crate) fn for_an_operator(&self) -> Option<&Budget> {
+        let usage = self.operators.usage();
+        (usage.overhead < usage.limit / 2).then_some(&self.operators)
+    }
+
+    /// Pays for a link to each node of `map` as far as there is room, and returns how many of those
+    /// may be to storage nodes. What is paid for stays so, even if the cluster shrinks.
+    pub(crate) fn pay_for_links(&self, map: &ClusterMap) -> usize {
+        let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
+        let others = members + LINKS_TO_KEEPERS;
+        let wanted = others + LINKS_PER_STORAGE_NODE * map.storage_nodes.len();
+        self.links.grow_to(wanted.min(self.most_links)).saturating_sub(others)
+    }
+
+    /// Pays for the links to nodes that are added. On a full gateway that has to wait, and the links
+    /// that are paid for take turns meanwhile. Never returns.
+    pub(crate) async fn follow(
+        &self,
+        maps: &watch::Receiver<Arc<ClusterMap>>,
+        storage: &StorageClient,
+    ) {
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            let map = maps.borrow().clone();
+            storage.allow_links(self.pay_for_links(&map));
+        }
+    }
+}

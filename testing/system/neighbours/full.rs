@@ -1,0 +1,382 @@
+//! A gateway that is as full as clients can make it still finishes what it has admitted, and serves
+//! other tenants and operators (P5.g, P5.i).
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use keelhaul_client::Config;
+use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::one_minute::{eventually, eventually_some};
+use keelhaul_lab::{Cluster, MIB};
+use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::object::request::Operation;
+use keelhaul_model::object::{Get, List};
+use keelhaul_mux::{CONNECTION_BYTES, ClientStream, Code, Connection, Credit, Error, Open};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::memory::resident;
+use crate::peer::{LARGE, Peer, SMALL, SMALL_BLOCKS, Upload, Valve, body, get, put, request};
+use crate::rude::STREAMS_PER_CONNECTION;
+
+const BUDGET: usize = 32 * MIB;
+
+/// Many times as long as a gateway takes to grant a slot that it has room for. If it takes longer,
+/// it is only filled less.
+const SLOT_WAIT: Duration = Duration::from_millis(800);
+
+/// Shorter than the minute after which idle links are closed, which would free memory by chance.
+const ANSWER_WAIT: Duration = Duration::from_secs(45);
+
+/// The ways in which a client can make a gateway hold memory for as long as it likes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    /// Blocks that come with requests which have no body.
+    Bodies,
+    /// Small downloads, on sockets that it does not read.
+    Pages,
+    /// Uploads that wait for a later attempt, which it keeps moving.
+    Work,
+    Slots,
+    Connections,
+}
+
+/// Whatever must be kept for the gateway to stay full.
+type Held = Box<dyn Any + Send>;
+
+struct Scene {
+    farm: Farm,
+    /// It has the owner's token, and so the tenant of the operator's commands.
+    owner: Arc<Peer>,
+}
+
+impl Scene {
+    async fn new(storage_nodes: usize) -> Self {
+        Self::with_gateways(1, storage_nodes).await
+    }
+
+    /// Only the first gateway is filled.
+    async fn with_gateways(gateways: usize, storage_nodes: usize) -> Self {
+        let cluster =
+            Cluster::builder().gateways(gateways).storage(storage_nodes).catalog_shards(1);
+        let cluster = cluster.set("gateway.node.threads=2").busy();
+        let cluster = cluster.gateway_memory(&format!("{BUDGET}B")).start();
+        let farm = Farm::on(cluster, |config| config.connections = 1).await;
+        let token = Config::load(farm.cluster.client_config()).unwrap().token;
+        Self { owner: Arc::new(Peer::new(&farm, token).await), farm }
+    }
+
+    async fn other_tenant(&self) -> Peer {
+        Peer::new(&self.farm, self.farm.token(&["--grant=all:*", "--tenant=studio"])).await
+    }
+
+    fn metric(&self, name: &str) -> usize {
+        self.farm.cluster.metric("gateway-0", &format!("keelhaul_{name}")) as usize
+    }
+
+    /// Restarts the gateway, so that it has no link to any storage node.
+    async fn restart(&self) -> Connection {
+        self.farm.cluster.restart("gateway-0");
+        eventually_some("the gateway is back", async || self.owner.dial().await).await
+    }
+
+    async fn fill(&self, way: Way) -> Held {
+        let waiting = || Operation::Get(Get { wait_ms: u32::MAX, ..get("never") });
+        match way {
+            Way::Bodies => {
+                let body = || Vec::from_iter((0..32).map(|_| self.owner.block(0)));
+                let open = || Open { body: body(), ..request(waiting(), Credit::None) };
+                Box::new(self.take_slots(8, async |on| on.open(open()).await.ok()).await)
+            }
+            Way::Pages => Box::new(join_all((0..8).map(|_| self.leave_unread(false))).await),
+            Way::Work => self.overtake_uploads().await,
+            Way::Slots => {
+                let open = || request(Operation::Get(get(LARGE)), Credit::None);
+                Box::new(self.take_slots(64, async |on| on.open(open()).await.ok()).await)
+            }
+            Way::Connections => {
+                let mut connections = Vec::new();
+                // Credit that lies idle is taken back, which makes room for more.
+                eventually("no connection fits", async || {
+                    while let Some(connection) = self.owner.dial().await {
+                        connections.push(connection);
+                    }
+                    let lasting = self.metric("memory_overhead_bytes") + CONNECTION_BYTES as usize;
+                    let all = lasting + self.metric("memory_held_bytes");
+                    lasting > BUDGET / 100 * 78 || all > BUDGET / 100 * 90
+                })
+                .await;
+                Box::new(connections)
+            }
+        }
+    }
+
+    /// Opens streams on up to so many new connections, until the gateway gives no more slots.
+    async fn take_slots<T>(
+        &self,
+        connections: usize,
+        open: impl AsyncFn(&Connection) -> Option<T>,
+    ) -> (Vec<T>, Vec<Connection>) {
+        let (mut streams, mut dialled) = (Vec::new(), Vec::new());
+        while dialled.len() < connections
+            && streams.len() == dialled.len() * STREAMS_PER_CONNECTION
+            && let Some(connection) = self.owner.dial().await
+        {
+            let opens = (0..STREAMS_PER_CONNECTION).map(|_| timeout(SLOT_WAIT, open(&connection)));
+            streams.extend(join_all(opens).await.into_iter().flatten().flatten());
+            dialled.push(connection);
+        }
+        (streams, dialled)
+    }
+
+    /// Asks for small objects on every slot of a connection whose socket is not read. The client's
+    /// credit is then idle, and if it `takes_credit_back`, it soon does.
+    async fn leave_unread(&self, takes_credit_back: bool) -> Option<Unread> {
+        let (connection, valve) = self.owner.dial_with_valve().await?;
+        let waiting = || request(Operation::Get(get(LARGE)), Credit::None);
+        let opens =
+            (0..STREAMS_PER_CONNECTION).map(|_| timeout(SLOT_WAIT, connection.open(waiting())));
+        // The slots of these streams stay granted after they have been cancelled.
+        let mut first = Vec::from_iter(join_all(opens).await.into_iter().flatten().flatten());
+        let (beating, slots) = (first.pop()?, first.len());
+        drop(first);
+        let _ = timeout(SLOT_WAIT, async {
+            while connection.free_slots() < slots {
+                sleep(Duration::from_millis(10)).await;
+            }
+        })
+        .await;
+        valve.set_open(false);
+        let mut streams = Vec::new();
+        while connection.free_slots() > 0 {
+            let credit = match takes_credit_back {
+                true => Credit::Window,
+                false => Credit::Exactly(connection.account().try_lease(SMALL_BLOCKS as u32)?),
+            };
+            streams.push(connection.open(request(Operation::Get(get(SMALL)), credit)).await.ok()?);
+        }
+        let mut heartbeat = JoinSet::new();
+        heartbeat.spawn(async move {
+            loop {
+                beating.send_note(Bytes::new());
+                sleep(Duration::from_millis(500)).await;
+            }
+        });
+        Some(Unread { streams, valve, _connection: connection, _heartbeat: heartbeat })
+    }
+
+    /// Resumes one upload on every slot, and ends all those attempts but the last. That one goes
+    /// through another gateway, if there is one.
+    async fn overtake_uploads(&self) -> Held {
+        let gateway = self.farm.cluster.node(&self.farm.cluster.names("gateway").pop().unwrap());
+        let Some(connection) = self.owner.dial_at(&gateway.address).await else {
+            return Box::new(());
+        };
+        let put = put("overtaken");
+        let Ok(mut first) = Upload::begin(&connection, put.clone()).await else {
+            return Box::new(());
+        };
+        // Without a page there is no checkpoint to take over, and the attempts simply commit.
+        let _ = timeout(10 * SLOT_WAIT, first.save_chunks(&self.owner, 1)).await;
+        let resume = async |on: &Connection| Upload::begin(on, put.clone()).await.ok();
+        let overtaken = self.take_slots(64, resume).await;
+        drop(first);
+        let mut moving = JoinSet::new();
+        if let Ok(Ok(mut last)) = timeout(10 * SLOT_WAIT, Upload::begin(&connection, put)).await {
+            let owner = self.owner.clone();
+            moving.spawn(async move {
+                while last.save_chunks(&owner, 1).await.is_ok() {
+                    sleep(Duration::from_millis(500)).await;
+                }
+            });
+        }
+        overtaken.0.iter().for_each(Upload::end);
+        Box::new((overtaken, moving, connection))
+    }
+}
+
+struct Unread {
+    streams: Vec<ClientStream>,
+    valve: Valve,
+    _connection: Connection,
+    /// A gateway closes a connection on which it hears nothing.
+    _heartbeat: JoinSet<()>,
+}
+
+async fn in_time<T>(what: &str, work: impl Future<Output = Result<T, Error>>) -> T {
+    match timeout(ANSWER_WAIT, work).await {
+        Ok(result) => result.unwrap_or_else(|error| panic!("{what} failed: {error:?}")),
+        Err(_) => panic!("{what} got no answer"),
+    }
+}
+
+async fn begin_uploads(connection: &Connection, count: usize) -> Vec<Upload> {
+    let begin = |number| Upload::begin(connection, put(&format!("upload-{number}")));
+    try_join_all((0..count).map(begin)).await.unwrap()
+}
+
+async fn finish(peer: &Peer, mut upload: Upload, chunks: usize) -> Result<Bytes, Error> {
+    upload.save_chunks(peer, chunks).await?;
+    upload.end();
+    upload.stream.answer().await
+}
+
+async fn read_all(connection: &Connection, operation: Operation) -> Result<usize, Error> {
+    bytes_of(&connection.open(request(operation, Credit::Window)).await?).await
+}
+
+async fn bytes_of(stream: &ClientStream) -> Result<usize, Error> {
+    let mut bytes = 0;
+    while let Some(block) = stream.recv().await? {
+        bytes += block.len();
+    }
+    Ok(bytes)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_p5_i_a_gateway_that_is_filled_in_any_two_ways_serves_the_others() {
+    use Way::*;
+    let scene = Scene::new(6).await;
+    let (studio, ways) = (scene.other_tenant().await, [Bodies, Pages, Work, Slots, Connections]);
+    for (first, second) in (0..ways.len()).flat_map(|it| (it..ways.len()).map(move |to| (it, to))) {
+        let mut ways = vec![ways[first], ways[second]];
+        ways.dedup();
+        drop(scene.restart().await);
+        let pid = scene.farm.cluster.node("gateway-0").pid.unwrap();
+        let (idle, connection) = (resident(pid).unwrap(), studio.dial().await.unwrap());
+        let uploads = begin_uploads(&connection, 8).await;
+        let mut held = Vec::new();
+        for way in &ways {
+            held.push(scene.fill(*way).await);
+        }
+
+        let uploads = try_join_all(uploads.into_iter().map(|it| finish(&studio, it, 5)));
+        in_time(&format!("beside {ways:?}, an upload"), uploads).await;
+        let list = Operation::List(List { bucket: BUCKET.into(), ..List::default() });
+        in_time(&format!("beside {ways:?}, a list"), read_all(&connection, list)).await;
+        scene.farm.admin(&["revoke", "--tenant=rude", "--subject=someone"]);
+        let grown = resident(pid).unwrap().saturating_sub(idle);
+        println!(
+            "{ways:?}: {} KiB of overhead, {} KiB resident",
+            scene.metric("memory_overhead_bytes") >> 10,
+            grown >> 10
+        );
+        assert!(grown <= BUDGET, "beside {ways:?}, the gateway grew by {grown} bytes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_7_an_operator_is_served_though_their_own_tenant_has_filled_the_gateway() {
+    let scene = Scene::new(3).await;
+    let _held = [scene.fill(Way::Slots).await, scene.fill(Way::Connections).await];
+    scene.farm.admin(&["revoke", "--tenant=rude", "--subject=someone"]);
+    scene.farm.admin(&["limit", "rude", "--streams=5"]);
+    scene.farm.cluster.wait_healthy();
+    scene.farm.admin(&["apply", scene.farm.dir()]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_i_o_4_blocks_that_come_with_a_get_are_not_kept() {
+    let scene = Scene::new(3).await;
+    let connection = scene.owner.dial().await.unwrap();
+    let open = || request(Operation::Get(Get { wait_ms: u32::MAX, ..get("never") }), Credit::None);
+    let late = connection.open(open()).await.unwrap();
+    eventually("the get waits", async || scene.metric("open_requests") == 1).await;
+    late.send(scene.owner.block(0)).unwrap();
+    assert!(timeout(SLOT_WAIT, late.flushed()).await.is_err(), "a get was given credit for a body");
+
+    let early = connection.open(Open { body: vec![scene.owner.block(0)], ..open() }).await.unwrap();
+    // It is refused if the block came in time to be seen, and otherwise gets no credit either.
+    let _ = timeout(SLOT_WAIT, early.closed()).await;
+    eventually("no page is held", async || scene.metric("memory_held_bytes") == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_i_small_downloads_whose_credit_is_taken_back_hold_no_pages() {
+    let scene = Scene::new(3).await;
+    let unread = scene.leave_unread(true).await.unwrap();
+    let held = || scene.metric("memory_held_bytes");
+    // The last write to the socket is still under way.
+    let is_free = async || scene.metric("open_requests") > 0 && held() <= MIB;
+    sleep(Duration::from_secs(3)).await;
+    eventually("the pages are free", is_free).await;
+
+    unread.valve.set_open(true);
+    let mut given_up = 0;
+    for outcome in join_all(unread.streams.iter().map(bytes_of)).await {
+        match outcome {
+            Ok(bytes) => assert_eq!(bytes, SMALL_BLOCKS * BLOCK_SIZE),
+            Err(Error::Closed { code: Code::BUSY, .. }) => given_up += 1,
+            Err(error) => panic!("a download failed: {error}"),
+        }
+    }
+    assert!(given_up > 0, "no download was queued whole, so none was tested");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_links_that_are_dialled_late_leave_admitted_uploads_their_pages() {
+    let scene = Scene::new(32).await;
+    let connection = scene.restart().await;
+    let uploads = begin_uploads(&connection, 96).await;
+    let _held = [scene.fill(Way::Slots).await, scene.fill(Way::Connections).await];
+    let finish = async |mut upload: Upload| {
+        (0..32).for_each(|_| upload.send(&scene.owner));
+        finish(&scene.owner, upload, 0).await
+    };
+    in_time("an upload", try_join_all(uploads.into_iter().map(finish))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_long_uploads_go_on_and_resume_on_a_full_gateway() {
+    let scene = Scene::new(3).await;
+    let (owner, again) = (&*scene.owner, put("resumed"));
+    let connections = [owner.dial().await.unwrap(), owner.dial().await.unwrap()];
+    let long = Upload::begin(&connections[0], put("long")).await.unwrap();
+    let mut dropped = Upload::begin(&connections[1], again.clone()).await.unwrap();
+    dropped.save_chunks(owner, 20).await.unwrap();
+    drop(dropped);
+    let held = [scene.fill(Way::Slots).await, scene.fill(Way::Connections).await];
+
+    in_time("the upload", finish(owner, long, 70)).await;
+    let resumed = in_time("the resume", Upload::begin(&connections[1], again)).await;
+    in_time("the resumed upload", finish(owner, resumed, 10)).await;
+    drop(held);
+    scene.farm.assert_holds("long", &body(70)).await;
+    scene.farm.assert_holds("resumed", &body(30)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_i_overtaken_uploads_hold_up_no_other_tenant() {
+    let scene = Scene::with_gateways(2, 3).await;
+    let connection = scene.other_tenant().await.dial().await.unwrap();
+    let _held = scene.fill(Way::Work).await;
+    // By now they have all asked for the memory for their commits.
+    sleep(Duration::from_secs(2)).await;
+    in_time("a get", read_all(&connection, Operation::Get(get(SMALL)))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_uploads_that_end_while_their_checkpoints_are_recorded_get_their_answers() {
+    let scene = Scene::new(3).await;
+    let begin = async |on: &Connection| {
+        let mut upload = Upload::begin(on, put(&rand::random::<u64>().to_string())).await.ok()?;
+        upload.send(&scene.owner);
+        Some(upload)
+    };
+    let (uploads, _connections) = scene.take_slots(20, begin).await;
+    in_time("a block", try_join_all(uploads.iter().map(|it| it.stream.flushed()))).await;
+
+    let members = scene.farm.cluster.names("catalog");
+    members.iter().for_each(|member| scene.farm.cluster.pause(member));
+    uploads.iter().for_each(Upload::ask_for_checkpoint);
+    sleep(Duration::from_secs(3)).await;
+    uploads.iter().for_each(Upload::end);
+    sleep(Duration::from_millis(500)).await;
+    members.iter().for_each(|member| scene.farm.cluster.resume(member));
+    // Any answer will do: a commit may have run out of time during the pause.
+    let answers = async { Ok(join_all(uploads.iter().map(|it| it.stream.answer())).await) };
+    in_time("an upload", answers).await;
+}
