@@ -220,7 +220,11 @@ impl Cluster {
         use std::os::unix::fs::FileExt;
         let mut flipped = false;
         for path in files_under(&self.dir.path().join(format!("storage-{id}"))) {
-            let content = std::fs::read(&path).unwrap();
+            let content = match std::fs::read(&path) {
+                // The node is running, and has renamed a temporary file since the list was made.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+                content => content.unwrap(),
+            };
             if let Some(at) = content.windows(bytes.len()).position(|window| window == bytes) {
                 let file = std::fs::File::options().write(true).open(path).unwrap();
                 file.write_all_at(&[!bytes[0]], at as u64).unwrap();
