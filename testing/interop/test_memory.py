@@ -4,6 +4,7 @@ import base64
 import hashlib
 import hmac
 import resource
+import selectors
 import socket
 import time
 import unittest
@@ -37,12 +38,13 @@ class Strangers(RawCase):
         stranger = self.start(self.root, "POST", f"{AS_FORM}Content-Length: {MIB}\r\n")
         stranger.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         stranger.sendall(FIELD.format("file").encode())
-        try:
+        with selectors.DefaultSelector() as answers:
+            answers.register(stranger, selectors.EVENT_READ)
             for _ in range(15_000):
+                if answers.select(0):
+                    break
                 stranger.sendall(b"x")
                 time.sleep(0.0002)
-        except ConnectionError:
-            pass
         self.assertLess(self.front.memory("VmHWM") - before, 16 * MIB)
         # Nor may it stay for ever.
         self.assertEqual(stranger.recv(12), b"HTTP/1.1 400")
