@@ -10,7 +10,7 @@ import signal
 import subprocess
 import time
 
-from farm import CLIENTS, DEAD_AFTER_S, shell, until
+from farm import CLIENTS, DEAD_AFTER_S, SETTINGS, shell, until
 
 HEALTHY_WITHIN_S, REPAIRED_WITHIN_S, APPLIED_WITHIN_S = 120, DEAD_AFTER_S + 40, 150
 FAULTS = {}
@@ -524,27 +524,39 @@ class Nemesis:
         shell("rm", "-rf", node.disk / "gone")
         node.put_snapshot_back()
 
-    @fault(94, 99)
-    def remove_a_file_while_it_runs(self):
-        self.may_stop.add(node := self.pick("storage", "catalog", "catalog"))
-        suffixes = [".raftlog"] if node.role == "catalog" else [".small", ".heap"]
+    def remove_files(self, role, *suffixes):
+        self.may_stop.add(node := self.pick(role))
         for path in [it for it in node.data.rglob("*") if it.suffix in suffixes]:
             path.unlink(missing_ok=True)
         is_noticed = until(lambda: not node.runs or not self.farm.report()["healthy"], 15)
-        self.claim([94, 99], is_noticed, f"a {node.role} runs without its files, and it is healthy")
+        self.claim([94, 99], is_noticed, f"a {role} runs without its files, and it is healthy")
         node.kill()
         node.wipe()
 
+    @fault(94, 99)
+    def remove_a_log_while_it_runs(self):
+        self.remove_files("catalog", ".raftlog")
+
+    @fault(94, 99)
+    def remove_chunks_while_it_runs(self):
+        self.remove_files("storage", ".small", ".heap")
+
     @fault(18, 94, 95, mild=False)
     def cut_small_files_short_in_turn(self):
-        """Each disk goes as soon as the report allows it, with no wait for the scrubber."""
-        for node in self.random.sample(self.farm.all("storage"), 3):
-            self.struck.append(node)
+        """Each disk goes as soon as the report allows it. Its scrubber is slow, as a large disk's is."""
+        self.struck += self.random.sample(self.farm.all("storage"), 3)
+        for node in self.struck:
             node.kill()
             for path in node.data.rglob("*.small"):
                 os.truncate(path, min(path.stat().st_size, 64 << 10))
-            if not self.heal():
-                return
+            usual = (config := node.home / "config.toml").read_text()
+            config.write_text(usual.replace(SETTINGS["storage"]["scrub_rate"], "10KB/s"))
+            is_healthy = self.heal()
+            config.write_text(usual)
+            if not is_healthy:
+                break
+        for node in self.struck:
+            node.kill()
 
     def fail_each_start(self, call, numbers):
         """Starts a whole shard and three disks again and again. In each start, one call fails once."""
@@ -695,31 +707,31 @@ class Nemesis:
         self.farm.generate(without=old)
         return old
 
-    @fault(15, 96, 97, mild=False)
-    def replace_storage_through_a_power_cut(self):
-        """The power goes before `apply`, and the old nodes are the last to come back."""
-        old = self.three_new_disks()
-        self.farm.power_cut(self.farm.all())
-        for node in self.others(old)[:-1]:
-            node.start()
-        self.hold(DEAD_AFTER_S + 4)
-        for node in old:
-            node.start()
-        self.apply(old)
-
-    @fault(96, 97, mild=False)
-    def replace_storage_that_no_keeper_reaches(self):
-        """If `apply` succeeds while the links are cut, it is taken at its word."""
-        old = self.three_new_disks()
-        self.farm.cut(self.farm.all("keeper"), old)
+    def apply_without(self, old, bring_back):
+        """If `apply` succeeds while the old nodes are away, it is taken at its word, and they go."""
         self.hold(DEAD_AFTER_S + 2)
         with contextlib.suppress(subprocess.TimeoutExpired):
             if self.farm.run("admin", "apply", self.farm.dir, within=8).returncode == 0:
                 self.farm.retire(old)
                 return self.farm.mend()
-        self.farm.mend()
+        bring_back()
         until(lambda: self.farm.report()["healthy"], 30)
         self.apply(old)
+
+    @fault(15, 96, 97, mild=False)
+    def replace_storage_through_a_power_cut(self):
+        """The power goes before `apply`, and nobody starts the old nodes until that has failed."""
+        old = self.three_new_disks()
+        self.farm.power_cut(self.farm.all())
+        for node in self.others(old)[:-1]:
+            node.start()
+        self.apply_without(old, lambda: [it.start() for it in old])
+
+    @fault(96, 97, mild=False)
+    def replace_storage_that_no_keeper_reaches(self):
+        old = self.three_new_disks()
+        self.farm.cut(self.farm.all("keeper"), old)
+        self.apply_without(old, self.farm.mend)
 
     @fault(10, 17, 96, mild=False)
     def disk_from_before_a_shard_was_added_again(self):

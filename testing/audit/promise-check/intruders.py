@@ -101,10 +101,6 @@ def strangers_at_a_front(nemesis):
         "content-type: multipart/form-data; boundary=edge\r\n\r\n"
         '--edge\r\nContent-Disposition: form-data; name="file"\r\n\r\n'
     )
-    with bounded(nemesis, [front], [112, 126], "a forged signature"):
-        if it := knock(front, PORTS["s3"], forged.encode()):
-            time.sleep(2)
-            it.close()
     with bounded(nemesis, [front], [112, 126], "unsigned forms that trickle") as is_small:
         held, end = (
             [knock(front, PORTS["s3"], form.encode()) for _ in range(16)],
@@ -116,6 +112,10 @@ def strangers_at_a_front(nemesis):
                     it.sendall(b"x")
             time.sleep(0.0005)
         for it in filter(None, held):
+            it.close()
+    with bounded(nemesis, [front], [112, 126], "a forged signature"):
+        if it := knock(front, PORTS["s3"], forged.encode()):
+            time.sleep(2)
             it.close()
 
 
