@@ -273,6 +273,23 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [Two bad disks of five lost writes](bug-two-bad-disks-of-five.md)
 - [The cluster was healthy while two members could not reach each other](bug-healthy-while-two-members-cannot-meet.md)
 - [The cluster was healthy while a member was too slow to vote](bug-healthy-while-a-member-is-too-slow-to-vote.md)
+- [A gateway that missed a restore confirmed puts into a bucket that was gone](bug-gateway-that-missed-a-restore-loses-writes.md)
+- [A change of settings was answered "no effect" after its commit](bug-refused-settings-change-takes-effect.md)
+- [The Rust library reported a change of settings as failed, and it was in force](bug-settings-change-reported-as-failed-takes-effect.md)
+- [The repeat of a saved write failed once its bucket was deleted](bug-replay-after-bucket-delete-fails.md)
+- [On a full cluster, the repeat of a saved put got `StorageFull`](bug-full-cluster-denies-a-saved-write.md)
+- [The report told the operator to wipe a new shard that was well](bug-fresh-shard-is-reported-as-used.md)
+- [Deletes of names that did not exist filled a full shard's disks](bug-deletes-of-nothing-stop-a-full-shard.md)
+- [After the override two cluster maps had one epoch](bug-override-forks-the-cluster-map.md)
+- [A restore left lost objects that nobody could delete](bug-restore-leaves-records-with-no-bucket.md)
+- [A restore with a slow clock let a retry apply twice](bug-restore-with-a-slow-clock.md)
+- [A leader's fast clock let a retry apply twice](bug-fast-leader-forgets-receipts.md)
+- [A leader whose disk answered no reads kept the lead](bug-leader-whose-reads-hang-keeps-the-lead.md)
+- [One member's bad sector stopped the shard's clock](bug-bad-sector-stops-the-shards-clock.md)
+- [Under steady load a refill never ended](bug-refill-never-ends-under-load.md)
+- [A member whose store took half of its disk could not come back](bug-refill-needs-room-for-two-stores.md)
+- [A member that was too full to answer counted as having room](bug-full-members-take-the-shard-down.md)
+- [A shard of three was down with one member dead and one restarted](bug-three-down-after-one-restart.md)
 
 ### In the keeper and storage
 

@@ -10,6 +10,12 @@ manifest by their own checksums, and each table against its sum at the first pas
 pass of its own, so that it does not wait for a large store. A member that is alone [begins a new
 log](bug-removed-log-file-stays-healthy.md).
 
+At first a table was not summed until the scrub reached it, and a manifest could be cut short
+unnoticed (the cases `flipped_footer` and `short_manifest`). A table is now summed within half a
+second of being written, which costs one more read of it from the kernel's cache, and after a start
+all are, at up to 32 MB or a table in each half second. Damage to its index before that is found by
+the next start.
+
 **Test.** The `flipped` cases of `p1_h_a_running_member_notices_what_its_next_start_would`, which
 without the fix printed "gave up waiting until it notices". The script passes.
 

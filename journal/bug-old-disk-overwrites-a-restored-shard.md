@@ -14,6 +14,10 @@ first leader would not. A member that is outnumbered by a majority that has serv
 to `kept/`, which only an operator removes, and is refilled. Copies of a store and the witnesses of
 a read are checked likewise.
 
+At first a second `--create` drew another mark, so that a new shard never formed
+(`a_member_that_has_met_another_and_never_served_may_be_created_again`). A member that has never
+served now keeps its own.
+
 **Test.** `p1_b_a_disk_from_an_earlier_creation_gives_way`, which without the fix printed "of 20
 saved writes, left: 20", and the other tests in `testing/system/shard/creation.rs`. Both scripts say
 "the old disk cost nothing".

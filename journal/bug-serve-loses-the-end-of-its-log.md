@@ -12,6 +12,10 @@ log is damaged, and is left as it is. That leaves the very last write in doubt, 
 alone, or one of five, also syncs its `tally` before it answers. To a shard of three such a disk is
 one old copy, which it survives.
 
+The first version of this fix made a new bug. A tenant's metadata, left in the tail of a recycled
+file, could pass for a later write, and every member then called its log damaged. Each write now
+carries a secret of its log (`p1_a_what_a_tenant_stores_never_passes_for_a_later_write`).
+
 **Test.** `p1_a_damage_ahead_of_a_whole_write_is_not_taken_for_a_torn_write`, which without the fix
 printed "it serves without the end of its log". The script says "the server kept the objects, or
 refused to serve without them".

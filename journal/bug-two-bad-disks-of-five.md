@@ -12,6 +12,9 @@ is possible while five may start with one down. The four members that run then h
 what they would hold had the lost writes never been made and the fifth been dead, and in that case
 they must serve.
 
+At first the oldest of those replies could still be dropped, and with it the only sound witness
+(`p1_b_an_old_disk_beside_an_empty_one_forgets_no_witness`).
+
 **Test.** `p1_b_five_survive_an_old_disk_and_an_empty_one`, which without the fix printed "catalog-3
 answers", and `p1_a_damage_ahead_of_a_whole_write_is_not_taken_for_a_torn_write`. The script passes.
 Two older tests now expect "2 more" members where a shard of five has an empty disk. The simulator's

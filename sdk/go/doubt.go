@@ -31,7 +31,7 @@ func (o *operation) hadNoEffect(err error) bool {
 		return true
 	case ErrKeyReused:
 		return o.doubt.attempts == 0 || !o.doubt.bodyMayChange
-	case ErrBucketNotFound, ErrBucketExists, ErrBucketNotEmpty, ErrUploadNotFound, ErrPartMismatch:
+	case ErrBucketNotFound, ErrBucketExists, ErrBucketNotEmpty, ErrUploadNotFound, ErrPartMismatch, ErrStorageFull:
 		return o.doubt.attempts == 0 // the key's result was looked for first
 	}
 	// An invalid request was never valid, unless the trouble is its key's date, by this gateway's clock.

@@ -77,6 +77,7 @@ fn word(fault: &Fault, key: &Key) -> Word {
             | Kind::BucketNotEmpty
             | Kind::UploadNotFound
             | Kind::PartMismatch
+            | Kind::StorageFull
             | Kind::SourceChanged => Word::NotCommitted,
             // It was never valid, unless the trouble is its key's date, by this gateway's clock.
             Kind::Invalid if !key.is_dated() => Word::NotCommitted,

@@ -74,10 +74,15 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         let by = &call.session.pass.claims;
         tracing::info!(by.tenant, by.subject, ?change, "asked to change the policy");
     }
-    body::send_report(call, (&call.gateway.memory.admin, policy::MAX_POLICY_BYTES as u64), async {
-        Ok(policy::change(&call.gateway.catalog, change).await?.encode_to_vec())
+    let mut is_committed = false;
+    let memory = (&call.gateway.memory.admin, policy::MAX_POLICY_BYTES as u64);
+    let answer = body::send_report(call, memory, async {
+        let policy = policy::change(&call.gateway.catalog, change).await?;
+        is_committed = !request.change.is_empty();
+        Ok(policy.encode_to_vec())
     })
-    .await
+    .await;
+    answer.map_err(|error| if is_committed { policy::after_commit(error) } else { error })
 }
 
 fn check_token(call: Call<'_>) -> Result<(), Error> {

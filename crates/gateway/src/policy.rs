@@ -9,7 +9,7 @@ use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule, Policy, Revocation};
 use keelhaul_model::limits::MAX_NAME_BYTES;
-use keelhaul_model::{Error, now_ms};
+use keelhaul_model::{Error, ErrorKind, now_ms};
 use prost::Message;
 
 use crate::validate::{self, invalid};
@@ -27,6 +27,12 @@ pub(crate) async fn change(catalog: &Catalog, change: Option<Change>) -> Result<
         ready(applied.map(|()| map))
     };
     edit(catalog, MAX_POLICY_BYTES, changed).await
+}
+
+/// What to answer for an error that comes when a change has been committed. Every other code would
+/// say that the change had no effect (O-12).
+pub(crate) fn after_commit(error: Error) -> Error {
+    Error::new(ErrorKind::OutcomeUnknown, format!("the change was committed, but then: {error}"))
 }
 
 /// Applies `edit` to the latest map, unless that makes the policy grow beyond `max_bytes`.

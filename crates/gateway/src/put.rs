@@ -45,14 +45,23 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
     let metadata = put.metadata.take().map(Box::new);
     drop(put);
     let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
-    intake.forward(&mut writer, &mut checkpoints).await?;
-
-    let work = driving(&mut writer, checkpoints.beside(call.charge_work())).await?;
+    let forwarded = intake.forward(&mut writer, &mut checkpoints).await;
+    let work = match forwarded {
+        Ok(()) => driving(&mut writer, checkpoints.beside(call.charge_work())).await,
+        Err(error) => Err(error),
+    };
     Box::pin(async {
-        let (sum, tag) = end_mark(call, intake.declared)?;
-        let (layout, ()) = tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
-        let body = Body { sum, layout: layout?, metadata: metadata.map(|it| *it), tag };
-        commit(call, &write, body, work).await
+        let stored = async {
+            let (work, (sum, tag)) = (work?, end_mark(call, intake.declared)?);
+            let (layout, ()) =
+                tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
+            Ok((work, Body { sum, layout: layout?, metadata: metadata.map(|it| *it), tag }))
+        };
+        let stored = stored.await;
+        match stored {
+            Ok((work, body)) => commit(call, &write, body, work).await,
+            Err(error) => Err(unless_decided(&write, error).await),
+        }
     })
     .await
 }
@@ -63,6 +72,19 @@ async fn commit(call: Call<'_>, write: &Write, body: Body, work: Charge) -> Answ
     let mut work = Some(work);
     let may_wait = move || call.hold(WORK_BYTES).map(|()| drop(work.take())).is_ok();
     Ok(encode(&write.commit_unless_overtaken(body, may_wait).await?))
+}
+
+/// What to answer when a body could not be stored. A repeat needs no room: the client resumes, and
+/// then gets its key's result (O-17).
+async fn unless_decided(write: &Write, error: Error) -> Error {
+    if error.kind != ErrorKind::StorageFull {
+        return error;
+    }
+    match write.lookup().await {
+        Ok(None) => error,
+        Ok(Some(_)) => Error::new(ErrorKind::Superseded, "this key has a result: resume it"),
+        Err(other) => other.into(),
+    }
 }
 
 /// What is left for an attempt to do.

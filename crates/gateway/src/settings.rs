@@ -47,24 +47,31 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
     let bucket = authorize(call, &request)?;
     let catalog = call.catalog();
     match (request.revision, request.change.clone()) {
-        (None, None) => {}
+        (None, None) => send_settings(call, &catalog, bucket).await,
         (Some(revision), Some(change)) => {
             call.hold(WORKING_BYTES)?;
             let permit = match change {
                 Change::Lifecycle(_) => Some(queue_for_lifecycle(call).await?),
                 _ => None,
             };
-            apply(&catalog, bucket, revision, change).await?;
-            tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
+            commit(&catalog, bucket, revision, change).await?;
+            let rest = async {
+                if permit.is_some() {
+                    copy_rules_to_map(&catalog, bucket, &[]).await?;
+                }
+                tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
+                send_settings(call, &catalog, bucket).await
+            };
+            rest.await.map_err(policy::after_commit)
         }
-        (None, Some(_)) => return Err(invalid("a change needs a revision")),
+        (None, Some(_)) => Err(invalid("a change needs a revision")),
         (Some(_), None) => {
-            return Err(Error::new(
-                ErrorKind::Unsupported,
-                "this gateway does not know that change",
-            ));
+            Err(Error::new(ErrorKind::Unsupported, "this gateway does not know that change"))
         }
     }
+}
+
+async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>) -> Answer {
     body::send_report(call, (&call.gateway.memory.lists, WORKING_BYTES), async {
         let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
@@ -122,7 +129,8 @@ pub(crate) async fn forget_rules(call: Call<'_>, bucket: BucketName<'_>) -> Resu
     Ok(())
 }
 
-async fn apply(
+/// The commit is its last step, so an error means what it says.
+async fn commit(
     catalog: &Catalog,
     bucket: BucketName<'_>,
     revision: u64,
@@ -147,13 +155,11 @@ async fn apply(
         Change::RevokeUrl(url) => settings.revoked_urls.push(url),
     }
     validate::at_most("the settings", settings.encoded_len(), MAX_RECORD_BYTES)?;
-    if !is_of_lifecycle {
-        return Ok(catalog.buckets().replace_settings(bucket, settings).await?);
+    if is_of_lifecycle {
+        settings.lifecycle.iter().try_for_each(check_rule)?;
+        copy_rules_to_map(catalog, bucket, &settings.lifecycle).await?;
     }
-    settings.lifecycle.iter().try_for_each(check_rule)?;
-    copy_rules_to_map(catalog, bucket, &settings.lifecycle).await?;
-    catalog.buckets().replace_settings(bucket, settings).await?;
-    copy_rules_to_map(catalog, bucket, &[]).await
+    Ok(catalog.buckets().replace_settings(bucket, settings).await?)
 }
 
 fn check_rule(rule: &LifecycleRule) -> Result<(), Error> {

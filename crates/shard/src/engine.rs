@@ -10,7 +10,7 @@ use keelhaul_catalog::transport::remote::protocol::{Found, Query};
 use keelhaul_mux::{ClientStream, ServerStream};
 
 use crate::member::{DiskError, LogReader, LogWrite, Store, StoredLog};
-pub use crate::server::Marks;
+pub use crate::server::{Marks, Pledge};
 use crate::{Config, Error};
 
 /// A member's data folder. Its methods may block.
@@ -86,6 +86,15 @@ pub trait Log: LogReader + Files {
 
     /// Makes `writes` durable together, with one sync.
     fn write(&self, writes: &[LogWrite]) -> Result<(), DiskError>;
+
+    /// How many writes it has synced in all its life.
+    fn count(&self) -> u64;
+
+    /// The last that was kept.
+    fn pledge(&self) -> Option<Pledge>;
+
+    /// Makes `pledge` durable.
+    fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError>;
 
     /// Frees the files that hold only trimmed entries.
     fn recycle(&self) -> Result<(), DiskError>;

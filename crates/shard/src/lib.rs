@@ -28,7 +28,7 @@ use tokio::sync::watch;
 pub use self::config::{Config, MemberConfig};
 use self::disk::DiskLog;
 pub use self::disk::RocksStore;
-use self::engine::{Engine, Log, Marks};
+use self::engine::{Engine, Log};
 pub use self::error::Error;
 use self::member::{DiskError, Store};
 use self::server::{CLOSED_POLL, Server, Threads, open_folder, start_threads};
@@ -52,7 +52,9 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
     if store.applied().position.index > 0 {
         return Err(Error::NotEmpty);
     }
-    folder.replace_marks(&Marks::draw(config.settings()?.id)).map_err(DiskError::from)?;
+    let own = config.settings()?.id;
+    let renew_marks = || folder.replace_marks(&folder.marks()?.for_creating(own));
+    renew_marks().map_err(DiskError::from)?;
     log.claim(&config.identity(), true)?;
     Ok(store)
 }

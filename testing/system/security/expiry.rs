@@ -219,3 +219,13 @@ async fn s_7_a_gateway_that_keeps_changing_lifecycles_lets_another_change_one() 
     assert!(began.elapsed() >= Duration::from_millis(8 * 350), "took {:?}", began.elapsed());
     assert_eq!(count().await, 1);
 }
+
+/// The gateway answers 500 ms after the commit (O-122), so this stands for any lost answer.
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_e_a_change_of_settings_whose_answer_is_late_is_not_a_definite_failure() {
+    let farm = Farm::single().await;
+    let hasty = farm.client.with_timeout(Duration::from_millis(400));
+    let error = hasty.set_lifecycle(BUCKET, vec![lifecycle_rule("tmp/", 1000)]).await.unwrap_err();
+    let rules = farm.client.bucket_settings(BUCKET).await.unwrap().lifecycle;
+    assert!(error.is_outcome_unknown() || rules.is_empty(), "{error}, but it has {rules:?}");
+}

@@ -87,3 +87,14 @@ async fn the_folders_of_an_earlier_version_still_make_a_shard() {
     ledger.verify(&shard).await;
     assert!(shard.members.iter().all(|member| member.count("disk_failures") == 0));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_met_another_and_never_served_may_be_created_again() {
+    let mut shard = Shard::plan(3, "");
+    shard.members.iter().for_each(|member| member.create());
+    shard.launch(&[0, 1]);
+    shard.wait_for_reason(1, "until 1 more").await;
+    shard.kill(&[0]);
+    shard.members[0].create();
+    shard.bring_back(&[0, 2]).await;
+}

@@ -262,6 +262,7 @@ cases!(p1_a_damage_ahead_of_a_whole_write_is_not_taken_for_a_torn_write: alone(1
 #[derive(Clone, Copy)]
 enum Harm {
     Remove(&'static str),
+    Halve(&'static str),
     /// Another file of that name and content takes its place.
     Replace(&'static str),
     /// A bit is flipped so far from the start of a file, or from its end.
@@ -272,6 +273,10 @@ impl Member {
     fn suffer(&self, harm: Harm) {
         match harm {
             Harm::Remove(part) => fs::remove_file(&self.files_named(part)[0]).unwrap(),
+            Harm::Halve(part) => {
+                let file = File::options().write(true).open(&self.files_named(part)[0]).unwrap();
+                file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+            }
             Harm::Replace(part) => {
                 let (file, copy) = (&self.files_named(part)[0], self.log.with_extension("copy"));
                 fs::copy(file, &copy).unwrap();
@@ -287,6 +292,9 @@ async fn p1_h_a_running_member_notices_what_its_next_start_would(harm: Harm) {
     let ledger = Ledger::new(&shard);
     ledger.save(20).await;
     shard.flush().await;
+    // It looks at its files each time that it measures them, and so has by the next flush.
+    ledger.save(1).await;
+    shard.flush().await;
     shard.members[0].suffer(harm);
     wait_until_mended(&shard, 0).await;
     ledger.verify(&shard).await;
@@ -295,6 +303,7 @@ cases!(p1_h_a_running_member_notices_what_its_next_start_would:
     removed_log(Harm::Remove(".raftlog")), replaced_log(Harm::Replace(".raftlog")),
     removed_table(Harm::Remove(".sst")), removed_manifest(Harm::Remove("MANIFEST")),
     removed_current(Harm::Remove("CURRENT")), flipped_log(Harm::Flip(".raftlog", |_| 300)),
+    short_manifest(Harm::Halve("MANIFEST")), flipped_footer(Harm::Flip(".sst", |length| length - 3)),
     flipped_manifest(Harm::Flip("MANIFEST", |length| length / 2)));
 
 async fn p1_a_a_lone_member_replaces_a_log_that_is_harmed_while_it_runs(harm: Harm) {

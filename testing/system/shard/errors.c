@@ -2,6 +2,8 @@
 //
 // The file that TROUBLE names says how: "fail KIND N" makes the Nth call of that kind on its data
 // folder fail, and then removes the file. "slow KIND N" makes each such call take N milliseconds.
+// "full STORE 0" leaves no room for another store while there is one of that name. CLOCK_SPEED
+// multiplies the speed of the monotonic clock.
 
 #include <dirent.h>
 #include <dlfcn.h>
@@ -15,6 +17,7 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
@@ -23,13 +26,27 @@ static atomic_int calls;
 // Only the threads of the log's engine fail. RocksDB throws an exception that nothing can catch.
 static __thread int is_opening_log;
 
-static int fails(const char *kind) {
+static int is_kept(const char *store, const char *where) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/%s%s", getenv("DATA_DIR"), where, store);
+    return syscall(SYS_faccessat, AT_FDCWD, path, F_OK) == 0;
+}
+
+static int fails(const char *kind, const char *path) {
     char text[64] = {0}, how[16], wanted[16];
     int number, file = syscall(SYS_openat, AT_FDCWD, getenv("TROUBLE"), O_RDONLY);
     if (file < 0) return 0;
     syscall(SYS_read, file, text, sizeof text - 1);
     close(file);
-    if (sscanf(text, "%15s %15s %d", how, wanted, &number) != 3 || strcmp(wanted, kind)) return 0;
+    if (sscanf(text, "%15s %15s %d", how, wanted, &number) != 3) return 0;
+    if (strcmp(how, "full") == 0) {
+        int is_copy = !strcmp(kind, "write") && strstr(path, ".sst") && !strstr(path, wanted);
+        if (!is_copy || !(is_kept(wanted, "") || is_kept(wanted, "damaged/"))) return 0;
+        errno = ENOSPC;
+        return 1;
+    }
+    int is_table = !strcmp(kind, "read") && strstr(path, ".sst");
+    if (strcmp(wanted, kind) && !(is_table && !strcmp(wanted, "table"))) return 0;
     if (strcmp(how, "slow") == 0) {
         usleep(number * 1000);
         return 0;
@@ -43,7 +60,7 @@ static int fails(const char *kind) {
 static int at_path(const char *kind, const char *volatile path) {
     const char *data = getenv("DATA_DIR");
     size_t length = strlen(data);
-    return path && strncmp(path, data, length) == 0 && path[length] != '.' && fails(kind);
+    return path && strncmp(path, data, length) == 0 && path[length] != '.' && fails(kind, path);
 }
 
 static int at_file(const char *kind, int file) {
@@ -70,7 +87,7 @@ WRAP(stat, int, -1, at_path("stat", p), (const char *p, struct stat *s), (p, s))
 WRAP(statx, int, -1, at_path("stat", p),
      (int d, const char *p, int f, unsigned m, struct statx *s), (d, p, f, m, s))
 WRAP(opendir, DIR *, NULL, at_path("list", p), (const char *p), (p))
-WRAP(pthread_create, int, EAGAIN, is_opening_log && fails("thread"),
+WRAP(pthread_create, int, EAGAIN, is_opening_log && fails("thread", ""),
      (pthread_t *t, const pthread_attr_t *a, void *(*run)(void *), void *with), (t, a, run, with))
 
 int open(const char *path, int flags, ...) {
@@ -84,3 +101,13 @@ int open(const char *path, int flags, ...) {
 }
 
 int open64(const char *path, int flags, ...) __attribute__((alias("open")));
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    const char *speed = getenv("CLOCK_SPEED");
+    if (result == 0 && clock == CLOCK_MONOTONIC && speed) {
+        long nanoseconds = time->tv_nsec * atol(speed), second = 1000000000;
+        *time = (struct timespec){time->tv_sec * atol(speed) + nanoseconds / second, nanoseconds % second};
+    }
+    return result;
+}

@@ -1,8 +1,11 @@
 //! Members that serve, but on which their shard could not count if another stopped.
 
+use keelhaul_catalog::Error;
 use keelhaul_lab::one_minute::{eventually, eventually_some};
 
-use crate::harness::{Shard, free_address};
+use crate::calls::{Swap, get, noise};
+use crate::harness::{Shard, free_address, put};
+use crate::ledger::Ledger;
 
 async fn wait_for_flaw(shard: &Shard, index: usize, words: &str) {
     let client = shard.client();
@@ -41,4 +44,36 @@ async fn p1_h_a_member_that_is_too_slow_to_vote_is_reported() {
     wait_for_flaw(&shard, 0, "too slow").await;
     std::fs::remove_file(trouble).unwrap();
     wait_until_flawless(&shard).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_f_a_leader_whose_reads_hang_hands_over() {
+    let mut shard = Shard::start(3, "").await;
+    let (ledger, cold) = (Ledger::new(&shard), noise(32));
+    shard.kill(&[0, 1, 2]);
+    let troubles = Vec::from_iter(shard.members.iter_mut().map(|it| it.invite_trouble()));
+    shard.bring_back(&[0, 1, 2]).await;
+    // Large neighbours keep it out of the blocks that the member reads for other reasons.
+    for (key, value) in [("k-a", noise(16 << 10)), ("k-b", cold.clone()), ("k-c", noise(16 << 10))]
+    {
+        ledger.commit(Swap::set(key, Some(value))).await;
+    }
+    shard.flush().await;
+    std::fs::write(&troubles[shard.wait_until_healthy().await], "slow table 600000").unwrap();
+    let client = shard.client();
+    let read = eventually_some("the key is read", async || get(&client, "k-b").await.ok()).await;
+    assert_eq!(read, Some(cold));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_e_a_member_that_is_silent_does_not_count_as_having_room() {
+    let mut shard = Shard::start(3, "").await;
+    shard.kill(&[0]);
+    let mut command = shard.members[0].command();
+    command.arg("--set=quota=1");
+    shard.members[0].start_as(command);
+    shard.wait_until_healthy().await;
+    shard.kill(&[1]);
+    let catalog = shard.catalog();
+    eventually("a put is refused", async || put(&catalog, "a").await == Err(Error::Full)).await;
 }

@@ -19,6 +19,7 @@ macro_rules! cases {
 
 mod access;
 mod calls;
+mod clocks;
 mod creation;
 mod damage;
 mod errors;

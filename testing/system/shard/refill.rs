@@ -13,6 +13,14 @@ fn is_copying(member: &Member) -> bool {
     tables.iter().any(|table| !table.with_file_name("complete").exists())
 }
 
+/// Until then, the others keep their logs for a member that has stopped.
+async fn wait_until_missed(shard: &Shard) {
+    for index in shard.running() {
+        let misses = async || shard.status(index).await.is_some_and(|it| it.unheard != 0);
+        eventually("a member is missed", misses).await;
+    }
+}
+
 async fn p1_c_a_refilled_member_rides_out_the_next_fault(size: usize) {
     let mut shard = Shard::start(size, "").await;
     let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
@@ -73,6 +81,7 @@ async fn p1_c_a_member_that_was_away_for_long_is_refilled_and_all_restart() {
     let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
     ledger.save(20).await;
     shard.kill(&order[2..]);
+    wait_until_missed(&shard).await;
     for _ in 0..100 {
         ledger.commit(Swap::set("k-large", Some(noise(1 << 20)))).await;
     }
@@ -119,4 +128,49 @@ async fn p4_f_a_damaged_store_is_not_copied() {
             break;
         }
     }
+}
+
+/// Takes the logs past their limit, and the shard's clock past the next trim.
+async fn outgrow_the_logs(shard: &Shard, ledger: &Ledger) {
+    for _ in 0..100 {
+        ledger.commit(Swap::set("k-large", Some(noise(1 << 20)))).await;
+    }
+    shard.wait_for_ticks(5).await;
+}
+
+/// The long timeout keeps a busy machine from making the member seem to be away.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_the_log_is_kept_for_a_member_that_is_copying_a_store() {
+    let settings = "refill_rate = '400KB/s'\nclock_period = '200ms'\nelection_timeout = '4s'";
+    let mut shard = Shard::start(3, settings).await;
+    let (ledger, refilled) = (Ledger::new(&shard), shard.leader_first().await[1]);
+    ledger.fill(4).await;
+    shard.trim_logs().await;
+    shard.kill(&[refilled]);
+    shard.members[refilled].swap_disk(Disk::Empty);
+    shard.launch(&[refilled]);
+    eventually("the copy is under way", async || is_copying(&shard.members[refilled])).await;
+    // By now it has answered a ping.
+    shard.wait_for_ticks(15).await;
+    outgrow_the_logs(&shard, &ledger).await;
+    shard.wait_until_healthy().await;
+    assert_eq!(shard.members[refilled].count("refills"), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_a_member_with_no_room_for_two_stores_gives_up_its_old_one() {
+    let mut shard = Shard::start(3, "clock_period = '200ms'").await;
+    let (ledger, away) = (Ledger::new(&shard), shard.leader_first().await[1]);
+    ledger.save(20).await;
+    shard.flush().await;
+    shard.kill(&[away]);
+    wait_until_missed(&shard).await;
+    outgrow_the_logs(&shard, &ledger).await;
+    shard.trim_logs().await;
+    let store = shard.members[away].files_named("complete").remove(0);
+    let store = store.parent().unwrap().file_name().unwrap().display();
+    std::fs::write(shard.members[away].invite_trouble(), format!("full {store} 0")).unwrap();
+    shard.bring_back(&[away]).await;
+    ledger.verify(&shard).await;
+    assert!(shard.members[away].has_said(&["No space left"]));
 }

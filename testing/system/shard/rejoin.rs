@@ -350,3 +350,67 @@ async fn p1_b_five_survive_an_old_disk_and_an_empty_one() {
     shard.bring_back(&trap.holders[..1]).await;
     trap.ledger.verify(shard).await;
 }
+
+/// The member that has the writes replies to the old disk, and dies before the others start.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_an_old_disk_beside_an_empty_one_forgets_no_witness() {
+    let Trap { mut shard, ledger, holders, lagging, forgetful } = Trap::set(5, Old, "").await;
+    shard.members[holders[1]].swap_disk(Empty);
+    for index in [holders[0], lagging[0], lagging[1]] {
+        // Or one of them would be elected, and the others would catch up.
+        let mut command = shard.members[index].command();
+        command.arg("--set=election_timeout=1h");
+        shard.members[index].start_as(command);
+    }
+    shard.launch(&[forgetful, holders[1]]);
+    shard.wait_for_reason(forgetful, NEEDS_ELECTION).await;
+    shard.kill(&[holders[0], lagging[0], lagging[1]]);
+    shard.launch(&lagging);
+    for &index in &lagging {
+        shard.wait_for_reason(index, "until 1 more").await;
+    }
+    lagging.iter().for_each(|index| shard.members[*index].override_wait());
+    shard.stay_silent(&[forgetful], NEEDS_ELECTION).await;
+    shard.bring_back(&holders[..1]).await;
+    ledger.verify(&shard).await;
+}
+
+/// A shard of three whose third member is dead. Gives a follower that runs.
+async fn with_one_dead() -> (Shard, Ledger, usize, std::path::PathBuf) {
+    let mut shard = Shard::start(3, "election_timeout = '2s'").await;
+    shard.kill(&[1]);
+    let trouble = shard.members[1].invite_trouble();
+    shard.bring_back(&[1]).await;
+    shard.kill(&[2]);
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    (shard, ledger, 1, trouble)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_f_three_with_one_dead_ride_out_a_failed_sync() {
+    let (shard, ledger, troubled, trouble) = with_one_dead().await;
+    std::fs::write(trouble, "fail sync 1").unwrap();
+    eventually("a sync fails", async || shard.members[troubled].count("disk_failures") > 0).await;
+    ledger.save(20).await;
+    ledger.verify(&shard).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_f_three_with_one_dead_take_a_clean_restart_but_not_the_same_disk_twice() {
+    let (mut shard, ledger, restarted, _) = with_one_dead().await;
+    shard.members[restarted].stop(Signal::TERM);
+    shard.members[restarted].keep_old_disk();
+    shard.bring_back(&[restarted]).await;
+    ledger.save(20).await;
+
+    shard.members[restarted].stop(Signal::TERM);
+    shard.members[restarted].swap_disk(Old);
+    shard.launch(&[restarted]);
+    // The two together outlast the time for which a member that trusts its disk waits.
+    for _ in 0..2 {
+        shard.stay_silent(&[restarted], NEEDS_MEMBERS).await;
+    }
+    shard.bring_back(&[2]).await;
+    ledger.verify(&shard).await;
+}

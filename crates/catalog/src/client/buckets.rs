@@ -37,18 +37,29 @@ impl BucketName<'_> {
     }
 }
 
-/// Each bucket's id, and whether it has a feed, by its name's tuple. An entry may be stale, but
-/// never silently.
+/// The buckets that were found, by their names' tuples. An entry may be stale, but never silently.
 #[derive(Default)]
-pub(super) struct Cache(RwLock<HashMap<Bytes, (BucketId, bool)>>);
+pub(super) struct Cache(RwLock<HashMap<Bytes, Cached>>);
 
-/// A bucket that existed when this process last looked.
+#[derive(Clone, Copy)]
+struct Cached {
+    id: BucketId,
+    has_feed: bool,
+    /// The map's. A restore removes the later buckets, and leaves no closure to show it.
+    origin: u64,
+}
+
+/// A bucket as it was when this process last looked.
 #[derive(Debug)]
 pub(super) struct Known {
-    name: Bytes,
+    name: Box<[u8]>,
     pub(super) id: BucketId,
     /// If this is stale, every range knows better.
     pub(super) has_feed: bool,
+    /// It had been deleted.
+    pub(super) is_gone: bool,
+    /// The map's. Each [`Retry`] of a call that uses `id` must have it.
+    pub(super) origin: u64,
 }
 
 /// The catalog's buckets. Get it from [`Catalog::buckets`](crate::Catalog::buckets).
@@ -175,18 +186,46 @@ impl Buckets<'_> {
     }
 
     pub(super) async fn resolve(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
-        let name = bucket.tuple();
-        if let Some(&(id, has_feed)) = self.cache.0.read().get(&name) {
-            return Ok(Known { name, id, has_feed });
+        Some(self.resolve_ever(bucket, retry).await?)
+            .filter(|it| !it.is_gone)
+            .ok_or(Error::BucketNotFound)
+    }
+
+    /// The same, but it also finds a bucket that has been deleted.
+    async fn resolve_ever(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
+        // The origin is read first, so that it is never later than the record.
+        let (name, origin) = (bucket.tuple(), self.router.maps.routes(retry).await?.origin);
+        retry.origin = Some(origin);
+        let cached = self.cache.0.read().get(&name).copied().filter(|it| it.origin == origin);
+        if let Some(Cached { id, has_feed, .. }) = cached {
+            return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false, origin });
         }
+        let keys = [Space::Bucket.key(&name), Space::FormerBucket.key(&name)];
+        let [current, former] = self.router.maps.root.shard.values(keys, retry).await?;
+        let is_gone = current.is_none();
         let Bucket { id, has_feed, .. } =
-            self.record(&name, retry).await?.ok_or(Error::BucketNotFound)?;
-        let mut cache = self.cache.0.write();
-        if cache.len() >= MAX_CACHED {
-            cache.clear();
+            format::decode_value(&current.or(former))?.ok_or(Error::BucketNotFound)?;
+        if !is_gone {
+            let mut cache = self.cache.0.write();
+            if cache.len() >= MAX_CACHED {
+                cache.clear();
+            }
+            cache.insert(name.clone(), Cached { id, has_feed, origin });
         }
-        cache.insert(name.clone(), (id, has_feed));
-        Ok(Known { name, id, has_feed })
+        Ok(Known { name: name[..].into(), id, has_feed, is_gone, origin })
+    }
+
+    /// Like [`Self::locate`], for a write. Its receipt outlives its bucket (P3.e), so only the range
+    /// can say that it has failed, as it does to every write that has none.
+    pub(super) async fn locate_write(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        retry: &mut Retry,
+    ) -> Result<(Known, NamePosition)> {
+        let known = self.resolve_ever(bucket, retry).await?;
+        let position = self.router.position(known.id, name, retry).await?;
+        Ok((known, position))
     }
 
     /// The bucket, and the position of an object's name in it.
@@ -209,6 +248,7 @@ impl Buckets<'_> {
         action: impl Fn() -> Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
+        retry.origin = Some(bucket.origin);
         loop {
             match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await?
             {
@@ -228,7 +268,7 @@ impl Buckets<'_> {
         let record = self.current_record(known, &mut Retry::new(retry.attempt())).await;
         let record = record.map_err(|error| retry.failure(error))?;
         let helped = match record.deleter {
-            Some(_) => self.finish_delete(&known.name, record).await,
+            Some(_) => self.finish_delete(&Bytes::copy_from_slice(&known.name), record).await,
             None => self.in_range(position.as_bytes(), Action::ReopenBucket(record)).await,
         };
         // Doubts about this work are not doubts about the caller's write.
@@ -240,7 +280,7 @@ impl Buckets<'_> {
     /// Fails if the bucket is gone. Otherwise, what a reader found beside a closure stands.
     pub(super) async fn current_record(self, known: &Known, retry: &mut Retry) -> Result<Bucket> {
         self.record(&known.name, retry).await?.ok_or_else(|| {
-            self.cache.0.write().remove(&known.name);
+            self.cache.0.write().remove(&*known.name);
             Error::BucketNotFound
         })
     }

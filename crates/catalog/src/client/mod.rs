@@ -64,11 +64,18 @@ pub struct Options {
     /// How often the cluster map is checked for changes. Each time costs the root shard a read for
     /// each node; longer leaves nodes with an old map for longer.
     pub map_poll: Duration,
+    /// Whether to follow a root shard that has lost the latest map. A gateway must, or it would miss
+    /// the revocations that are made from then on. A node that deletes data by the map must not.
+    pub takes_older_maps: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(8), map_poll: Duration::from_secs(1) }
+        Self {
+            timeout: Duration::from_secs(8),
+            map_poll: Duration::from_secs(1),
+            takes_older_maps: false,
+        }
     }
 }
 

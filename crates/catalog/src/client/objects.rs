@@ -83,6 +83,8 @@ impl Objects<'_> {
         let retry = &mut buckets.router.retry();
         let bucket = buckets.resolve(BucketName { tenant, name: &request.bucket }, retry).await?;
         let (page, closed) = list::page(buckets.router, bucket.id, request, retry).await?;
+        // Its scans are calls of their own, which follow a restore.
+        buckets.router.routes(retry).await?;
         if closed {
             buckets.current_record(&bucket, retry).await?;
         }
@@ -104,7 +106,7 @@ impl Objects<'_> {
     ) -> Result<Deleted> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
-        let (bucket, position) = buckets.locate(bucket, name, retry).await?;
+        let (bucket, position) = buckets.locate_write(bucket, name, retry).await?;
         buckets.router.admit(Work::Command, &position, retry).await?;
         let request = request_digest(&[b"delete", &condition.unwrap_or_default().encode_to_vec()]);
         let has_feed = bucket.has_feed;

@@ -15,6 +15,8 @@ pub(crate) struct Retry {
     pause: Duration,
     /// Some command of this call may have been applied, or may yet be.
     pub(crate) in_doubt: bool,
+    /// The call uses a bucket's id, which holds only while the cluster map has this origin.
+    pub(crate) origin: Option<u64>,
 }
 
 impl Retry {
@@ -23,7 +25,7 @@ impl Retry {
     }
 
     pub(crate) fn new(AttemptContext { tenant, deadline }: AttemptContext) -> Self {
-        Self { deadline, tenant, pause: 2 * ROUND_TRIP, in_doubt: false }
+        Self { deadline, tenant, pause: 2 * ROUND_TRIP, in_doubt: false, origin: None }
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {

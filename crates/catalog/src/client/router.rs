@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::map::Maps;
 use super::retry::Retry;
-use super::routes::Range;
+use super::routes::{Range, Routes};
 use super::{Options, moves};
 use crate::evaluate::Clock;
 use crate::format::commands::{Action, Command};
@@ -227,10 +227,20 @@ impl Router {
         Ok(rows)
     }
 
+    /// Fails if the catalog has been restored since the call looked its bucket up. A restore gives
+    /// every range a new epoch, so no guard accepts the routes from before it either.
+    pub(crate) async fn routes(&self, retry: &mut Retry) -> Result<Arc<Routes>> {
+        let routes = self.maps.routes(retry).await?;
+        if retry.origin.is_some_and(|origin| origin != routes.origin) {
+            return Err(retry.failure(Error::Unavailable("it has just been restored".into())));
+        }
+        Ok(routes)
+    }
+
     async fn locate(&self, place: Destination<'_>, retry: &mut Retry) -> Result<Arc<Range>> {
         Ok(match place {
             Destination::Root => self.maps.root.clone(),
-            Destination::At(position) => self.maps.routes(retry).await?.range_at(position).clone(),
+            Destination::At(position) => self.routes(retry).await?.range_at(position).clone(),
         })
     }
 

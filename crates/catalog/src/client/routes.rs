@@ -13,6 +13,8 @@ use crate::{Error, Result};
 
 pub(crate) struct Routes {
     pub(crate) partitions: u32,
+    /// The map's.
+    pub(crate) origin: u64,
     /// In order. The first starts at the empty position.
     pub(crate) ranges: Vec<Arc<Range>>,
     shards: Vec<(ShardId, Shard)>,
@@ -37,7 +39,7 @@ impl Routes {
             Ok(Arc::new(Range::new(shard.clone(), range.start.clone().into(), end, range.epoch)))
         };
         let ranges = map.ranges.iter().enumerate().map(range).collect::<Result<_>>()?;
-        Ok(Self { partitions: map.partitions, ranges, shards })
+        Ok(Self { partitions: map.partitions, origin: map.origin, ranges, shards })
     }
 
     pub(crate) fn range_at(&self, position: &[u8]) -> &Arc<Range> {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use keelhaul_model::cluster::ExpiryRule;
 use keelhaul_model::object::{BucketSettings, LifecycleRule};
+use prost::Message;
 
 use super::buckets::{BucketName, Buckets};
 use super::retry::Retry;
@@ -48,9 +49,18 @@ impl Buckets<'_> {
         }
         settings.revision += 1;
         let writes = vec![Entry::new(Space::Settings.key(&name), Some(&settings))];
-        let swap = Swap { checks, writes, ..Swap::default() };
-        let is_done = self.router.maps.root.shard.swap(swap, retry).await?;
-        is_done.then_some(()).ok_or(Error::ConditionFailed)
+        let needs_room = settings.encoded_len()
+            > BucketSettings { revision: settings.revision, ..current }.encoded_len();
+        let swap = Swap { checks, writes, needs_room, ..Swap::default() };
+        if self.router.maps.root.shard.swap(swap, retry).await? {
+            return Ok(());
+        }
+        // An attempt whose answer was lost may be what made the checks fail.
+        if retry.in_doubt && self.read_settings(&name, retry).await.is_ok_and(|it| it.0 == settings)
+        {
+            return Ok(());
+        }
+        Err(retry.failure(Error::ConditionFailed))
     }
 
     /// The settings, and the checks that hold while neither they nor their bucket change.

@@ -96,7 +96,7 @@ impl Write {
     ) -> Result<Self> {
         let WriteRequest { bucket, name, key, condition, based_on, upload, .. } = request;
         let retry = &mut catalog.router.retry();
-        let (bucket, position) = catalog.buckets().locate(bucket, name, retry).await?;
+        let (bucket, position) = catalog.buckets().locate_write(bucket, name, retry).await?;
         // Before any bytes are written. The commit itself is never refused for overload.
         catalog.router.admit(Work::Command, &position, retry).await?;
         let same_body = request.source.is_none();
@@ -105,7 +105,7 @@ impl Write {
             None => request.digest(),
         };
         let has_feed = bucket.has_feed;
-        Ok(Self(Arc::new(Attempt {
+        let write = Self(Arc::new(Attempt {
             catalog: catalog.clone(),
             bucket,
             intent: Intent {
@@ -121,7 +121,12 @@ impl Write {
             same_body,
             in_doubt: AtomicBool::default(),
             result: OnceLock::new(),
-        })))
+        }));
+        if write.0.bucket.is_gone {
+            // Only a replay can succeed, and no other should send its bytes first.
+            write.step(WriteStep::Lookup(())).await?;
+        }
+        Ok(write)
     }
 
     /// What this attempt's chunks must be sealed with.

@@ -221,6 +221,9 @@ pub(crate) struct Swap {
     /// Runs of keys to remove.
     #[prost(message, repeated, tag = "4")]
     pub(crate) removals: Vec<KeySpan>,
+    /// It is a tenant's, and makes the store larger, so a full shard refuses it.
+    #[prost(bool, tag = "5")]
+    pub(crate) needs_room: bool,
 }
 
 /// A key, and its value or absence.

@@ -42,7 +42,12 @@ pub(crate) fn run(
 
     let is_of_move = moves::is_step(&action);
     let departure = view.guard.departure.clone();
+    let is_tenants = is_tenants(&action);
     let reply = apply(&mut view, action)?;
+    if is_tenants && view.context.is_full && view.only_adds() {
+        // An answer that leaves no receipt must not be given, since a repeat might get another.
+        return Err(Error::Full);
+    }
     if !is_of_move {
         // Otherwise a write could escape the move's log, or its freeze.
         assert!(
@@ -60,6 +65,11 @@ pub(crate) fn run(
         moves::log(&mut view, &departure)?;
     }
     Ok((reply, view.effects))
+}
+
+/// Whether a tenant can send any number of such commands, each with a new key.
+fn is_tenants(action: &Action) -> bool {
+    matches!(action, Action::Write(_) | Action::CreateBucket(_) | Action::BeginBucketDelete(_))
 }
 
 fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {

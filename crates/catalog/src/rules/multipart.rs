@@ -25,9 +25,6 @@ use crate::{Error, Result};
 pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Reply> {
     let CreateMultipart { position, key, put_key, request, fresh, metadata, tag } = command;
     let (at, for_put) = (&position, put_key.is_some());
-    if view.is_closed(at)? {
-        return Ok(Reply::CLOSED);
-    }
     let mut is_reserved = false;
     if let Some(digest) = put_key.map(|key| key.digest()) {
         let receipt = view.get::<Receipt>(&at.receipt(&digest))?;
@@ -41,11 +38,18 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
     }
     if let Some(receipt) = view.get::<Receipt>(&at.receipt(&key.digest()))? {
         let id = receipt.answer(request)?.multipart.unwrap_or_default();
+        if view.is_closed(at)? {
+            // A put has no result yet, and its upload has ended with the bucket.
+            return Ok(if for_put { Reply::CLOSED } else { Reply::Created(id) });
+        }
         match keep_alive(view, at, id) {
             Err(Error::UploadNotFound) if for_put => {}
             Ok(()) | Err(Error::UploadNotFound) => return Ok(Reply::Created(id)),
             Err(error) => return Err(error),
         }
+    }
+    if view.is_closed(at)? {
+        return Ok(Reply::CLOSED);
     }
     if !is_reserved {
         view.check_unexpired(&key)?;
@@ -71,10 +75,10 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
 
 pub(super) fn abort(view: &mut View<'_>, command: &AbortMultipart) -> Result<Reply> {
     let AbortMultipart { position: at, key, id } = command;
-    if view.is_closed(at)? {
-        return Ok(Reply::CLOSED);
-    }
     if !view.has(&at.receipt(&key.digest())) {
+        if view.is_closed(at)? {
+            return Ok(Reply::CLOSED);
+        }
         let record = open(view, at, *id)?;
         end(view, at, record, Vec::new());
         view.put(at.receipt(&key.digest()), &Receipt::lasting(key, view.stamp_ms()));

@@ -7,14 +7,14 @@ use crate::format::replies::Reply;
 use crate::{Error, Result};
 
 pub(super) fn swap(view: &mut View<'_>, command: Swap) -> Result<Reply> {
-    let Swap { checks, writes, files, removals } = command;
+    let Swap { checks, writes, files, removals, needs_room } = command;
     if removals.iter().any(|span| span.start >= span.end) {
         return Err(Error::Invalid("a span of keys must end after it starts".into()));
     }
     if checks.iter().any(|check| view.bytes(&check.key) != check.value) {
         return Ok(Reply::DECLINED);
     }
-    if !files.is_empty() {
+    if needs_room || !files.is_empty() {
         view.need_room()?;
     }
     let removal = |KeySpan { start, end }| Effect::DeleteSpan(start, end);

@@ -69,6 +69,13 @@ impl<'a> View<'a> {
         self.effects.iter().any(|effect| matches!(effect, Effect::Put(key, _) if is_in(key)))
     }
 
+    /// Whether the command has so far left a row that is only about itself, and removed none.
+    pub(super) fn only_adds(&self) -> bool {
+        let leavings = [Space::Receipt, Space::BucketReceipt, Space::Fence, Space::Garbage];
+        leavings.into_iter().any(|space| self.has_put_in(space))
+            && !self.effects.iter().any(|effect| matches!(effect, Effect::Delete(_)))
+    }
+
     pub(super) fn save_guard(&mut self) {
         let (floor, brief_before, lasting_before) = self.bounds;
         assert!(self.guard.floor >= floor, "a deleted object's version could be used again");

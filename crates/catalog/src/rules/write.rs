@@ -69,7 +69,10 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step }: Write) -> Result
     let mut state = match admit(view, &intent)? {
         Continue(state) => state,
         Break(reply) => {
-            if let (Reply::Decided(receipt), WriteStep::Store(content)) = (&reply, step) {
+            // A full shard still answers a repeat, and leaves its chunks for the sweep to find.
+            if let (Reply::Decided(receipt), WriteStep::Store(content)) = (&reply, step)
+                && !view.context.is_full
+            {
                 note_loser(view, &intent, content, receipt);
             }
             return Ok(reply);

@@ -90,6 +90,8 @@ pub struct MemberStatus {
     pub is_full: bool,
     /// It serves, but for this reason the shard could not count on it if another member stopped.
     pub flaw: Option<String>,
+    /// What its wall clock said, or 0 if it did not answer.
+    pub wall_ms: u64,
 }
 
 /// What a healthy member does.

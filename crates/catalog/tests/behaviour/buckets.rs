@@ -174,3 +174,33 @@ async fn p2_e_a_delete_in_doubt_stays_unknown_when_its_bucket_goes() {
     let outcome = delete.await.unwrap();
     assert!(matches!(&outcome, Err(Error::Unknown(why)) if why.contains("bucket")), "{outcome:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_a_gateway_that_never_knew_a_deleted_bucket_replays_its_writes() {
+    let world = World::start().await;
+    let (gateway, [put, delete, begin, abort]) = (world.gateway(), [(); 4].map(|()| new_key()));
+    let saved = gateway.put("a", put, "bytes").await;
+    let removed = gateway.remove("a", delete).await;
+    let id = crate::multipart::create_as(&gateway, "a", begin, false).await.unwrap();
+    gateway.multiparts().abort(crate::multipart::named(&id), abort).await.unwrap();
+    gateway.buckets().delete(BUCKET, new_key()).await.unwrap();
+
+    let other = world.gateway();
+    assert_eq!(other.remove("a", delete).await, removed);
+    assert_eq!(other.put("a", put, "bytes").await, saved);
+    assert_eq!(crate::multipart::create_as(&other, "a", begin, false).await.as_ref(), Some(&id));
+    assert_eq!(other.multiparts().abort(crate::multipart::named(&id), abort).await, Ok(()));
+    assert_eq!(other.remove("a", new_key()).await, Err(Error::BucketNotFound));
+    let new = other.objects().begin(crate::harness::request("a", new_key())).await;
+    assert_eq!(new.err(), Some(Error::BucketNotFound));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p2_e_a_change_of_settings_whose_answer_was_lost_is_not_told_that_it_failed() {
+    let world = World::start().await;
+    let gateway = world.gateway();
+    let mut settings = gateway.buckets().settings(BUCKET).await.unwrap();
+    settings.documents.insert("policy".into(), b"public".into());
+    gateway.tap.lose_next_answer();
+    assert_eq!(gateway.buckets().replace_settings(BUCKET, settings).await, Ok(()));
+}

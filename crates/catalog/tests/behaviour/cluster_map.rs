@@ -1,14 +1,15 @@
 //! The cluster map, and choosing a keeper.
 
+use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelhaul_catalog::Error;
+use keelhaul_catalog::{Error, Options};
 use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::{Epoch, NodeId};
 use tokio::time::timeout;
 
-use crate::harness::{BUCKET, World, new_key};
+use crate::harness::{BUCKET, TIMEOUT, World, new_key};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_map_changes_only_by_compare_and_swap() {
@@ -86,4 +87,30 @@ async fn a_standby_takes_over_only_from_a_silent_leader() {
     let forever = Duration::from_secs(3600);
     b.lead("scrubber", "b", forever).await.resign().await;
     timeout(10 * TERM, world.gateway().lead("scrubber", "c", forever)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_map_that_the_root_has_lost_neither_hides_nor_replaces_a_later_change() {
+    let world = World::start().await;
+    let with_quorum = |map: &ClusterMap, write_quorum| ClusterMap { write_quorum, ..map.clone() };
+    let options = Options { timeout: TIMEOUT, map_poll: 100 * TIMEOUT, takes_older_maps: true };
+    let (keeper, gateway) = (world.gateway_that_never_polls(), world.gateway_with(options));
+    world.shards.change_folder(0, |folder| {
+        let copy =
+            Command::new("cp").arg("-r").arg(folder).arg(folder.with_extension("old")).status();
+        assert!(copy.unwrap().success());
+    });
+    let first = keeper.refresh_map().await.unwrap();
+    let lost = keeper.update_map(with_quorum(&first, 7)).await.unwrap();
+    gateway.refresh_map().await.unwrap();
+    gateway.update_map(with_quorum(&lost, 8)).await.unwrap();
+    world.shards.change_folder(0, |folder| {
+        std::fs::remove_dir_all(folder).unwrap();
+        std::fs::rename(folder.with_extension("old"), folder).unwrap();
+    });
+
+    let real = world.gateway().update_map(with_quorum(&first, 2)).await.unwrap();
+    assert!(keeper.update_map(with_quorum(&lost, 9)).await.is_err(), "the change is erased");
+    assert_eq!(keeper.refresh_map().await.unwrap(), real);
+    assert_eq!(gateway.refresh_map().await.unwrap(), real);
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Error};
 use keelhaul_lab::one_minute::eventually_some;
+use keelhaul_model::object::condition::Test;
 use keelhaul_model::units::Size;
 use keelhaul_model::{ErrorKind, Outcome};
 
@@ -43,4 +44,29 @@ async fn p1_e_a_full_shard_refuses_new_objects_and_takes_what_frees_room() {
     world.shards.restart(0, |_| {});
     assert_eq!(gateway.put("new", key("new"), "bytes").await.unwrap().size, 5);
     slow.finish().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_e_nothing_that_a_tenant_sends_makes_a_full_shard_fuller() {
+    let world = World::on(Shards::start(1, 1)).await;
+    let saved = world.gateway().put("saved", key("k"), "bytes").await;
+    world.shards.restart(0, |config| config.quota = Some(Size(1)));
+    let gateway = world.gateway();
+    eventually_some("it is full", async || gateway.put("filler", new_key(), "x").await.err()).await;
+    let before = world.rows(0, 0..0x7f).await;
+
+    assert_eq!(gateway.remove("absent", new_key()).await, Err(Error::Full));
+    assert_eq!(gateway.put_if("saved", new_key(), Test::Absent(true)).await, Err(Error::Full));
+    assert_eq!(
+        gateway.upload("slow", new_key(), "x").await.write.reserve().await,
+        Err(Error::Full)
+    );
+    assert_eq!(gateway.buckets().create(BUCKET, new_key()).await, Err(Error::Full));
+    let absent = BucketName { name: "absent", ..BUCKET };
+    assert_eq!(gateway.buckets().delete(absent, new_key()).await, Err(Error::Full));
+    let mut settings = gateway.buckets().settings(BUCKET).await.unwrap();
+    settings.documents.insert("policy".into(), b"public".into());
+    assert_eq!(gateway.buckets().replace_settings(BUCKET, settings).await, Err(Error::Full));
+    assert_eq!(gateway.put("saved", key("k"), "bytes").await, saved);
+    assert_eq!(world.rows(0, 0..0x7f).await, before);
 }

@@ -16,4 +16,5 @@ mod moves;
 mod multipart;
 mod overload;
 mod receipts;
+mod restores;
 mod uploads;

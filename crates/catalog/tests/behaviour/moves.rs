@@ -339,6 +339,28 @@ async fn p4_nothing_is_moved_to_a_shard_whose_rows_would_bring_deleted_objects_b
     assert_eq!(keeper.map().await.ranges.len(), 2);
 }
 
+/// A read can see a first delivery's files before the rest of it. Here those are rows that were
+/// loaded, and the whole delivery takes their place before any command is answered.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shard_is_not_called_used_for_a_delivery_that_is_half_applied() {
+    let mut shards = Shards::start(1, 1);
+    let rows = || sample_rows(16, names("arriving").into_iter()).into_iter();
+    shards.add(|store| store.load(rows().filter(|(key, _)| key[0] == b'o')).unwrap());
+    let (world, keeper) = growing(World { shards }).await;
+    advance_to(&keeper, Step::Marked).await;
+    let reporter = world.gateway();
+    let mut pause = reporter.tap.pause_after(0);
+    let mut verdict = std::pin::pin!(reporter.moves().check_destination());
+    tokio::select! {
+        verdict = &mut verdict => panic!("from reads alone, it says {verdict:?}"),
+        () = pause.reached() => {}
+    }
+    world.shards.wipe(1);
+    advance_to(&keeper, Step::Copied).await;
+    pause.wake();
+    assert_eq!(verdict.await, Ok(()));
+}
+
 /// The mover's own destination still takes its pages, so only the source can tell it to stop.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_e_a_move_that_is_called_off_does_not_carry_off_the_log_of_one_to_another_shard() {

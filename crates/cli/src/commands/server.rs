@@ -1,9 +1,10 @@
 //! `keelhaul gateway`, `keelhaul storage`, `keelhaul keeper` and `keelhaul catalog --config`
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::ensure;
-use keelhaul_catalog::Catalog;
+use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
@@ -89,8 +90,9 @@ pub(super) async fn start(
     role: Role,
 ) -> anyhow::Result<(Node, Catalog)> {
     let node = start_node(node, catalog, role).await?;
-    let catalog = Catalog::connect(catalog.endpoints.clone(), &node.client_tls());
-    Ok((node, catalog))
+    let shards = transport::Remote::new(catalog.endpoints.clone(), &node.client_tls());
+    let options = Options { takes_older_maps: role == Role::Gateway, ..Options::default() };
+    Ok((node, Catalog::new(Arc::new(shards), options)))
 }
 
 async fn start_node(node: &Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<Node> {

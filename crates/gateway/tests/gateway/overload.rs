@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_lab::one_minute::eventually;
+use keelhaul_model::object::ConfigureBucket;
+use keelhaul_model::object::configure_bucket::{Change, Document};
+use keelhaul_model::object::request::Operation;
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_node::token::Claims;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, HOUR, Plan, TENANT};
-use crate::peer::{MIB, get, put, random_bytes, sum};
+use crate::peer::{BUCKET, MIB, get, put, random_bytes, sum};
 use crate::relay::State;
 
 const TIME_LEFT_MS: u32 = 1000;
@@ -85,4 +88,19 @@ async fn p6_d_o_76_a_standing_queue_refuses_its_tenants_new_work_and_finishes_th
     assert!(backlog.iter().all(Result::is_ok));
     assert_eq!(cluster.metric("request_refusals_total").await, 1.0);
     greedy.put("new", b"x").await.unwrap();
+}
+
+/// The gateway waits for longer than this after the commit (O-122).
+#[tokio::test(flavor = "multi_thread")]
+async fn o_12_a_change_of_settings_that_runs_out_of_time_after_its_commit_is_unknown() {
+    let (_cluster, mut peer) = Cluster::start(Plan::default()).await;
+    let change = Change::Document(Document { name: "policy".into(), content: b"public".into() });
+    let read = ConfigureBucket { bucket: BUCKET.into(), ..ConfigureBucket::default() };
+    let write = ConfigureBucket { revision: Some(0), change: Some(change), ..read.clone() };
+    peer.time_left_ms = 450;
+    let answer = peer.page(Operation::ConfigureBucket(write)).await;
+    peer.time_left_ms = 0;
+    let settings = peer.page(Operation::ConfigureBucket(read)).await.unwrap();
+    let is_in_force = settings.windows(6).any(|it| it == b"public");
+    assert!(!is_in_force || matches!(answer, Ok(_) | Err(ErrorKind::OutcomeUnknown)), "{answer:?}");
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::chunk::Chunk;
+use keelhaul_model::object::Put;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind, NodeId};
 
@@ -104,6 +105,27 @@ async fn p1_e_a_full_cluster_never_says_saved() {
     assert_eq!(peer.get(&saved.to_string()).await, Err(ErrorKind::NotFound));
     for name in 0..saved {
         peer.expect(&name.to_string(), &body).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_17_a_full_cluster_gives_the_repeat_of_a_saved_put_its_result() {
+    let (_cluster, peer) =
+        Cluster::start(Plan { capacities: vec![Size::mib(64); 3], ..Plan::default() }).await;
+    let (first, body) = (put("first"), random_bytes(8 * MIB));
+    let written = peer.put_as(first.clone(), &body).await;
+    for name in 0.. {
+        if peer.put(&name.to_string(), &body).await == Err(ErrorKind::StorageFull) {
+            break;
+        }
+    }
+    match peer.put_as(first.clone(), &body).await {
+        Err(ErrorKind::Superseded) => {
+            let mut resumed = peer.begin(Put { resume: true, ..first }).await;
+            resumed.sum = sum(&body);
+            assert_eq!(resumed.end().await, written);
+        }
+        repeat => assert_eq!(repeat, written),
     }
 }
 

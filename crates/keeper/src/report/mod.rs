@@ -54,10 +54,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     let collection_held = map.restored.is_some() || watermarks.iter().any(is_behind);
     problems.extend(watermarks.iter().map(ToString::to_string));
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
-    problems.extend(shard_problems(&shards));
-    problems.extend(members.iter().filter_map(|(shard, it)| {
-        Some(format!("{}: {}", member_name(*shard, &it.address), it.flaw.as_ref()?))
-    }));
+    problems.extend(shard_problems(&shards, &members));
     let warnings = warnings::all(&survey, &members, &keeper.config);
     nodes.extend(members.into_iter().map(member_report));
     nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
@@ -136,8 +133,10 @@ fn listed(objects: &[cluster::LostObject]) -> Vec<LostObject> {
     objects.iter().cloned().map(convert).collect()
 }
 
-fn shard_problems(shards: &[ShardReport]) -> Vec<String> {
-    let mut problems = Vec::new();
+fn shard_problems(shards: &[ShardReport], members: &[(ShardId, MemberStatus)]) -> Vec<String> {
+    let mut problems = Vec::from_iter(members.iter().filter_map(|(shard, it)| {
+        Some(format!("{}: {}", member_name(*shard, &it.address), it.flaw.as_ref()?))
+    }));
     for report @ ShardReport { shard, leader, .. } in shards {
         if leader.is_none() {
             problems.push(format!("shard {shard} has no leader that answers"));

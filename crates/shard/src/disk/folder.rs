@@ -230,6 +230,9 @@ impl Engine for Folder {
             Some((member.parse().ok()?, u64::from_str_radix(mark, 16).ok()?))
         };
         let mut marks = Marks::default();
+        if !self.path.join(MARKS).try_exists()? {
+            return Ok(marks);
+        }
         for entry in fs::read_dir(self.path.join(MARKS))? {
             if let Some((member, mark)) = entry?.file_name().to_str().and_then(parse) {
                 // A folder that was copied over one of another creation belongs to neither.
@@ -270,8 +273,8 @@ impl Engine for Folder {
         let kept = self.path.join(KEPT);
         create_durably(&kept)?;
         for kind in ["log", "store"] {
-            for (number, path) in numbered(&self.path, kind)? {
-                fs::rename(path, kept.join(format!("{kind}-{number}")))?;
+            for (_, path) in numbered(&self.path, kind)? {
+                fs::rename(path, kept.join(format!("{kind}-{}", self.next_number())))?;
                 sync(&self.path)?;
             }
         }

@@ -13,13 +13,15 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use super::Folder;
 use super::log_files::LogFiles;
 use super::sync_count::SyncCount;
-use crate::engine::{Files, Log};
+use crate::engine::{Files, Log, Pledge};
 use crate::member::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
 const GROUP: u64 = 1;
 const STATE_KEY: &[u8] = b"state";
 const OWNER_KEY: &[u8] = b"owner";
+const SECRET_KEY: &[u8] = b"secret";
+const PLEDGE_KEY: &[u8] = b"pledge";
 /// How many writes the log has had.
 const COUNT_KEY: &[u8] = b"count";
 
@@ -76,13 +78,8 @@ impl DiskLog {
             ..raft_engine::Config::default()
         };
         let engine = guarded(|| Engine::open_with_file_system(config, Arc::new(files.clone())));
-        let sync_count = files.end_opening().and_then(|()| {
-            let count = engine.as_ref().map_err(Clone::clone)?.get(GROUP, COUNT_KEY);
-            SyncCount::open(
-                path,
-                count.and_then(|it| it.try_into().ok()).map_or(0, u64::from_be_bytes),
-            )
-        });
+        let count = files.end_opening().and(engine.as_ref().map(count_of).map_err(Clone::clone));
+        let sync_count = count.and_then(|count| SyncCount::open(path, count));
         let sync_count = sync_count.inspect_err(|_| files.stop_syncing())?.into();
         let shared = Shared {
             engine: engine?,
@@ -130,6 +127,7 @@ impl DiskLog {
         let (mut sync_count, mut batch) = (self.0.sync_count.lock(), LogBatch::default());
         guarded(|| {
             fill(&mut batch)?;
+            batch.put(GROUP, SECRET_KEY.to_vec(), self.0.files.secret().to_vec())?;
             batch.put(GROUP, COUNT_KEY.to_vec(), sync_count.next().to_be_bytes().to_vec())?;
             self.0.engine.write(&mut batch, true)
         })?;
@@ -193,6 +191,18 @@ impl Log for DiskLog {
         })
     }
 
+    fn count(&self) -> u64 {
+        count_of(&self.0.engine)
+    }
+
+    fn pledge(&self) -> Option<Pledge> {
+        Pledge::decode(&*self.0.engine.get(GROUP, PLEDGE_KEY)?).ok()
+    }
+
+    fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError> {
+        self.write_batch(|batch| batch.put(GROUP, PLEDGE_KEY.to_vec(), pledge.encode_to_vec()))
+    }
+
     fn recycle(&self) -> Result<(), DiskError> {
         let _recycling = self.0.recycling.lock();
         guarded(|| self.0.engine.purge_expired_files().map(drop))
@@ -222,6 +232,11 @@ impl LogReader for DiskLog {
             })
         })
     }
+}
+
+/// The engine shows a write only once it has been synced.
+fn count_of(engine: &Engine<LogFiles>) -> u64 {
+    engine.get(GROUP, COUNT_KEY).and_then(|it| it.try_into().ok()).map_or(0, u64::from_be_bytes)
 }
 
 /// raft-engine panics when a sync fails or a thread cannot be started, and also on some kinds of

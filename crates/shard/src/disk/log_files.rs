@@ -36,6 +36,7 @@ struct Shared {
     /// A file leaves this before it is renamed or deleted, so that no check takes that for a loss.
     in_use: Mutex<BTreeMap<PathBuf, Arc<Watched>>>,
     is_closing: AtomicBool,
+    secret: [u8; 8],
 }
 
 struct Opening {
@@ -71,7 +72,7 @@ pub(super) struct Stream {
 
 impl LogFiles {
     pub(super) fn new(folder: &Path, may_lose_writes: bool) -> io::Result<Self> {
-        let mut unopened = BTreeSet::new();
+        let (secret, mut unopened) = (secret(folder)?, BTreeSet::new());
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
             let file = File::open(&path)?;
@@ -82,7 +83,17 @@ impl LogFiles {
             unopened.extend(Name::of(&path).map(|_| path));
         }
         let opening = Mutex::new(Some(Opening { unopened, obstacle: None, may_lose_writes }));
-        Ok(Self(Arc::new(Shared { opening, in_use: Mutex::default(), is_closing: false.into() })))
+        Ok(Self(Arc::new(Shared {
+            opening,
+            in_use: Mutex::default(),
+            is_closing: false.into(),
+            secret,
+        })))
+    }
+
+    /// What each write must carry, to be told from bytes that only look like a write.
+    pub(super) fn secret(&self) -> &[u8] {
+        &self.0.secret
     }
 
     /// Fails if anything stood in the engine's way, whatever the engine made of that.
@@ -177,7 +188,7 @@ impl LogFiles {
         let is_checked = self.0.opening.lock().as_ref().is_some_and(|it| !it.may_lose_writes);
         if is_checked && watched.name.is_synced_in_order {
             let tail = self.noting(watched.read(offset, watched.end.load(SeqCst)))?;
-            if log_format::has_later_write(&tail, watched.name) {
+            if log_format::has_later_write(&tail, watched.name, self.secret()) {
                 self.obstruct(DiskError::Damaged(format!(
                     "{} is broken at byte {offset}, ahead of writes that were synced",
                     watched.path.display()
@@ -186,6 +197,16 @@ impl LogFiles {
         }
         self.check_opening()
     }
+}
+
+/// Draws one if the log in `folder` has none. Losing it only makes earlier writes prove nothing.
+fn secret(folder: &Path) -> io::Result<[u8; 8]> {
+    let path = folder.join("secret");
+    let kept = if path.try_exists()? { fs::read(&path)?.try_into().ok() } else { None };
+    kept.map(Ok).unwrap_or_else(|| {
+        let secret = rand::random();
+        fs::write(path, secret).map(|()| secret)
+    })
 }
 
 impl Watched {

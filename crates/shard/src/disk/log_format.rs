@@ -49,12 +49,16 @@ pub(super) fn first_flaw(file: &[u8], name: Name) -> Option<usize> {
 }
 
 /// Whether `tail`, which begins with something broken, shows that another write was made after that.
-pub(super) fn has_later_write(tail: &[u8], name: Name) -> bool {
+/// A tenant's metadata can look like a write, but cannot hold the log's `secret`.
+pub(super) fn has_later_write(tail: &[u8], name: Name, secret: &[u8]) -> bool {
     // A header begins with the high bytes of a length, which are zeros, and goes on with the low.
     let is_likely = |start: &usize| tail[*start] == 0 && tail[start + 3..start + 7] != [0; 4];
     let starts = (1..tail.len().saturating_sub(WRITE_HEADER_BYTES)).filter(is_likely);
     let mut writes = starts.filter_map(|start| Write::parse(&tail[start..]));
-    writes.any(|write| write.has_index(name.number) || write.has_index(0))
+    writes.any(|write| {
+        (write.has_index(name.number) || write.has_index(0))
+            && write.index.windows(secret.len()).any(|bytes| bytes == secret)
+    })
 }
 
 struct Write<'a> {

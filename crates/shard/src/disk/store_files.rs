@@ -4,7 +4,7 @@
 //! can, and reads a table's index and its own manifest only when it opens them. So no read of the
 //! keys shows that those files are still there, and whole.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -19,41 +19,63 @@ use crate::member::DiskError;
 /// It names the manifest, which lists the tables.
 const CURRENT: &str = "CURRENT";
 
+/// New tables are summed at once, while they are as RocksDB wrote or verified them, but each look at
+/// the names stops summing after this much. More would keep a large store's disk busy after a start.
+const SUM_BYTES: u64 = 32 << 20;
+
 /// What has been seen of one store's files.
 #[derive(Default)]
 pub(super) struct StoreFiles {
     /// RocksDB appends to it, so another file of the same name will not do.
-    manifest: Mutex<Option<(PathBuf, File)>>,
+    manifest: Mutex<Option<Manifest>>,
     /// Of each table when it was first read. A table never changes.
     sums: Mutex<HashMap<PathBuf, BodySum>>,
+}
+
+struct Manifest {
+    path: PathBuf,
+    file: File,
+    /// It only grows.
+    length: u64,
 }
 
 impl StoreFiles {
     /// Fails if the next start would not find one of the files that are being used.
     pub(super) fn check_names(&self, db: &DB) -> Result<(), DiskError> {
-        for table in tables(db)? {
+        let (live, mut budget) = (tables(db)?, SUM_BYTES);
+        self.sums.lock().retain(|path, _| live.contains_key(path));
+        for (table, size) in live.into_iter().rev() {
+            let file = open(&table)?;
+            let is_there =
+                file.as_ref().map(File::metadata).transpose()?.is_some_and(|it| it.len() == size);
             // A compaction deletes a table only after it has left the list.
-            if !table.try_exists()? && tables(db)?.contains(&table) {
+            if !is_there && tables(db)?.contains_key(&table) {
                 return Err(removed(&table));
+            }
+            let is_new = budget > 0 && !self.sums.lock().contains_key(&table);
+            if let Some(file) = file.filter(|_| is_new) {
+                let sum = sum(file).map_err(|error| DiskError::unreadable(&table, &error))?;
+                self.sums.lock().insert(table, sum);
+                budget = budget.saturating_sub(size);
             }
         }
         let (path, mut known) = (manifest(db)?, self.manifest.lock());
-        let is_lost = match &*known {
-            Some((known, file)) if *known == path => has_lost_name(file, &path),
-            _ => {
-                *known = open(&path)?.map(|file| (path.clone(), file));
-                known.is_none()
+        if known.as_ref().is_none_or(|it| it.path != path) {
+            *known = open(&path)?.map(|file| Manifest { path: path.clone(), file, length: 0 });
+        }
+        let is_lost = match &mut *known {
+            Some(Manifest { file, length, .. }) => {
+                let earlier = std::mem::replace(length, file.metadata()?.len());
+                *length < earlier || has_lost_name(file, &path)
             }
+            None => true,
         };
         if is_lost && manifest(db)? == path { Err(removed(&path)) } else { Ok(()) }
     }
 
     /// The tables and the manifest.
     pub(super) fn paths(&self, db: &DB) -> Result<Vec<PathBuf>, DiskError> {
-        let mut paths = tables(db)?;
-        self.sums.lock().retain(|path, _| paths.contains(path));
-        paths.push(manifest(db)?);
-        Ok(paths)
+        Ok(tables(db)?.into_keys().chain([manifest(db)?]).collect())
     }
 
     /// Reads one of the [files](Self::paths) from the disk itself.
@@ -75,9 +97,10 @@ impl StoreFiles {
     }
 }
 
-fn tables(db: &DB) -> Result<Vec<PathBuf>, DiskError> {
-    let path = |file: rocksdb::LiveFile| db.path().join(file.name.trim_start_matches('/'));
-    Ok(db.live_files()?.into_iter().map(path).collect())
+/// With their sizes, oldest first.
+fn tables(db: &DB) -> Result<BTreeMap<PathBuf, u64>, DiskError> {
+    let path = |name: &str| db.path().join(name.trim_start_matches('/'));
+    Ok(db.live_files()?.into_iter().map(|it| (path(&it.name), it.size as u64)).collect())
 }
 
 fn manifest(db: &DB) -> Result<PathBuf, DiskError> {
@@ -101,7 +124,7 @@ fn open(path: &Path) -> io::Result<Option<File>> {
 }
 
 fn removed(path: &Path) -> DiskError {
-    DiskError::Damaged(format!("{} has been removed or replaced", path.display()))
+    DiskError::Damaged(format!("{} has been removed, replaced or cut short", path.display()))
 }
 
 fn sum(mut file: File) -> io::Result<BodySum> {

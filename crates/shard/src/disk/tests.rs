@@ -296,3 +296,17 @@ fn a_log_or_a_store_that_is_still_open_is_not_taken_for_damaged() {
     assert!(matches!(DiskLog::open(&folder), Err(DiskError::Failed(_))));
     assert!(matches!(open_store(&folder), Err(DiskError::Failed(_))));
 }
+
+#[test]
+fn p1_a_what_a_tenant_stores_never_passes_for_a_later_write() {
+    let (path, folder) = new_folder();
+    let index = b"count";
+    let header = [25u64 << 8, 16].map(u64::to_be_bytes).concat();
+    let forged = [&header[..], index, &crc32fast::hash(index).to_le_bytes()].concat();
+    append(&new_log(&folder), 1..=4, &noise(50));
+    let log = files(path.path()).into_iter().find(|it| it.to_string_lossy().ends_with(".raftlog"));
+    // A recycled file ends with whatever entries it had before.
+    let (log, stale) = (log.unwrap(), [&[0xff; 20], &forged[..], &[0; 20]].concat());
+    fs::write(&log, [fs::read(&log).unwrap(), stale].concat()).unwrap();
+    assert_eq!(DiskLog::open(&folder).unwrap().stored().unwrap().last_index, 4);
+}

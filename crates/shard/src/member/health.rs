@@ -28,6 +28,12 @@ pub(super) struct Health {
     size: usize,
     started: Instant,
     peers: BTreeMap<MemberId, Peer>,
+    clock_period: Duration,
+    /// Enough that a leader whose clock is right never waits for a pong.
+    most_allowance: Duration,
+    allowances: BTreeMap<MemberId, Allowance>,
+    /// The age of the oldest read of the store, if that is stuck.
+    pub(super) stuck_for: Duration,
     /// How long the last two writes to the log took. The shorter counts, so one slow write does not.
     syncs: [Duration; 2],
     slow_rounds: u32,
@@ -43,9 +49,24 @@ struct Peer {
     rounds: u32,
 }
 
+/// The time that has passed by another member's clock, less the ticks that this one has made. So a
+/// leader whose clock runs fast can hurry the shard's by a second or two in all, and no more.
+#[derive(Debug)]
+struct Allowance {
+    /// That member's latest reading.
+    own_us: u64,
+    left: Duration,
+}
+
 impl Health {
     pub(super) fn new(settings: &Settings, now: Instant) -> Self {
+        let most_allowance = settings.clock_period + 2 * settings.election_timeout;
+        let allowance = |id| (id, Allowance { own_us: u64::MAX, left: most_allowance });
         Self {
+            clock_period: settings.clock_period,
+            most_allowance,
+            allowances: settings.peers().map(allowance).collect(),
+            stuck_for: Duration::ZERO,
             majority: settings.majority(),
             size: settings.size,
             started: now,
@@ -60,11 +81,20 @@ impl Health {
     pub(super) fn ping(&mut self, now: Instant) -> Ping {
         self.peers.values_mut().for_each(|peer| peer.rounds += 1);
         self.peers.retain(|_, peer| peer.rounds <= SILENT_ROUNDS);
-        Ping { sent_us: micros(now - self.started) }
+        Ping { sent_us: self.own_us(now) }
+    }
+
+    pub(super) fn own_us(&self, now: Instant) -> u64 {
+        micros(now - self.started)
     }
 
     pub(super) fn receive(&mut self, from: MemberId, pong: Pong, now: Instant) {
         let round_trip = (now - self.started).saturating_sub(Duration::from_micros(pong.sent_us));
+        if let Some(Allowance { own_us, left }) = self.allowances.get_mut(&from) {
+            // The clock of a member that has restarted begins again.
+            let passed = Duration::from_micros(pong.own_us.saturating_sub(*own_us));
+            (*own_us, *left) = (pong.own_us, left.saturating_add(passed).min(self.most_allowance));
+        }
         self.peers.insert(from, Peer { round_trip, pong, rounds: 0 });
     }
 
@@ -72,9 +102,10 @@ impl Health {
         self.syncs = [self.syncs[1], took];
     }
 
-    /// How long a write to the log takes. `writing_for` is the age of one that is under way.
+    /// How long a write to the log takes. `writing_for` is the age of one that is under way. A
+    /// stuck read counts too, since a commit needs reads.
     pub(super) fn sync_time(&self, writing_for: Duration) -> Duration {
-        self.syncs[0].min(self.syncs[1]).max(writing_for)
+        self.syncs[0].min(self.syncs[1]).max(writing_for).max(self.stuck_for)
     }
 
     /// How long a commit would take if this member led, unless too few of the others answer it.
@@ -122,10 +153,29 @@ impl Health {
         self.peers.contains_key(&id)
     }
 
-    /// Whether no majority has room. One full disk is a fault that the shard outlives.
+    /// Whether every other member has caught up, and has got beyond `index`.
+    pub(super) fn are_all_beyond(&self, index: u64) -> bool {
+        let is_beyond = |peer: &&Peer| peer.pong.commit_us.is_some() && peer.pong.applied > index;
+        self.peers.values().filter(is_beyond).count() + 1 == self.size
+    }
+
+    /// Whether a disk is full, and no majority is known to have room. One full disk is a fault that
+    /// the shard outlives, but a member that is silent may be too full to answer.
     pub(super) fn is_shard_full(&self, is_full: bool) -> bool {
-        let full = self.peers.values().filter(|peer| peer.pong.is_full).count();
-        self.size - full - usize::from(is_full) < self.majority
+        let with_room = self.peers.values().filter(|peer| !peer.pong.is_full).count();
+        let is_any_full = is_full || with_room < self.peers.len();
+        is_any_full && with_room + usize::from(!is_full) < self.majority
+    }
+
+    /// Whether the clocks of a majority, with this member's, allow another step of the shard's clock.
+    pub(super) fn may_tick(&self) -> bool {
+        let allowing = self.allowances.values().filter(|it| it.left >= self.clock_period);
+        allowing.count() + 1 >= self.majority
+    }
+
+    pub(super) fn ticked(&mut self) {
+        let period = self.clock_period;
+        self.allowances.values_mut().for_each(|it| it.left = it.left.saturating_sub(period));
     }
 }
 

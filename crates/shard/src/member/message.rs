@@ -81,6 +81,12 @@ pub struct Pong {
     /// The sender is nearly out of room.
     #[prost(bool, tag = "4")]
     pub is_full: bool,
+    /// The sender's own monotonic clock.
+    #[prost(uint64, tag = "5")]
+    pub own_us: u64,
+    /// The index of the last entry that the sender has applied.
+    #[prost(uint64, tag = "6")]
+    pub applied: u64,
 }
 
 impl Message {

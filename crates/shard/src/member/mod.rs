@@ -35,6 +35,8 @@ pub use self::types::*;
 /// other, in Raft's ticks. Less often would be cheaper, and would notice a change later.
 const REJOIN_TICKS: u64 = 2;
 const PING_TICKS: u64 = 10;
+/// A read that takes this long is stuck. Less would blame a disk for a long scan on a busy machine.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// Calls are refused beyond this many. Their deadlines bound the queue long before.
 const MAX_WAITING: usize = 16_384;
 
@@ -49,6 +51,8 @@ pub struct Member<S, L: LogReader, C> {
     waiting: VecDeque<Call<C>>,
     health: Health,
     usage: DiskUsage,
+    /// When its store last got a new reading of the shard's clock, or was opened.
+    clock_moved: Instant,
     ticks: u64,
     next_tick: Instant,
     actions: Vec<Action<C>>,
@@ -73,7 +77,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             store,
             sequencer: None,
             waiting: VecDeque::new(),
-            usage: DiskUsage { log_limit: u64::MAX, ..DiskUsage::default() },
+            usage: DiskUsage { log_limit: u64::MAX, log_ceiling: u64::MAX, ..DiskUsage::default() },
+            clock_moved: now,
             ticks: 0,
             next_tick: now,
             actions: Vec::new(),
@@ -94,7 +99,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                 let may_lead = self.consensus.waiting().is_none();
                 let commit_us = self.health.commit_time(sync_time).filter(|_| may_lead).map(micros);
                 let (sync_us, is_full) = (micros(sync_time), self.usage.is_full);
-                let pong = Pong { sent_us, sync_us, commit_us, is_full };
+                let (own_us, applied) =
+                    (self.health.own_us(now), self.store.applied().position.index);
+                let pong = Pong { sent_us, sync_us, commit_us, is_full, own_us, applied };
                 self.actions.push(Action::Send(from, Message::Pong(pong)));
             }
             Message::Pong(pong) => self.health.receive(from, pong, now),
@@ -123,6 +130,11 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         self.usage = usage;
     }
 
+    /// The oldest read of the store that is under way has taken this long.
+    pub fn reading_for(&mut self, age: Duration) {
+        self.health.stuck_for = if age >= STUCK_AFTER { age } else { Duration::ZERO };
+    }
+
     /// Whether a copied store that has got so far should be [installed](Self::install).
     pub fn wants(&self, applied: Applied) -> bool {
         self.consensus.raft.lacks(applied.position)
@@ -130,9 +142,16 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// Replaces the store with a copy that it [wants](Self::wants), and returns the old one. The copy
     /// must be on the disk in full, as the store that the next start would open.
-    pub fn install(&mut self, store: S) -> S {
+    pub fn install(&mut self, store: S, now: Instant) -> S {
+        self.clock_moved = now;
         self.consensus.raft.restart_at(store.applied());
         std::mem::replace(&mut self.store, store)
+    }
+
+    /// Its disk is known to have all that it has ever promised. It still rejoins as usual, but if
+    /// too few members answer, it goes on without them.
+    pub fn trust_disk(&mut self) {
+        self.consensus.trust_disk();
     }
 
     /// An operator has said to rejoin with whichever members answer, at the risk of losing writes.
@@ -167,6 +186,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             return now;
         }
         let tick = self.next_tick + self.quiet_ticks() * self.tick_period();
+        let sequencer = sequencer.filter(|_| self.health.may_tick());
         sequencer.and_then(|it| it.next_tick).map_or(tick, |at| at.min(tick))
     }
 
@@ -181,6 +201,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             applied: self.store.applied(),
             waiting: self.consensus.waiting(),
             is_full: self.usage.is_full,
+            is_dispensable: self.health.are_all_beyond(self.store.applied().position.index),
             unheard: unheard.map(|id| 1 << id.0).sum(),
             // The rest of the timeout is for the candidate's own sync, and for the messages.
             is_slow: self.health.sync_time(Duration::ZERO) > self.election_timeout() * 3 / 4,
@@ -273,7 +294,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
         let applied = self.store.applied();
         if leads && self.sequencer.is_none() && applied.position.term == term {
-            self.sequencer = Some(Sequencer::new(&self.settings, applied, now));
+            // A whole period from now would let frequent elections stop the clock.
+            let next_tick = self.clock_moved + self.settings.clock_period;
+            self.sequencer = Some(Sequencer::new(applied, next_tick));
         }
         Ok(())
     }
@@ -293,7 +316,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             applied.include(&data);
             let payload = Payload::parse(data)?;
             applied.position = position;
-            applied.clock_ms = payload.clock_ms.unwrap_or(applied.clock_ms);
+            if let Some(clock_ms) = payload.clock_ms {
+                (applied.clock_ms, self.clock_moved) = (clock_ms, now);
+            }
             trim = payload.trim.or(trim);
             for effect in payload.into_effects() {
                 effects.push(effect?);
@@ -335,6 +360,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             now,
             wall_ms,
             is_full: self.health.is_shard_full(self.usage.is_full),
+            may_tick: self.health.may_tick(),
         };
         let Some(mut payload) =
             sequencer.evaluate(&mut self.waiting, &inputs, &mut self.actions)?
@@ -342,10 +368,18 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             return Ok(());
         };
         if payload.clock_ms.is_some() {
-            let too_old = self.consensus.raft.log().index_within(self.usage.log_limit);
-            payload.trim = Some(self.consensus.raft.replicated_everywhere().max(too_old));
+            self.health.ticked();
+            payload.trim = Some(self.index_to_trim());
         }
         self.consensus.raft.propose(payload.encode_to_vec());
         Ok(())
+    }
+
+    fn index_to_trim(&mut self) -> u64 {
+        let (raft, DiskUsage { log_limit, log_ceiling, .. }) =
+            (&mut self.consensus.raft, self.usage);
+        let answers = |id| id == self.settings.id || self.health.has_heard(id);
+        let [too_old, far_too_old] = [log_limit, log_ceiling].map(|it| raft.log().index_within(it));
+        raft.replicated_to(|_| true).max(too_old).min(raft.replicated_to(answers).max(far_too_old))
     }
 }

@@ -115,9 +115,12 @@ impl Rejoin {
             let is_enough = usable.len() + 1 >= self.majority;
             return (is_enough && usable.len() == self.replies.len()).then_some(usable);
         }
-        if usable.len() + 1 < self.size {
-            usable.retain(|reply| reply.is_intact);
+        if usable.iter().filter(|reply| reply.is_intact).count() < self.majority {
+            // Each of these is needed, however long ago it came.
+            let is_everyone = usable.len() + 1 == self.size;
+            return (is_everyone && !self.is_beyond_repair()).then_some(usable);
         }
+        usable.retain(|reply| reply.is_intact);
         usable.sort_by_key(|reply| std::cmp::Reverse(reply.round));
         let oldest = usable.get(self.majority - 1)?.round;
         usable.retain(|reply| reply.round >= oldest);

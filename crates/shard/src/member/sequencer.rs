@@ -49,16 +49,19 @@ pub(super) struct Inputs<'a, S> {
     pub(super) now: Instant,
     pub(super) wall_ms: u64,
     pub(super) is_full: bool,
+    /// The other members' clocks allow a tick.
+    pub(super) may_tick: bool,
 }
 
 impl<C> Sequencer<C> {
-    pub(super) fn new(settings: &Settings, applied: Applied, now: Instant) -> Self {
+    /// `next_tick` must be a period or more after the last tick was committed, in whatever term.
+    pub(super) fn new(applied: Applied, next_tick: Instant) -> Self {
         Self {
             term: applied.position.term,
             overlay: Overlay::new(applied.position.index),
             in_flight: VecDeque::new(),
             clock_ms: applied.clock_ms,
-            next_tick: Some(now + settings.clock_period),
+            next_tick: Some(next_tick),
         }
     }
 
@@ -76,8 +79,8 @@ impl<C> Sequencer<C> {
         inputs: &Inputs<'_, S>,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Option<Payload>, DiskError> {
-        let Inputs { settings, store, index, now, wall_ms, is_full } = *inputs;
-        let is_tick = self.next_tick.take_if(|due| *due <= now).is_some();
+        let Inputs { settings, store, index, now, wall_ms, is_full, may_tick } = *inputs;
+        let is_tick = self.next_tick.take_if(|due| may_tick && *due <= now).is_some();
         if waiting.is_empty() && !is_tick {
             return Ok(None);
         }

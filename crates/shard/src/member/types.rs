@@ -169,6 +169,9 @@ pub struct DiskUsage {
     pub flushed: u64,
     /// How much log to keep for a member that is behind. Beyond that, it will copy a store.
     pub log_limit: u64,
+    /// The same for a member that answers, and so is catching up. A copy is of no use to it without
+    /// all that was logged meanwhile.
+    pub log_ceiling: u64,
     /// The disk or the quota is nearly used up.
     pub is_full: bool,
 }
@@ -252,8 +255,10 @@ pub struct Status {
     pub is_full: bool,
     /// A bit for each member, by its id, that has not answered its latest pings.
     pub unheard: u8,
-    /// Its syncs take so long that an election would not wait for its vote.
+    /// Its syncs take so long that an election would not wait for its vote, or a read is stuck.
     pub is_slow: bool,
+    /// All the other members have caught up, and have applied more than its store holds.
+    pub is_dispensable: bool,
 }
 
 /// What a member that has started is waiting for.

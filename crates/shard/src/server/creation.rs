@@ -30,9 +30,11 @@ pub struct Marks {
 }
 
 impl Marks {
-    /// For a member that is being created.
-    pub(crate) fn draw(own: MemberId) -> Self {
-        Self { by_member: [(own.0, rand::random())].into() }
+    /// For a member that is being created, and has never served. If that is being repeated, it keeps
+    /// its own mark, which the others may have learnt.
+    pub(crate) fn for_creating(&self, own: MemberId) -> Self {
+        let mark = self.by_member.get(&own.0).copied().unwrap_or_else(rand::random);
+        Self { by_member: [(own.0, mark)].into() }
     }
 
     /// For a member that was created before there were marks.

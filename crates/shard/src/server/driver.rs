@@ -52,6 +52,7 @@ impl<E: Engine> Driver<E> {
             for event in events.drain(..) {
                 self.handle(event, now)?;
             }
+            self.member.reading_for(self.run.reads.oldest_age(now));
             self.member.advance(now, now_ms())?;
             self.publish();
             self.run.subscribers.report(self.member.written_keys());
@@ -100,7 +101,7 @@ impl<E: Engine> Driver<E> {
             Event::Copied(copy) => {
                 self.copying = None;
                 self.failed_copies += u64::from(copy.is_none());
-                copy.map_or(Ok(()), |copy| self.install(copy))?;
+                copy.map_or(Ok(()), |copy| self.install(copy, now))?;
             }
             Event::ProceedWithoutProof => self.member.proceed_without_proof(),
             Event::Failed(error) => return Err(error),
@@ -108,14 +109,14 @@ impl<E: Engine> Driver<E> {
         Ok(())
     }
 
-    fn install(&mut self, copy: E::Database) -> Result<(), DiskError> {
+    fn install(&mut self, copy: E::Database, now: Instant) -> Result<(), DiskError> {
         let unwanted = if self.member.wants(copy.applied()) {
             // This waits for the disk, but a member that needs a copy has nothing else to do.
             self.run.folder.adopt(&copy)?;
             *self.run.store.write() = copy.clone();
             self.run.subscribers.dismiss_all();
             self.run.server.metrics.refills.inc();
-            self.member.install(copy)
+            self.member.install(copy, now)
         } else {
             copy
         };

@@ -11,6 +11,8 @@ mod creation;
 mod driver;
 mod metrics;
 mod peers;
+mod pledge;
+mod reads;
 mod refill;
 mod service;
 mod subscribers;
@@ -35,11 +37,13 @@ pub use self::creation::Marks;
 use self::driver::Driver;
 use self::metrics::Metrics;
 use self::peers::Peers;
+pub use self::pledge::Pledge;
+use self::reads::Reads;
 use self::subscribers::Subscribers;
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
 use crate::member::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
-use crate::timers::RETRY_AFTER;
+use crate::timers::{REST, RETRY_AFTER};
 use crate::{Config, Error, MemberConfig};
 
 /// How many events may wait for the driver before those who bring more must wait too.
@@ -72,6 +76,7 @@ pub(crate) struct Server {
     /// In the order of their ids, with their present addresses.
     members: watch::Receiver<Vec<MemberConfig>>,
     metrics: Metrics,
+    pledges: pledge::Held,
     workers: Handle,
     threads: Threads,
 }
@@ -96,6 +101,7 @@ struct Run<E: Engine> {
     inbox: mpsc::Sender<Event<E>>,
     peers: Peers,
     creation: Creation,
+    reads: Reads,
     subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     needs_new_log: AtomicBool,
@@ -109,8 +115,8 @@ impl Server {
         threads: Threads,
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
-        let workers = Handle::current();
-        Ok(Arc::new(Self { config, settings, node, members, metrics, workers, threads }))
+        let (workers, pledges) = (Handle::current(), pledge::Held::default());
+        Ok(Arc::new(Self { config, settings, node, members, metrics, pledges, workers, threads }))
     }
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again. When its folder
@@ -121,8 +127,10 @@ impl Server {
         shutdown: &Shutdown,
     ) -> Result<(), Error> {
         let (mut folder, mut last_unreadable) = (None, None);
+        let (mut pause, mut synced) = (Duration::ZERO, None);
         while !shutdown.is_cancelled() {
-            let error = match self.run_once(&mut folder, &open, shutdown).await {
+            let began = Instant::now();
+            let error = match self.run_once(&mut folder, &mut synced, &open, shutdown).await {
                 Err(Error::Disk(error)) => error,
                 result => return result,
             };
@@ -148,6 +156,7 @@ impl Server {
             if is_damaged && self.settings.size == 1 {
                 return Err(error.into());
             }
+            synced.take_if(|_| is_damaged || matches!(error, DiskError::OtherCreation));
             if let (Some(folder), DiskError::OtherCreation) = (folder.clone(), &error) {
                 match blocking(move || Ok(folder.set_aside_for_good()?)).await {
                     Ok(()) => tracing::warn!("moved the files to kept/, to start with none"),
@@ -159,14 +168,23 @@ impl Server {
                     Err(error) => tracing::error!(%error, "cannot set the damaged files aside"),
                 }
             }
-            shutdown.run_until_cancelled(tokio::time::sleep(2 * RETRY_AFTER)).await;
+            // Each run costs the shard an election, so one that keeps failing is tried less often.
+            let is_new_trouble = began.elapsed() > REST;
+            pause = if is_new_trouble {
+                2 * RETRY_AFTER
+            } else {
+                (2 * pause).clamp(2 * RETRY_AFTER, REST)
+            };
+            shutdown.run_until_cancelled(tokio::time::sleep(pause)).await;
         }
         Ok(())
     }
 
+    /// `synced` is how many writes the log had at the end of the last run, if that had forgotten nothing.
     async fn run_once<E: Engine>(
         self: &Arc<Self>,
         folder: &mut Option<Arc<E>>,
+        synced: &mut Option<u64>,
         open: impl Fn(&Config) -> Result<Arc<E>, Error>,
         shutdown: &Shutdown,
     ) -> Result<(), Error> {
@@ -180,7 +198,7 @@ impl Server {
         let (settings, stored) = (self.settings.clone(), (log.clone(), log.stored()?));
         let has_served = stored.1.state.is_intact && stored.1.last_index > 0;
         let creation = Creation::new(folder.marks().map_err(DiskError::from)?, has_served);
-        let member =
+        let mut member =
             Member::<E>::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
         let (inbox, events) = mpsc::channel(INBOX_EVENTS);
         let (peers, outboxes) = Peers::new(&self.settings);
@@ -188,7 +206,7 @@ impl Server {
         let status = Status { leader: None, ..member.status() };
         let (server, store, status) = (self.clone(), store.into(), status.into());
         let subscribers = Subscribers::new(self.metrics.subscriptions.clone());
-        let needs_new_log = AtomicBool::new(false);
+        let (reads, needs_new_log) = Default::default();
         let run = Run {
             server,
             folder,
@@ -198,10 +216,16 @@ impl Server {
             inbox,
             peers,
             creation,
+            reads,
             subscribers,
             needs_new_log,
         };
         let run = Arc::new(run);
+        let is_current =
+            synced.is_some_and(|it| run.log.count() >= it) || run.redeem_pledge().await;
+        if is_current {
+            member.trust_disk();
+        }
 
         let (tls, budget) = (self.node.server_tls(), self.node.budget().clone());
         let transport = keelhaul_mux::Server { tls, budget, config: protocol::transport() };
@@ -223,6 +247,11 @@ impl Server {
         let result = task::spawn_on(self.threads.raft.clone(), driver).await;
         let result = result.expect("a member cannot go on after its driver has panicked");
         tasks.shutdown().await;
+        let has_forgotten_nothing = is_current || run.status.read().waiting.is_none();
+        *synced = has_forgotten_nothing.then(|| run.log.count());
+        if has_forgotten_nothing && result.is_ok() {
+            run.leave_pledge().await;
+        }
         match result {
             Err(error) if run.needs_new_log.load(Ordering::SeqCst) && !run.folder.is_gone() => {
                 blocking(move || run.folder.renew_log(&run.server.config, &run.store())).await?;

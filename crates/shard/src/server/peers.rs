@@ -39,10 +39,10 @@ pub(super) struct Hello {
     /// Its own, as its config lists it.
     #[prost(string, tag = "2")]
     address: String,
-    /// The connection is for copying a store, and not for Raft's messages.
+    /// The connection is for an errand, and not for Raft's messages.
     #[prost(bool, tag = "3")]
-    is_for_copy: bool,
-    /// For a copy, since no [`Introduction`] comes before that.
+    is_for_errand: bool,
+    /// For an errand, since no [`Introduction`] comes before that.
     #[prost(message, required, tag = "5")]
     marks: Marks,
 }
@@ -51,7 +51,8 @@ pub(super) struct Hello {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
     Link,
-    Copy,
+    /// A copy of a store, or a pledge.
+    Errand,
 }
 
 /// The other members.
@@ -110,7 +111,7 @@ impl<E: Engine> Run<E> {
 
     /// Which member has said `hello` with a certificate for `name`, or why it is refused.
     pub(super) fn recognise(&self, name: &str, hello: Bytes) -> Result<Session, String> {
-        let Hello { shard, address, is_for_copy, marks } =
+        let Hello { shard, address, is_for_errand, marks } =
             Hello::decode(hello).map_err(|error| error.to_string())?;
         let own = self.server.config.shard_identity();
         if shard != own {
@@ -122,7 +123,7 @@ impl<E: Engine> Run<E> {
         let caller = MemberConfig { name: name.to_owned(), address };
         let id = self.server.settings.peers().find(|id| self.member(*id) == caller);
         let id = id.ok_or_else(|| format!("{name} at {} is not listed here", caller.address))?;
-        Ok(Session::Member(id, caller, (!is_for_copy).then(|| self.server.threads.raft.clone())))
+        Ok(Session::Member(id, caller, (!is_for_errand).then(|| self.server.threads.raft.clone())))
     }
 
     pub(super) async fn dial(
@@ -133,9 +134,10 @@ impl<E: Engine> Run<E> {
         let server = &self.server;
         let (shard, address) =
             (server.config.shard_identity(), self.member(server.settings.id).address);
-        let is_for_copy = purpose == Purpose::Copy;
-        let marks = if is_for_copy { self.creation.introduction().marks } else { Marks::default() };
-        let hello = Hello { shard, address, is_for_copy, marks }.encode_to_vec().into();
+        let is_for_errand = purpose == Purpose::Errand;
+        let marks =
+            if is_for_errand { self.creation.introduction().marks } else { Marks::default() };
+        let hello = Hello { shard, address, is_for_errand, marks }.encode_to_vec().into();
         let (dialer, name) =
             (server.node.dialer(protocol::transport()), Role::Catalog.node_dns_name(&member.name));
         Ok(dialer.dial(&member.address, &name, hello).await?.0)
@@ -198,6 +200,9 @@ impl<E: Engine> Run<E> {
                     is_kin = self.meet(id, Introduction::decode(fields)?).await;
                 // A newer program may send kinds that this one can do without.
                 } else if let Some(message) = Message::decode(&bytes.into()).filter(|_| is_kin) {
+                    if matches!(message, Message::RejoinRequest(_)) {
+                        self.server.pledges.take(id);
+                    }
                     self.tell(Event::Message(id, message)).await;
                 }
             }

@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use super::peers::Purpose;
 use super::{Event, Run};
 use crate::engine::{Database, Engine};
-use crate::member::{MemberId, Store};
+use crate::member::{DiskError, MemberId, Store};
 use crate::timers::{REST, RETRY_AFTER};
 
 impl<E: Engine> Run<E> {
@@ -50,6 +50,12 @@ impl<E: Engine> Run<E> {
                     // The source has all that these files had, and they are what takes the room.
                     let folder = self.folder.clone();
                     let _ = spawn_blocking(move || folder.remove_damaged()).await;
+                    let status = *self.status.read();
+                    if status.is_dispensable && status.applied.position.index > 0 {
+                        // The next copy that finds no room then removes them, as above.
+                        let reason = "the store is out of date, and leaves no room for a copy";
+                        return self.tell(Event::Failed(DiskError::Damaged(reason.into()))).await;
+                    }
                 }
                 tokio::time::sleep(if is_full { REST } else { RETRY_AFTER }).await;
             }
@@ -61,7 +67,7 @@ impl<E: Engine> Run<E> {
         let request =
             Request { operation: Some(Operation::CopyStore(at_least)), ..Request::default() };
         let open = Open::new(request.encode_to_vec());
-        let connection = self.dial(&self.member(source), Purpose::Copy).await?;
+        let connection = self.dial(&self.member(source), Purpose::Errand).await?;
         let stream = connection
             .open(Open { credit: Credit::Window, end: Some(Bytes::new()), ..open })
             .await?;

@@ -77,6 +77,13 @@ impl<E: Engine> Service for Run<E> {
             (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
                 return self.send_store(*at_least, &stream).await;
             }
+            (Some(Operation::KeepPledge(token)), Session::Member(id, ..)) => {
+                self.server.pledges.keep(*id, *token);
+                Ok(self.verdict(true))
+            }
+            (Some(Operation::RedeemPledge(token)), Session::Member(id, ..)) => {
+                Ok(self.verdict(self.server.pledges.take(*id) == Some(*token)))
+            }
             (Some(Operation::Subscribe(())), Session::Writer(_)) => {
                 // It joins first, since the driver dismisses subscribers after the leader changes.
                 let subscriber = self.subscribers.join();
@@ -117,8 +124,14 @@ impl<E: Engine> Run<E> {
             is_full: status.is_full,
             unheard: status.unheard.into(),
             is_slow: status.is_slow,
+            wall_ms: keelhaul_model::now_ms(),
         };
         Response { status, ..Response::default() }
+    }
+
+    fn verdict(&self, is_yes: bool) -> Response {
+        let answers = Vec::from_iter(is_yes.then(Bytes::new));
+        Response { answers, ..self.response(&self.status.read()) }
     }
 
     fn explain(&self, reason: Waiting) -> String {
@@ -235,8 +248,9 @@ impl<E: Engine> Run<E> {
         {
             return Ok(found);
         }
-        let from_disk = move || match (Instant::now() < deadline).then(|| read(&store, Tier::Disk))
-        {
+        let reads = self.reads.clone();
+        let read = move || reads.time(|| read(&store, Tier::Disk));
+        let from_disk = move || match (Instant::now() < deadline).then(read) {
             Some(Err(ReadError::Disk(error))) => Err(error),
             result => Ok(result.and_then(Result::ok)),
         };

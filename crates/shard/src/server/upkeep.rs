@@ -20,6 +20,9 @@ const COMPLAIN_AFTER: Duration = Duration::from_secs(2);
 /// then the cheaper way to catch up. These bound that.
 const LEAST_LOG_LIMIT: u64 = 64 << 20;
 const MOST_LOG_LIMIT: u64 = 2 << 30;
+/// For a member that answers, it is kept until it is so many times as large as the store. That only
+/// bounds what one whose copies always fail can cost the others.
+const CEILING_FACTOR: u64 = 16;
 
 /// A disk counts as full while it has less room than this, and than an eighth of the store. What is
 /// left is for the log, for compaction, and for the deletes that will make more.
@@ -84,7 +87,11 @@ impl<E: Engine> Run<E> {
         metrics.compaction_backlog_bytes.set(compaction_backlog_bytes as i64);
         metrics.flushed_entries.set(flushed as i64);
         let log_limit = bytes.clamp(LEAST_LOG_LIMIT, MOST_LOG_LIMIT);
-        Ok(DiskUsage { flushed, log_limit, is_full: room == 0 })
+        // The log may take half of the room that there would be without it.
+        let log_ceiling =
+            (CEILING_FACTOR * bytes.max(log_limit)).min((on_disk + self.log.bytes()) / 2);
+        let log_ceiling = log_ceiling.max(log_limit);
+        Ok(DiskUsage { flushed, log_limit, log_ceiling, is_full: room == 0 })
     }
 
     /// Reads the log and the store again and again, so that damage is found while the other members

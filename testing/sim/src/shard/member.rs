@@ -243,7 +243,7 @@ impl World {
         // The oracle must know an entry before it hears that the entry was applied.
         let mut evaluations = rules::take_evaluations();
         if evaluations.iter().any(|evaluation| evaluation.context.is_full) {
-            self.check_full()?;
+            self.check_full(seat)?;
         }
         for action in actions.iter().rev() {
             if let Action::Write(write) = action {
@@ -275,11 +275,15 @@ impl World {
         Ok(())
     }
 
-    /// News of a full disk can be very late, so this asks only that most disks have been full.
-    fn check_full(&self) -> Verdict {
-        let full = self.members.iter().filter(|member| !member.full_until.is_zero()).count();
+    /// News of a full disk can be very late, so this asks only that some disks have been full, and
+    /// that most members have been full or do not answer the leader.
+    fn check_full(&mut self, leader: Seat) -> Verdict {
+        let unheard = self.process(leader).member.status().unheard;
+        let was_full = |seat: &Seat| !self.members[*seat].full_until.is_zero();
+        let full = self.seats().filter(was_full).count();
+        let doubtful = self.seats().filter(|seat| was_full(seat) || unheard >> (seat + 1) & 1 == 1);
         require!(
-            full > self.plan.size / 2,
+            full > 0 && doubtful.count() > self.plan.size / 2,
             Evaluation,
             "the shard is full, and only {full} disks were"
         );
@@ -370,6 +374,7 @@ impl World {
         let usage = DiskUsage {
             flushed: disk.borrow().store.applied.position.index,
             log_limit: self.conditions.log_limit,
+            log_ceiling: self.conditions.log_limit.saturating_mul(2),
             is_full: self.now < self.members[seat].full_until,
         };
         self.tell(seat, Input::Measured(usage));
@@ -404,12 +409,13 @@ impl World {
     }
 
     fn install(&mut self, seat: Seat, copy: MemoryStore) {
+        let now = self.clock(seat);
         trace!(self, "m{} installs a store at {:?}", seat + 1, copy.applied);
         self.counts.note(Count::StoreCopy);
         self.members[seat].disk.borrow_mut().store = copy.clone();
         let process = self.process(seat);
         process.unflushed.clear();
-        process.member.install(copy);
+        process.member.install(copy, now);
         if self.is_faulty && self.rng.chance(0.15) {
             self.counts.note(Count::CrashWhileInstalling);
             self.bounce(seat);

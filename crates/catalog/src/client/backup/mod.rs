@@ -5,7 +5,7 @@
 pub(crate) mod file;
 mod restore;
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io::{self, Read, Write};
 
 use keelhaul_model::cluster::{ClusterMap, Restored};
@@ -46,6 +46,14 @@ pub enum BackupError {
     /// The leap would not get past the backup's own counters.
     #[error("this machine's clock is behind the time of the backup")]
     SlowClock,
+    /// One of them is wrong, and a slow one would let a write from before the restore apply again.
+    #[error("this machine's clock is {seconds} s behind that of the catalog member at {member}")]
+    ClocksDiffer {
+        /// Its address.
+        member: String,
+        /// By how much.
+        seconds: u64,
+    },
 }
 
 pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, BackupError> {
@@ -89,13 +97,13 @@ async fn copy_space(
 pub(crate) struct Summary {
     map: ClusterMap,
     highest_version: u64,
-    /// The ids of the buckets that have a feed.
-    feeds: HashSet<BucketId>,
+    /// Whether each bucket has a feed.
+    buckets: HashMap<BucketId, bool>,
 }
 
 /// Checks all of a backup before any of it is used.
 pub(crate) fn inspect(backup: impl Read) -> Result<Summary, BackupError> {
-    let mut feeds = HashSet::new();
+    let mut buckets = HashMap::new();
     let (mut reader, mut map, mut highest) = (Reader::start(backup)?, None, 0);
     while let Some(Row { key, value, .. }) = reader.next()? {
         map = (key == MAP).then(|| format::decode(&value)).transpose()?;
@@ -104,12 +112,8 @@ pub(crate) fn inspect(backup: impl Read) -> Result<Summary, BackupError> {
         } else if key[0] == Space::Bucket as u8 {
             // Of a bucket's two rows, the later one is restored.
             let Bucket { id, has_feed, .. } = format::decode(&value)?;
-            if has_feed {
-                feeds.insert(id);
-            } else {
-                feeds.remove(&id);
-            }
+            buckets.insert(id, has_feed);
         }
     }
-    Ok(Summary { map: map.ok_or(BackupError::Damaged)?, highest_version: highest, feeds })
+    Ok(Summary { map: map.ok_or(BackupError::Damaged)?, highest_version: highest, buckets })
 }

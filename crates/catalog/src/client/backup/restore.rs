@@ -10,12 +10,12 @@
 //! A restore gives every object a new version, so it begins each feed with a put of each object.
 //! The old entries would name versions that no longer exist, and objects that were lost.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{Read, Seek};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use keelhaul_model::cluster::{ClusterMap, Shard};
 use keelhaul_model::object::{ChangeKind, ObjectInfo};
 use keelhaul_model::{BucketId, Epoch, ShardId, Stamp, Version, now_ms};
@@ -30,9 +30,12 @@ use crate::format::keys::{
     self, DRAFT_MAP, LAST_BUCKET_ID, MAP, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
 };
 use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Record};
-use crate::transport::Query;
+use crate::transport::{MemberStatus, Query};
 use crate::{Error, format};
 
+/// The dates up to the latest clock are refused, so a member that is ahead by more than this would
+/// have the gateways give out dates that are far from true.
+const CLOCK_TOLERANCE_MS: u64 = 60_000;
 const BATCH_BYTES: usize = 1 << 20;
 /// Where each range's time begins. It leaves room for the stamps of objects that are 100 years old.
 const START_MS: u64 = 100 * 365 * 86_400_000;
@@ -43,26 +46,27 @@ pub(crate) async fn restore(
     cluster_id: &str,
     shards: &[Vec<String>],
 ) -> Result<u64, BackupError> {
-    let Summary { map: old, highest_version, feeds } = inspect(&mut backup)?;
+    let Summary { map: old, highest_version, buckets } = inspect(&mut backup)?;
     let backup_ms = old.restored.unwrap_or_default().backup_ms;
-    let (restored_ms, leap) = (now_ms(), now_ms() * 1000);
+    let leap = now_ms() * 1000;
     if old.cluster_id != cluster_id {
         return Err(BackupError::OtherCluster(old.cluster_id));
     }
-    if restored_ms <= backup_ms || leap <= highest_version.max(old.epoch.0) {
+    if now_ms() <= backup_ms || leap <= highest_version.max(old.epoch.0) {
         return Err(BackupError::SlowClock);
     }
     let map = map_after_restore(old, shards, leap);
     let routes = maps.plan(&map)?;
+    let mut past = Dates::up_to(latest_clock_ms(&routes).await?);
     reserve(maps, &routes, backup_ms).await?;
 
     // Rows compare this guard, so one that arrives after the restore has ended does nothing.
     let loading = Guard { floor: Version(leap), ..Guard::default() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
     backup.rewind()?;
-    let objects = load(maps, Reader::start(backup)?, &routes, &feeds, leap).await?;
+    let objects = load(maps, Reader::start(backup)?, &routes, &buckets, leap, &mut past).await?;
     // These refuse the retries whose receipts are lost, and fence every earlier upload.
-    let (expired_keys, expired_uploads) = (Dates::up_to(restored_ms), Dates::up_to(restored_ms));
+    let (expired_keys, expired_uploads) = (past.clone(), past);
     let root_guard = Guard { expired_keys, expired_uploads, ..Guard::default() };
     let guard =
         Guard { epoch: Epoch(leap), floor: Version(leap), feed_origin: leap, ..root_guard.clone() };
@@ -75,6 +79,21 @@ pub(crate) async fn restore(
     let publish = Swap { checks: vec![Entry::absent(MAP_EPOCH)], writes, ..Swap::default() };
     maps.root.shard.swap(publish, &mut maps.retry()).await?;
     Ok(objects)
+}
+
+/// The present, by the clock that is furthest ahead among this machine's and the members'.
+async fn latest_clock_ms(routes: &Routes) -> Result<u64, BackupError> {
+    let mut latest_ms = now_ms();
+    for MemberStatus { address, wall_ms, .. } in
+        join_all(routes.ranges.iter().map(|range| range.shard.0.members())).await.concat()
+    {
+        let ahead_ms = wall_ms.saturating_sub(now_ms());
+        if ahead_ms > CLOCK_TOLERANCE_MS {
+            return Err(BackupError::ClocksDiffer { member: address, seconds: ahead_ms / 1000 });
+        }
+        latest_ms = latest_ms.max(wall_ms);
+    }
+    Ok(latest_ms)
 }
 
 /// Marks the root as being restored from this backup, if it is, or if all shards are empty.
@@ -109,20 +128,29 @@ async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Result<(), Erro
     }
 }
 
+/// Adds to `past` the dates of the records, in case every clock here is behind the gateways'.
 async fn load(
     maps: &Maps,
     mut reader: Reader<impl Read>,
     routes: &Routes,
-    feeds: &HashSet<BucketId>,
+    buckets: &HashMap<BucketId, bool>,
     leap: u64,
+    past: &mut Dates,
 ) -> Result<u64, BackupError> {
     let loading = Guard { floor: Version(leap), ..Guard::default() };
     let (mut objects, mut bytes, mut writes) = (0, 0, Vec::new());
-    let mut feeds = NewFeeds { buckets: feeds, leap, ends: HashMap::new() };
+    let mut feeds = NewFeeds { buckets, leap, ends: HashMap::new() };
     let mut target = &routes.ranges[0];
     // The map is the last row, and so ends the last batch.
     while let Some(Row { key, value, age_ms }) = reader.next()? {
         let is_object = key[0] == Space::Object as u8;
+        if is_object {
+            // Its bucket was made and deleted while the backup ran, so it was deleted too.
+            if !buckets.contains_key(&keys::owner_at(&key[1..])?.bucket_id) {
+                continue;
+            }
+            past.insert(format::decode::<Record>(&value)?.info.modified_ms, leap / 1000);
+        }
         // The first range is the root shard's, which has the buckets too.
         let range = if is_object { routes.range_at(&key[1..]) } else { &routes.ranges[0] };
         let is_full = writes.len() >= BATCH_ROWS || bytes >= BATCH_BYTES;
@@ -148,7 +176,7 @@ async fn load(
 
 /// The feeds that a restore is writing.
 struct NewFeeds<'a> {
-    buckets: &'a HashSet<BucketId>,
+    buckets: &'a HashMap<BucketId, bool>,
     leap: u64,
     /// The next number in each log, by the key of its bucket's state.
     ends: HashMap<Bytes, u64>,
@@ -158,7 +186,7 @@ impl NewFeeds<'_> {
     /// The writes that add a restored object to its bucket's feed, if that has one.
     fn append(&mut self, range: &Range, key: &[u8], record: &Bytes) -> Result<Vec<Entry>, Error> {
         let owner = keys::owner_at(&key[1..])?;
-        if !self.buckets.contains(&owner.bucket_id) {
+        if self.buckets.get(&owner.bucket_id) != Some(&true) {
             return Ok(Vec::new());
         }
         let ObjectInfo { version, size, modified_ms, .. } = format::decode::<Record>(record)?.info;
@@ -201,7 +229,7 @@ fn map_after_restore(mut map: ClusterMap, shards: &[Vec<String>], leap: u64) -> 
     let shard = |(id, endpoints)| Shard { id, endpoints, ..Shard::default() };
     map.shards = (0..).map(ShardId).zip(shards.iter().cloned()).map(shard).collect();
     (map.ranges, map.range_move) = (Vec::new(), None);
-    let mut map = ClusterMap { epoch: Epoch(leap), ..map::complete(map) };
+    let mut map = ClusterMap { epoch: Epoch(leap), origin: leap, ..map::complete(map) };
     map.ranges.iter_mut().for_each(|range| range.epoch = Epoch(leap));
     map.groups.iter_mut().for_each(|group| group.epoch = Epoch(leap));
     map

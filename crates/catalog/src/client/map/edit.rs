@@ -8,12 +8,11 @@ use keelhaul_model::cluster::{ClusterMap, KeyRange, Shard};
 use prost::Message;
 
 use super::delta::Delta;
-use super::{Maps, delta_key};
+use super::{Head, Maps, delta_key};
 use crate::client::routes::Range;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::Guard;
 use crate::format::keys::{DRAFT_MAP, MAP, MAP_EPOCH, RESTORING};
-use crate::format::records::Counter;
 use crate::{Error, Result, format};
 
 /// More partitions spread consecutive names over more shards, and a list must read every one of them.
@@ -59,8 +58,8 @@ async fn create_guard(maps: &Maps, range: &Range) -> Result<()> {
 }
 
 pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<ClusterMap>> {
-    let old_epoch = Counter { value: next.epoch.0 };
-    next.epoch = next.epoch.next();
+    let base = head(&next);
+    (next.epoch, next.stamp) = (next.epoch.next(), rand::random());
     maps.plan(&next)?;
     let (root, retry) = (&maps.root.shard, &mut maps.retry());
     loop {
@@ -68,7 +67,12 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
         if stored.as_ref() == Some(&next) {
             break;
         }
-        let Some(stored) = stored.filter(|stored| stored.epoch.next() == next.epoch) else {
+        let is_behind = stored.as_ref().is_none_or(|stored| stored.epoch.0 < base.epoch);
+        if is_behind && !maps.options.takes_older_maps {
+            let reason = "the root shard has lost the cluster map that this node has: restart it";
+            return Err(retry.failure(Error::Unavailable(reason.into())));
+        }
+        let Some(stored) = stored.filter(|stored| head(stored) == base) else {
             return Err(retry.failure(Error::Conflict));
         };
         if stored.partitions != next.partitions {
@@ -77,19 +81,23 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
         let delta = Delta::between(&stored.encode_to_vec(), &next.encode_to_vec());
         let mut writes = Vec::from(entries(&next));
         writes.push(Entry::new(delta_key(next.epoch), Some(&delta)));
-        let checks = vec![Entry::new(MAP_EPOCH, Some(&old_epoch))];
+        let checks = vec![Entry::new(MAP_EPOCH, Some(&base))];
         if root.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
             break;
         }
     }
     let next = Arc::new(next);
-    maps.adopt(&next)?;
+    maps.adopt(&next, None)?;
     Ok(next)
 }
 
 /// The records that put `map` in force.
 pub(crate) fn entries(map: &ClusterMap) -> [Entry; 2] {
-    [Entry::new(MAP, Some(map)), Entry::new(MAP_EPOCH, Some(&Counter { value: map.epoch.0 }))]
+    [Entry::new(MAP, Some(map)), Entry::new(MAP_EPOCH, Some(&head(map)))]
+}
+
+fn head(map: &ClusterMap) -> Head {
+    Head { epoch: map.epoch.0, stamp: map.stamp }
 }
 
 /// Gives each shard one range of whole partitions.

@@ -24,13 +24,21 @@ use super::retry::Retry;
 use super::routes::{Range, Routes};
 use super::shard::Shard;
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
-use crate::format::records::Counter;
 use crate::timers::SILENT_AFTER;
 use crate::transport::{AttemptContext, MemberStatus, Query, ShardSet};
 use crate::{Error, Result, format};
 
 /// How many changes are kept. A node that is further behind reads the whole map.
 const DELTAS: u64 = 64;
+
+/// What says which map is in force.
+#[derive(Clone, Copy, PartialEq, Message)]
+struct Head {
+    #[prost(uint64, tag = "1")]
+    epoch: u64,
+    #[prost(fixed64, tag = "2")]
+    stamp: u64,
+}
 
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
@@ -81,7 +89,7 @@ impl Maps {
     }
 
     pub(crate) async fn exists(&self) -> Result<bool> {
-        Ok(self.root.shard.get::<Counter>(MAP_EPOCH, &mut self.retry()).await?.is_some())
+        Ok(self.root.shard.get::<Head>(MAP_EPOCH, &mut self.retry()).await?.is_some())
     }
 
     pub(crate) async fn probe_members(self: &Arc<Self>) -> Vec<(ShardId, MemberStatus)> {
@@ -115,17 +123,28 @@ impl Maps {
 
     /// Makes sure that the latest map is no older than the one in force now.
     pub(crate) async fn load(&self, retry: &mut Retry) -> Result<()> {
-        let epoch = Epoch(self.read::<Counter>(MAP_EPOCH, retry).await?.value);
+        let earlier = self.latest.borrow().clone();
+        let Head { epoch, stamp } = self.read(MAP_EPOCH, retry).await?;
+        let epoch = Epoch(epoch);
         let _fetching = self.fetching.lock().await;
         let known = self.latest.borrow().clone();
-        if known.epoch < epoch {
+        // A map that was adopted during the read is rightly later than what was read.
+        let is_lost = Arc::ptr_eq(&earlier, &known) && self.is_lost(&known, epoch, stamp);
+        if known.epoch < epoch || is_lost {
             let map = match self.catch_up(&known, epoch, retry.attempt()).await {
-                Some(map) => map,
-                None => self.read(MAP, retry).await?,
+                Some(map) if map.stamp == stamp => map,
+                _ => self.read(MAP, retry).await?,
             };
-            self.adopt(&Arc::new(map))?;
+            self.adopt(&Arc::new(map), is_lost.then_some(&known))?;
         }
         Ok(())
+    }
+
+    /// Whether `known` must make way for the stored map, which does not follow from it. That happens
+    /// only if the root shard has lost writes.
+    fn is_lost(&self, known: &ClusterMap, epoch: Epoch, stamp: u64) -> bool {
+        let may_go_back = self.options.takes_older_maps && epoch < known.epoch;
+        may_go_back || epoch == known.epoch && stamp != known.stamp
     }
 
     /// The map of `epoch`, if the deltas lead to it from `known`.
@@ -135,7 +154,8 @@ impl Maps {
         epoch: Epoch,
         attempt: AttemptContext,
     ) -> Option<ClusterMap> {
-        if known.epoch == Epoch(0) || epoch.0 - known.epoch.0 > DELTAS {
+        if known.epoch == Epoch(0) || !(1..=DELTAS).contains(&epoch.0.saturating_sub(known.epoch.0))
+        {
             return None;
         }
         let query = Query::keys((known.epoch.0 + 1..=epoch.0).map(Epoch).map(delta_key));
@@ -146,10 +166,12 @@ impl Maps {
         ClusterMap::decode(&*map).ok().filter(|map| map.epoch == epoch)
     }
 
-    fn adopt(&self, map: &Arc<ClusterMap>) -> Result<()> {
+    /// Takes `map` if it is newer than the latest, or if that is still the `lost` one.
+    fn adopt(&self, map: &Arc<ClusterMap>, lost: Option<&Arc<ClusterMap>>) -> Result<()> {
         let routes = self.plan(map)?;
         self.latest.send_if_modified(|latest| {
-            let newer = map.epoch > latest.epoch;
+            let newer =
+                map.epoch > latest.epoch || lost.is_some_and(|lost| Arc::ptr_eq(lost, latest));
             if newer {
                 map.shards.iter().take(1).for_each(|root| self.cluster.follow_root(root));
                 *self.routes.write() = Some(Arc::new(routes));

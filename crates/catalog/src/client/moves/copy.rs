@@ -139,7 +139,12 @@ impl Mover<'_> {
             let arrival = shard.get::<Arrival>(MoveKeys(Epoch(epoch)).arrival(), retry).await?;
             is_used |= !arrival.is_some_and(|arrival| arrival.active);
         }
+        let checks = vec![Entry::new(MoveKeys::LATEST, latest.as_ref())];
         if is_used {
+            // A read can see the files of a delivery before its other writes. A command cannot.
+            if !shard.swap(Swap { checks, ..Swap::default() }, retry).await? {
+                return Err(Error::Conflict);
+            }
             return Err(Error::Invalid(format!(
                 "shard {} has keys from an earlier use, so none are moved to it: remove it, and \
                  add it again on empty folders",
@@ -147,7 +152,7 @@ impl Mover<'_> {
             )));
         }
         Ok(Swap {
-            checks: vec![Entry::new(MoveKeys::LATEST, latest.as_ref())],
+            checks,
             writes: vec![Entry::new(MoveKeys::LATEST, Some(&Counter { value: self.plan.epoch.0 }))],
             ..Swap::default()
         })

@@ -267,7 +267,7 @@ impl<'a> Mover<'a> {
         removals.push(self.keys.log());
         removals.extend(self.moving.is_whole().then(|| self.moving.bucket_states()));
         let (checks, writes) = (vec![Entry { key: key.clone(), value }], vec![Entry::absent(key)]);
-        self.swap(&self.source.shard, Swap { checks, writes, removals, files: Vec::new() }).await?;
+        self.swap(&self.source.shard, Swap { checks, writes, removals, ..Swap::default() }).await?;
         Ok(Step::Swept)
     }
 

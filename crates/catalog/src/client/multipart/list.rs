@@ -27,6 +27,8 @@ pub(super) async fn page(
     let scans =
         partitions.map(|partition| partition_uploads(router, partition as u8, bucket.id, request));
     let scans = try_join_all(scans).await?;
+    // The scans are calls of their own, which follow a restore.
+    router.routes(retry).await?;
     merge(&scans, buckets.current_record(&bucket, retry).await?.generation)
 }
 

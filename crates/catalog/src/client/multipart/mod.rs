@@ -176,7 +176,7 @@ impl Multiparts<'_> {
     ) -> Result<Reply> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
-        let (bucket, position) = buckets.locate(bucket, name, retry).await?;
+        let (bucket, position) = buckets.locate_write(bucket, name, retry).await?;
         buckets.execute_when_open(&bucket, &position, || action(position.clone()), retry).await
     }
 

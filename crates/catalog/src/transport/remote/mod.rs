@@ -185,7 +185,7 @@ impl Shard {
             match well.iter().find(|(_, number)| is_unheard(*number)) {
                 Some((other, _)) => Some(format!("it cannot reach {}", self.endpoints[*other])),
                 None => {
-                    status.is_slow.then(|| "its syncs are too slow for `election_timeout`".into())
+                    status.is_slow.then(|| "its disk is too slow for `election_timeout`".into())
                 }
             }
         };
@@ -249,6 +249,7 @@ impl ShardClient for Shard {
             let states = all.zip(first).map(async |(member, first)| {
                 let is_full = matches!(&first, Ok(Ok(status)) if status.is_full);
                 let number = first.iter().flatten().map(|status| status.member).next();
+                let wall_ms = first.iter().flatten().map(|status| status.wall_ms).sum();
                 let state = match first {
                     Ok(Ok(_)) => timeout_at(deadline, self.role(member, latest)).await.ok(),
                     Ok(Err(fault)) => Some(Err(fault.to_string())),
@@ -257,7 +258,7 @@ impl ShardClient for Shard {
                 let state = state.unwrap_or_else(|| Err("it is behind the others".into()));
                 let (address, number) =
                     (self.endpoints[member].clone(), number.filter(|_| state.is_ok()));
-                (MemberStatus { address, state, is_full, flaw: None }, number)
+                (MemberStatus { address, state, is_full, flaw: None, wall_ms }, number)
             });
             let (mut states, numbers): (Vec<_>, Vec<_>) =
                 join_all(states).await.into_iter().unzip();

@@ -56,7 +56,7 @@ pub struct Request {
     #[prost(bool, tag = "2")]
     pub relay: bool,
     /// With none, the member only gives its status.
-    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7")]
+    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 8, 9")]
     pub operation: Option<Operation>,
 }
 
@@ -78,6 +78,13 @@ pub enum Operation {
     /// Report changes to keys. Each block of both bodies is a [`Notice`], and neither ends.
     #[prost(message, tag = "7")]
     Subscribe(()),
+    /// Among members only: the caller is stopping, and will show this number at its next start.
+    /// The response has one empty answer if it is kept.
+    #[prost(fixed64, tag = "8")]
+    KeepPledge(u64),
+    /// Among members only: the response has one empty answer if this number was still kept.
+    #[prost(fixed64, tag = "9")]
+    RedeemPledge(u64),
 }
 
 /// The credit that each end of a [subscription's](Operation::Subscribe) stream keeps open.
@@ -259,9 +266,12 @@ pub struct Status {
     /// A bit for each member, by its number, that has not answered this one lately.
     #[prost(uint32, tag = "10")]
     pub unheard: u32,
-    /// Its syncs take so long that an election would not wait for its vote.
+    /// Its syncs take so long that an election would not wait for its vote, or a read is stuck.
     #[prost(bool, tag = "11")]
     pub is_slow: bool,
+    /// What its wall clock says.
+    #[prost(uint64, tag = "12")]
+    pub wall_ms: u64,
 }
 
 impl Status {

@@ -67,14 +67,22 @@ impl World {
     }
 
     pub(crate) fn gateway_with_timeout(&self, timeout: Duration) -> Gateway {
-        self.gateway_with(Options { timeout, map_poll: Duration::from_millis(50) })
+        self.gateway_with(Options {
+            timeout,
+            map_poll: Duration::from_millis(50),
+            ..Options::default()
+        })
     }
 
     pub(crate) fn gateway_that_never_polls(&self) -> Gateway {
-        self.gateway_with(Options { timeout: TIMEOUT, map_poll: 100 * TIMEOUT })
+        self.gateway_with(Options {
+            timeout: TIMEOUT,
+            map_poll: 100 * TIMEOUT,
+            ..Options::default()
+        })
     }
 
-    fn gateway_with(&self, options: Options) -> Gateway {
+    pub(crate) fn gateway_with(&self, options: Options) -> Gateway {
         let (inner, tap) = (Arc::new(self.shards.connect()), Arc::<Tap>::default());
         let cluster = Arc::new(tap::Tapped::<dyn ShardSet> { inner, tap: tap.clone() });
         Gateway { catalog: Catalog::new(cluster, options), tap }

@@ -134,6 +134,14 @@ impl Shards {
         *member.process.lock() = Process::start(config);
     }
 
+    /// Restarts the only member of `shard`, after `change` has had its folder.
+    pub(crate) fn change_folder(&self, shard: usize, change: impl FnOnce(&std::path::Path)) {
+        self.restart(shard, |config| {
+            assert!(keelhaul_shard::wait_until_closed(config, CLOSING));
+            change(&config.data_dir);
+        });
+    }
+
     /// Gives the only member of `shard` an empty folder, as a newly created one has.
     pub(crate) fn wipe(&self, shard: usize) {
         self.restart(shard, |config| {

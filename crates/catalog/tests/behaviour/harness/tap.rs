@@ -19,6 +19,8 @@ use tokio::time::timeout_at;
 pub(crate) struct Tap {
     /// What happens to each coming commit. After these, they all pass.
     script: Mutex<VecDeque<Fate>>,
+    /// The next scan of the space with this letter says that it has arrived, and waits.
+    held_scan: Mutex<Option<(u8, Fate)>>,
     counts: Mutex<Counts>,
     /// Of single keys.
     pub(crate) bytes_read: AtomicUsize,
@@ -63,6 +65,12 @@ impl Tap {
         let mut script = self.script.lock();
         script.extend((0..commits).map(|_| Fate::Pass));
         script.push_back(Fate::Hold(arrive, released));
+        Pause { arrived, release }
+    }
+
+    pub(crate) fn pause_at_scan_of(&self, letter: u8) -> Pause {
+        let ((arrive, arrived), (release, released)) = (oneshot::channel(), oneshot::channel());
+        *self.held_scan.lock() = Some((letter, Fate::Hold(arrive, released)));
         Pause { arrived, release }
     }
 
@@ -113,6 +121,11 @@ impl ShardSet for Tapped<dyn ShardSet> {
 impl ShardClient for Tapped<dyn ShardClient> {
     fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
         Box::pin(async move {
+            let letter = query.span.as_ref().and_then(|span| span.start.first().copied());
+            let held = self.tap.held_scan.lock().take_if(|held| Some(held.0) == letter);
+            if let Some((_, Fate::Hold(arrive, released))) = held {
+                let _ = (arrive.send(()), released.await);
+            }
             let answer = self.inner.read(query, attempt).await?;
             let bytes = answer.values.iter().flatten().map(Bytes::len).sum();
             self.tap.bytes_read.fetch_add(bytes, Relaxed);

@@ -24,6 +24,8 @@ pub(super) struct Consensus<L: LogReader> {
     peers: Vec<MemberId>,
     /// Until this member has caught up.
     rejoin: Option<Rejoin>,
+    /// If its disk is known to be current: for how many more ticks it waits for witnesses.
+    patience: Option<usize>,
 }
 
 impl<L: LogReader> Consensus<L> {
@@ -35,7 +37,7 @@ impl<L: LogReader> Consensus<L> {
             log.mark_intact();
         }
         let raft = Raft::new(settings, log, applied);
-        Self { raft, id: settings.id, peers: settings.peers().collect(), rejoin }
+        Self { raft, id: settings.id, peers: settings.peers().collect(), rejoin, patience: None }
     }
 
     /// The current term, or none while this member may have voted in a later one than it knows of.
@@ -51,7 +53,15 @@ impl<L: LogReader> Consensus<L> {
         self.rejoin.as_ref().map(|rejoin| rejoin.waiting(self.raft.leader().is_some()))
     }
 
+    pub(super) fn trust_disk(&mut self) {
+        self.patience = self.raft.log().is_intact().then_some(2 * ELECTION_TICKS);
+    }
+
     pub(super) fn tick(&mut self) {
+        self.patience = self.patience.map(|ticks| ticks.saturating_sub(1));
+        if self.patience == Some(0) && !self.has_rejoin_term() {
+            self.rejoin = None;
+        }
         if self.has_rejoin_term() {
             self.raft.tick();
         }

@@ -207,9 +207,10 @@ impl<L: LogReader> Raft<L> {
         self.node.propose(Vec::new(), data).expect("a leader accepts its own proposal");
     }
 
-    /// For the leader: the index up to which every member has the log.
-    pub(crate) fn replicated_everywhere(&self) -> u64 {
-        self.node.raft.prs().iter().map(|(_, progress)| progress.matched).min().unwrap_or(0)
+    /// For the leader: the index up to which every member that `counts` has the log.
+    pub(crate) fn replicated_to(&self, counts: impl Fn(MemberId) -> bool) -> u64 {
+        let members = self.node.raft.prs().iter().filter(|(id, _)| counts(MemberId(**id)));
+        members.map(|(_, progress)| progress.matched).min().unwrap_or(0)
     }
 
     /// For the leader: whether a member is being sent entries as they are made.

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::remote::protocol::{self, Found, Query, Row, Span, Value};
 use keelhaul_mux::{ClientStream, ServerStream};
-use keelhaul_shard::engine::{Database, Engine, Figures, Files, Log, Marks, ReadError, Tier};
+use keelhaul_shard::engine::{
+    Database, Engine, Figures, Files, Log, Marks, Pledge, ReadError, Tier,
+};
 use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, Store, StoredLog};
 use keelhaul_shard::{Config, Error};
 use keelhaul_sim::MemoryLog;
@@ -38,6 +40,8 @@ pub(crate) struct CatalogDisk {
 #[derive(Clone, Default)]
 struct State {
     log: MemoryLog,
+    count: u64,
+    pledge: Option<Pledge>,
     flushed: Contents,
     /// The store that is in use, of which `flushed` is an earlier state.
     current: Arc<Mutex<Contents>>,
@@ -164,9 +168,22 @@ impl Log for DiskLog {
         let fails = self.0.device.condition().fails_syncs;
         if !fails || kernel::chance(0.5) {
             writes.iter().for_each(|write| lock(&self.0.state).log.write(write));
+            lock(&self.0.state).count += u64::from(!fails);
         }
         self.0.device.wait(0.5);
         if fails { Err(DiskError::Failed("the log cannot be synced".into())) } else { Ok(()) }
+    }
+
+    fn count(&self) -> u64 {
+        lock(&self.0.state).count
+    }
+
+    fn pledge(&self) -> Option<Pledge> {
+        lock(&self.0.state).pledge
+    }
+
+    fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError> {
+        self.write(&[]).map(|()| lock(&self.0.state).pledge = Some(pledge))
     }
 
     fn recycle(&self) -> Result<(), DiskError> {

@@ -1,0 +1,72 @@
+//! What a restore leaves behind it.
+
+use std::io::Cursor;
+
+use keelhaul_catalog::{BucketName, Error, WriteRequest};
+
+use crate::harness::{BUCKET, Gateway, World, new_key, request};
+
+const LATE: BucketName<'static> = BucketName { name: "late", ..BUCKET };
+
+async fn put_late(gateway: &Gateway, name: &str) -> Result<(), Error> {
+    let request = WriteRequest { bucket: LATE, ..request(name, new_key()) };
+    gateway.objects().begin(request).await?.commit(Default::default()).await.map(drop)
+}
+
+/// Gives a process that has seen nothing of the earlier catalog, and how many objects came back.
+async fn restore(world: &World, backup: Vec<u8>) -> (Gateway, u64) {
+    (0..2).for_each(|shard| world.shards.wipe(shard));
+    let shards = Vec::from_iter(world.map().shards.into_iter().map(|shard| shard.endpoints));
+    let restorer = world.gateway();
+    let objects = restorer.restore(Cursor::new(backup), "test", &shards).await.unwrap();
+    (restorer, objects)
+}
+
+/// Each sleeper meets the restore in the middle of its first call.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it() {
+    let (world, mut backup) = (World::start().await, Vec::new());
+    let [reader, writer] = [(); 2].map(|()| world.gateway_that_never_polls());
+    reader.back_up(&mut backup).await.unwrap();
+    reader.buckets().create(LATE, new_key()).await.unwrap();
+    for sleeper in [&reader, &writer] {
+        put_late(sleeper, "lost").await.unwrap();
+    }
+    let (fresh, _) = restore(&world, backup).await;
+    fresh.buckets().create(LATE, new_key()).await.unwrap();
+    put_late(&fresh, "a").await.unwrap();
+
+    for is_first in [true, false] {
+        let (read, write) = (reader.objects().get(LATE, "a").await, put_late(&writer, "b").await);
+        assert!(matches!(read, Ok(Some(_))) || is_first && read.is_err(), "{read:?}");
+        assert!(write.is_ok() || is_first, "{write:?}");
+        assert_eq!(fresh.objects().get(LATE, "b").await.unwrap().is_some(), write.is_ok());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_that_came_and_went_during_a_backup_leaves_no_record() {
+    let world = World::start().await;
+    let (gateway, copier) = (world.gateway(), world.gateway());
+    copier.map().await;
+    let mut before_objects = copier.tap.pause_at_scan_of(b'o');
+    let backup = tokio::spawn({
+        let copier = copier.clone();
+        async move {
+            let mut backup = Vec::new();
+            (copier.back_up(&mut backup).await.unwrap(), backup)
+        }
+    });
+    before_objects.reached().await;
+    gateway.buckets().create(LATE, new_key()).await.unwrap();
+    put_late(&gateway, "a").await.unwrap();
+    let mut after_objects = copier.tap.pause_at_scan_of(b'B');
+    before_objects.wake();
+    after_objects.reached().await;
+    gateway.objects().delete(LATE, "a", new_key(), None).await.unwrap();
+    gateway.buckets().delete(LATE, new_key()).await.unwrap();
+    after_objects.wake();
+
+    let (objects, backup) = backup.await.unwrap();
+    assert_eq!((objects, restore(&world, backup).await.1), (1, 0));
+}

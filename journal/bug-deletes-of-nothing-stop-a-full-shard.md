@@ -1,0 +1,18 @@
+# Deletes of names that did not exist filled a full shard's disks
+
+**How it showed.** A tenant sent 250,000 such deletes to a full shard, whose members ran out of room
+and stopped for good.
+
+**Cause.** Each left a receipt, and only objects, parts, checkpoints and buckets needed room.
+
+**Fix.** One test after every rule of a write or a bucket refuses, on a full shard, a command that
+leaves a receipt, a fence or a note and removes nothing. Settings may not grow either. A repeat is
+still answered, and leaves no note for its chunks, which the sweep finds.
+
+**Test.** `p1_e_nothing_that_a_tenant_sends_makes_a_full_shard_fuller`, which without the fix
+printed "left: Ok(None)". The script passes.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** On a full shard, a delete of nothing and a failed condition get `Unavailable`. So does a
+change that makes a bucket's settings larger, such as revoking a URL, while the root shard is full.

@@ -1,0 +1,20 @@
+# A gateway that missed a restore confirmed puts into a bucket that was gone
+
+**How it showed.** A gateway was paused during a restore. It then denied a saved object, and
+confirmed a put that no other gateway could find.
+
+**Cause.** It trusted a cached bucket id for ever, since a deleted bucket leaves closures in the
+ranges. A restore leaves none.
+
+**Fix.** The cluster map has an `origin`, which each restore changes. A cached id counts only under
+the origin at which it was looked up, and a call that uses an id then refuses the
+routes of any other. The guards refuse routes from before the restore, so a request that is under
+way cannot cross it either.
+
+**Test.** `p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it`, which without the
+fix printed "Ok(None)". The script passes.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** A request that meets the restore gets `Unavailable`, and is retried. Each request copies
+its bucket's name once more.

@@ -1,0 +1,16 @@
+# A leader whose disk answered no reads kept the lead
+
+**How it showed.** Reads of its store hung while its log's syncs went on. Every read failed, and the
+report never named it.
+
+**Cause.** A hand-over was decided on syncs and round trips alone.
+
+**Fix.** A read that has taken two seconds counts as a sync of its age does. So the leader hands
+over, and the report says that its disk is too slow.
+
+**Test.** `p1_f_a_leader_whose_reads_hang_hands_over`, which without the fix printed "gave up
+waiting until the key is read". The script passes.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** A lock for each read from the disk, and for each step of a member.

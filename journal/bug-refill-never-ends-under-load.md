@@ -1,0 +1,17 @@
+# Under steady load a refill never ended
+
+**How it showed.** A member copied a store again and again, and each time the logs had been trimmed
+past the copy.
+
+**Cause.** The leader trimmed to its limit whoever was copying.
+
+**Fix.** The limit applies only to members that do not answer. For one that does, the log is kept
+until it is sixteen times as large as the store, or takes half of the free room.
+
+**Test.** `p1_b_the_log_is_kept_for_a_member_that_is_copying_a_store`, which without the fix printed
+"left: 2". The script passes. The older test of a long absence now first waits until the member is
+missed.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** The logs can grow further during a refill.

@@ -1,0 +1,17 @@
+# A restore left lost objects that nobody could delete
+
+**How it showed.** A bucket was made, used and deleted while a backup ran. After a restore, its
+objects were lost for good, under no name.
+
+**Cause.** Buckets are read before and after the objects, so this one was in neither list, while its
+records were in the file.
+
+**Fix.** The restore leaves out the records of a bucket that the backup does not have. They had been
+deleted before the backup ended.
+
+**Test.** `a_bucket_that_came_and_went_during_a_backup_leaves_no_record`, which without the fix
+printed "left: (1, 1)". The script passes.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** None.

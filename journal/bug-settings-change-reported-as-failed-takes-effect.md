@@ -1,0 +1,16 @@
+# The Rust library reported a change of settings as failed, and it was in force
+
+**How it showed.** `set_lifecycle` timed out with an error for which `is_outcome_unknown()` was
+false, and the rule was in force.
+
+**Cause.** The library sent changes of settings and of the policy as reads, which raise no doubt.
+
+**Fix.** They are writes with no key: in doubt once their stream has opened, unless that attempt is
+refused. The gateway has [its own half](bug-refused-settings-change-takes-effect.md).
+
+**Test.** `p2_e_a_change_of_settings_whose_answer_is_late_is_not_a_definite_failure`, which is the
+test of the patch, moved into the suite.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** None.
