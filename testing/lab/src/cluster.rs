@@ -113,7 +113,6 @@ impl Cluster {
         cluster
     }
 
-    #[expect(clippy::zombie_processes, reason = "`Crashes` waits for it, as for any node")]
     pub(crate) fn serve(builder: Builder) -> Self {
         let cluster = Self::empty(&builder);
         let log = File::options().create(true).append(true).open(cluster.dir.join("log"));
