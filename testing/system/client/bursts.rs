@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_client::{Client, Config, PutOptions, ReaderSource, Upload};
 use keelhaul_lab::farm::{BUCKET, Farm};
-use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
 use tokio::time::sleep;
 
 async fn farm(memory: usize) -> Farm {

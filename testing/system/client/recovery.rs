@@ -1,5 +1,6 @@
 //! Riding through gateways that die, pause and come back.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -209,9 +210,10 @@ async fn p3_d_a_pipe_that_differs_from_a_checkpoint_leaves_its_key_usable() {
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_writes_take_effect_once_while_connections_keep_dropping() {
     let farm = Farm::replicated(|_| {}).await;
+    let is_calm = Cell::new(false);
     let writer = async |seed: u64| {
         let (name, mut last) = (format!("writer-{seed}"), None);
-        for round in 0..12 {
+        for round in (0..).take_while(|round| *round < 12 || !is_calm.get()) {
             let body = random_bytes(seed + round, [KIB, 300 * KIB][round as usize % 2]);
             // A write that was applied twice would fail its own condition.
             let condition = Some(last.map_or(Condition::Absent, Condition::Version));
@@ -222,16 +224,23 @@ async fn p6_writes_take_effect_once_while_connections_keep_dropping() {
         }
     };
     let storms = async {
-        for _ in 0..8 {
+        let storm = async || {
             tokio::time::sleep(Duration::from_millis(30)).await;
             farm.client.drop_connections();
             farm.client.ready().await.unwrap();
+        };
+        for _ in 0..7 {
+            storm().await;
         }
+        // Whether any one of them meets a write that is under way is a matter of chance.
+        eventually("a storm has left a write in doubt", async || {
+            storm().await;
+            farm.log.take_attempts().iter().any(|a| matches!(a.outcome, AttemptOutcome::Unknown(_)))
+        })
+        .await;
+        is_calm.set(true);
     };
     tokio::join!(join_all((0..48).map(writer)), storms);
-    assert!(
-        farm.log.take_attempts().iter().any(|a| matches!(a.outcome, AttemptOutcome::Unknown(_)))
-    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -404,9 +413,11 @@ async fn a_gateway_that_stays_slow_is_left_though_its_connection_is_idle() {
     let place = (0..2).find(|&place| log.gateway_at(place) == "gateway-1").unwrap();
     let own = client.on_connection(place);
     // An answer shows that the first ping, which later ones are compared with, is back too.
-    while log.take_attempts().last().is_none_or(|last| &*last.gateway != "gateway-1") {
+    eventually("gateway-1 has answered", async || {
         own.head(BUCKET, "thumb", None).await.unwrap();
-    }
+        log.take_attempts().last().is_some_and(|last| &*last.gateway == "gateway-1")
+    })
+    .await;
     delay.send_replace(Duration::from_millis(200));
     // After one slow answer, these pass it over.
     eventually("the place has left", async || {

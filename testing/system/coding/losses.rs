@@ -120,7 +120,9 @@ fn damage(cluster: &Harness, block: &[u8]) {
     let files = cluster.nodes().into_iter().filter(|node| node.role == "storage");
     let heaps = files.flat_map(|node| files_under(&node.data_dir));
     for path in heaps.filter(|path| path.extension().is_some_and(|it| it == "heap")) {
-        if let Some(slot) = fs::read(&path).unwrap().chunks(BLOCK).position(|slot| slot == block) {
+        if let Some(slot) =
+            fs::read(&path).unwrap_or_default().chunks(BLOCK).position(|slot| slot == block)
+        {
             let file = fs::File::options().write(true).open(path).unwrap();
             file.write_all_at(&[!block[99]], (slot * BLOCK + 99) as u64).unwrap();
             return file.sync_all().unwrap();

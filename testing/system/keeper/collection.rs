@@ -336,8 +336,10 @@ fn garbage_too_damaged_to_name_its_owner_goes_and_a_saved_chunk_so_damaged_stays
     let damage_name = |node: &str, name: &str| {
         let files = files_under(&cluster.node(node).data_dir);
         let find = |path| {
-            let at =
-                fs::read(path).unwrap().windows(name.len()).position(|it| it == name.as_bytes());
+            let at = fs::read(path)
+                .unwrap_or_default()
+                .windows(name.len())
+                .position(|it| it == name.as_bytes());
             Some((fs::File::options().write(true).open(path).unwrap(), at?))
         };
         let (file, at) = files.iter().find_map(find).expect("the name");

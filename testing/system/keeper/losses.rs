@@ -218,7 +218,10 @@ fn p1_h_a_loss_is_found_though_no_node_has_restarted() {
     let (nodes, target) = (cluster.names("storage"), &bytes[200_000..][..32]);
     let find = |node: &String| {
         files_under(&cluster.node(node).data_dir).into_iter().find_map(|path| {
-            let at = fs::read(&path).unwrap().windows(32).position(|bytes| bytes == target)?;
+            let at = fs::read(&path)
+                .unwrap_or_default()
+                .windows(32)
+                .position(|bytes| bytes == target)?;
             Some((fs::File::options().write(true).open(path).unwrap(), at))
         })
     };
@@ -239,7 +242,9 @@ fn p1_h_a_known_loss_outlasts_a_restart_of_the_storage_nodes() {
     cluster.wait_healthy();
     let (nodes, target) = (cluster.names("storage"), &bytes[1000..][..32]);
     for path in nodes.iter().flat_map(|node| files_under(&cluster.node(node).data_dir)) {
-        if let Some(at) = fs::read(&path).unwrap().windows(32).position(|it| it == target) {
+        if let Some(at) =
+            fs::read(&path).unwrap_or_default().windows(32).position(|it| it == target)
+        {
             let file = fs::File::options().write(true).open(path).unwrap();
             file.write_at(&[!target[0]], at as u64).unwrap();
         }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
-use keelhaul_lab::{Cluster, KIB, MIB, eventually, random_bytes};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
 
 use crate::rude::{OBJECTS, Rude, Stalled, TENANT, UPLOADS};
 

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use keelhaul_client::{Config, DeleteOptions, GetOptions, ListOptions, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, Gated};
-use keelhaul_lab::{Cluster, KIB, MIB, TIMEOUT, eventually, random_bytes};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, KIB, MIB, TIMEOUT, random_bytes};
 use tokio::task::JoinSet;
 
 /// Many times as long as a gateway takes to grant a slot that it has room for.

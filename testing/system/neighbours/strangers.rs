@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
-use keelhaul_lab::{Cluster, Front, KIB, eventually, random_bytes};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, Front, KIB, random_bytes};
 use keelhaul_mux::tls::{self, ClientConfig, Trust};
 use keelhaul_node::{Role, files};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWriteExt};

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use keelhaul_client::{Client, Config, ErrorKind, GetOptions, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect};
-use keelhaul_lab::{KIB, MIB, eventually, eventually_within, random_bytes};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{KIB, MIB, eventually_within, random_bytes};
 use keelhaul_node::files;
 
 async fn is_refused(client: &Client) -> bool {

@@ -33,7 +33,9 @@ fn flip(node: &Running, sample: &Sample, block: usize) {
     let wanted = &sample.bytes[block * BLOCK_SIZE..][..32];
     for entry in fs::read_dir(&node.data_dir).unwrap() {
         let path = entry.unwrap().path();
-        if let Some(at) = fs::read(&path).unwrap().windows(32).position(|bytes| bytes == wanted) {
+        if let Some(at) =
+            fs::read(&path).unwrap_or_default().windows(32).position(|bytes| bytes == wanted)
+        {
             let file = fs::File::options().write(true).open(path).unwrap();
             return file.write_all_at(&[wanted[0] ^ 1], at as u64).unwrap();
         }

@@ -289,9 +289,20 @@ impl<'a> Suite<'a> {
         }
         self.lab.wait_healthy();
         self.wait_until_members_agree();
+        self.check_no_loss_was_found();
         self.note(format!("answered: {}", self.service));
         assert!(self.service.reaches(self.plan.min_success), "only {}", self.service);
         self.summary.clone()
+    }
+
+    /// The load may have replaced or deleted an object before any client missed it.
+    fn check_no_loss_was_found(&self) {
+        for keeper in self.lab.nodes().into_iter().filter(|node| node.role == "keeper") {
+            let log = fs::read(&keeper.log).expect("a log");
+            let log = String::from_utf8_lossy(&log);
+            let loss = log.lines().find(|line| line.contains("no copy is left"));
+            assert_eq!(loss, None, "{} has found a loss", keeper.name);
+        }
     }
 
     /// Clients read from one member of a shard at a time, so they could miss a wrong one.

@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep};
 use super::load::TENANT;
 use super::machine::Machine;
 use super::servers::CLUSTER_ID;
-use super::verdict::{Check, count, require};
+use super::trace::LOSS;
+use super::verdict::{Check, count, has_counted, require};
 use super::world::World;
 use crate::kernel;
 
@@ -84,7 +85,9 @@ impl<'a> Operator<'a> {
             Err(error) => Report { problems: vec![error.to_string()], ..Report::default() },
         };
         tracing::debug!(?status, "the health report");
-        require!(status.lost_chunks == 0 || self.expects_losses.get(), Check::NoLoss, "{status:?}");
+        // A loss may have come and gone between two reports.
+        let has_lost = status.lost_chunks > 0 || has_counted(LOSS);
+        require!(!has_lost || self.expects_losses.get(), Check::NoLoss, "a loss: {status:?}");
         if status.healthy && status.roster_revision == revision {
             for (machine, starts) in down.iter().zip(starts) {
                 let name = machine.name;

@@ -9,8 +9,12 @@ use tracing::{Event, Level, Metadata, Subscriber};
 use super::verdict::count;
 use crate::kernel::{self, Pid};
 
+/// What a keeper logs of each lost chunk.
+pub(super) const LOSS: &str = "no copy is left of part of an object";
+
 /// Log messages that show a history to have reached something rare, and so are counted.
-pub(crate) const MILESTONES: [&str; 7] = [
+pub(crate) const MILESTONES: [&str; 8] = [
+    LOSS,
     "a chunk is damaged",
     "a key range is moving",
     "a storage node is down",

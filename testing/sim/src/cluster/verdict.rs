@@ -66,6 +66,10 @@ pub(super) fn count(what: impl Into<String>) {
     *COUNTS.lock().expect("counting cannot panic").entry(what.into()).or_default() += 1;
 }
 
+pub(super) fn has_counted(what: &str) -> bool {
+    COUNTS.lock().expect("counting cannot panic").contains_key(what)
+}
+
 /// Prints the report, and ends the real process.
 pub(super) fn end(violation: Option<(Check, String)>) -> ! {
     let counts = COUNTS.lock().expect("counting cannot panic").clone();
