@@ -306,6 +306,16 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [A full disk of small objects stayed full after deletions](bug-full-disk-keeps-deleted-space.md)
 - [A node with no free block could not delete the groups that had left it](bug-full-node-cannot-drop-groups.md)
 - [Uploads failed with `StorageFull` while a tenth of each disk was garbage](bug-full-while-a-tenth-is-garbage.md)
+- [Beside a hung disk, chunks never got their third copy](bug-hung-disk-is-never-repaired.md)
+- [A disk that had turned read-only could not be read, and stopped repair](bug-read-only-disk-blocks-repair.md)
+- [A failing disk was never replaced in a group that was already moving](bug-failing-disk-blocks-its-own-replacement.md)
+- [A cluster that filled up after a node's death could not be grown](bug-full-cluster-cannot-grow-after-a-death.md)
+- [A dead node's groups went to a node that could not copy them, and stayed there](bug-repair-waits-for-a-cut-off-node.md)
+- [A keeper that reached no storage node kept the lead](bug-keeper-that-reaches-no-disk-keeps-the-lead.md)
+- [A disk that had recovered was not used to make up a lost copy](bug-recovered-disk-is-not-used-for-repair.md)
+- [A new leader gave groups to a disk that kept failing](bug-new-leader-forgets-a-broken-disk.md)
+- [The cluster was healthy while no gateway could read anything](bug-healthy-while-gateways-cannot-read.md)
+- [A large cluster would have been unhealthy whenever groups moved](bug-large-cluster-is-unhealthy-while-groups-move.md)
 
 ### In gateways and the S3 front
 

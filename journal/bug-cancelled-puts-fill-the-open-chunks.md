@@ -11,7 +11,8 @@ table has 32,768 further places, which a tenant gets only while it holds fewer c
 places left.
 
 **Test.** `p5_i_an_append_that_its_abandon_has_overtaken_opens_no_chunk` and
-`p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others`. OLD4 The script now
+`p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others`. Without the fix they
+printed `left: 1, right: 0` and `assertion failed: (count..count + 1000).all(...)`. The script now
 exits with 0.
 
 **Attempt to break it.** The script passed on the release program, and the rest was only read. A

@@ -139,7 +139,7 @@ The mutants of the simulator's own findings are caught too:
 |---|---|--:|
 | `failed-sync-hides-segments` (1393) | `Health` | 1 |
 | `nameless-garbage-stays` (1115) | `Garbage` | 13 |
-| `broken-node-unreported` | `Recovery` | 1 |
+| `broken-node-unreported` ([since replaced](bug-recovered-disk-is-not-used-for-repair.md)) | `Recovery` | 1 |
 | `stale-welcome` | `Recovery` | 163 |
 | `unreachable-is-lost` | `NoLoss` | 28 |
 | `garbage-is-short` | `Health` | 104 |

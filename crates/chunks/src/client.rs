@@ -162,6 +162,11 @@ impl StorageClient {
         self.topology().reaches_most_nodes()
     }
 
+    /// Whether it has links to this node just now, and they work.
+    pub fn is_linked(&self, node: NodeId) -> bool {
+        self.topology().node(node).is_ok_and(|node| node.is_reachable() == Some(true))
+    }
+
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.
     pub fn stripe_bytes(&self) -> u32 {
         let scheme = self.shared.maps.borrow().scheme();

@@ -26,6 +26,7 @@ mod names;
 mod observe;
 mod own_memory;
 mod policy;
+mod probe;
 mod put;
 mod reach;
 mod service;
@@ -56,6 +57,7 @@ use cpu_queue::CpuQueue;
 use metrics::Metrics;
 use observe::Gauges;
 use own_memory::OwnMemory;
+use probe::Prober;
 use reach::Reachability;
 use state::Gateway;
 
@@ -115,6 +117,7 @@ pub async fn run(
         node,
         cpu: Arc::new(CpuQueue::new()),
         reach: Reachability::default(),
+        prober: Prober::default(),
         welcomes: Welcomes::default(),
         memory,
         lifecycle_changes: FairQueue::new([1]),
@@ -145,6 +148,7 @@ pub async fn run(
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.reach.watch(&gateway.catalog, &gateway.storage) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
+        () = gateway.prober.run(&gateway.catalog, &gateway.storage) => {}
         () = gateway.welcomes.watch(&gateway.maps) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }

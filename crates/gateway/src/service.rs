@@ -73,6 +73,9 @@ impl Service for Gateway {
     type Session = Session;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
+        if hello.payload == keelhaul_node::reach::QUESTION {
+            return Err(self.prober.answer().encode());
+        }
         let now = Reading::now(&self.maps);
         let session = Session::authenticate(&hello.payload, hello.address, &self.access, now)
             .map_err(|error| {

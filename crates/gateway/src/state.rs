@@ -16,6 +16,7 @@ use crate::connections::Observer;
 use crate::cpu_queue::CpuQueue;
 use crate::metrics::Metrics;
 use crate::own_memory::OwnMemory;
+use crate::probe::Prober;
 use crate::reach::Reachability;
 
 pub(crate) struct Gateway {
@@ -23,6 +24,7 @@ pub(crate) struct Gateway {
     pub(crate) access: Access,
     pub(crate) cpu: Arc<CpuQueue>,
     pub(crate) reach: Reachability,
+    pub(crate) prober: Prober,
     pub(crate) welcomes: Welcomes,
     pub(crate) memory: OwnMemory,
     pub(crate) lifecycle_changes: FairQueue,

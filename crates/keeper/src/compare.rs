@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use keelhaul_model::Error;
-use keelhaul_model::chunk::Status;
+use keelhaul_model::chunk::{GroupDigest, Status};
 use keelhaul_model::column::Holder;
 
 use crate::storage_admin::StorageAdmin;
-use crate::survey::{agree, digest_of};
-use crate::walk::{Copies, Detail, Walk};
+use crate::survey::digest_of;
+use crate::walk::{Copies, Detail, Unheard, Walk};
 
 /// How far back to look for agreement, before comparing everything.
 const AGES_MS: [u64; 5] = [5_000, 30_000, 300_000, 3_600_000, 86_400_000];
@@ -24,12 +24,16 @@ const MAX_IN_FLIGHT: usize = 256;
 pub(crate) struct Comparison<'a>(Walk<'a>);
 
 impl<'a> Comparison<'a> {
+    /// It begins at the latest time, some way before `latest_ms`, at which the digests of the older
+    /// chunks show that those `are_whole`.
     pub(crate) async fn start(
         storage: &'a StorageAdmin,
         holders: &'a [Holder],
-    ) -> Result<Self, Error> {
+        latest_ms: u64,
+        are_whole: impl Fn(&[(Holder, GroupDigest)]) -> bool,
+    ) -> Self {
         let mut from_ms = 0;
-        for skip_from_ms in AGES_MS.map(|age| crate::now_ms().saturating_sub(age)) {
+        for skip_from_ms in AGES_MS.map(|age| latest_ms.saturating_sub(age)) {
             let older = |holder: Holder| Status {
                 digests: true,
                 columns: vec![holder.column.id()],
@@ -41,12 +45,18 @@ impl<'a> Comparison<'a> {
                 let status = storage.status(holder.node, older(holder)).await?;
                 Ok::<_, Error>((holder, digest_of(&status, holder.column)))
             };
-            if agree(&try_join_all(holders.iter().map(digest)).await?) {
+            let Ok(digests) = try_join_all(holders.iter().map(digest)).await else { break };
+            if are_whole(&digests) {
                 from_ms = skip_from_ms;
                 break;
             }
         }
-        Ok(Self(Walk::new(storage, holders, from_ms)))
+        Self(Walk::new(storage, holders, from_ms))
+    }
+
+    /// See [`Walk::sparing`].
+    pub(crate) fn sparing(self, unheard: &'a Unheard) -> Self {
+        Self(self.0.sparing(unheard))
     }
 
     /// The chunks of the next stretch that are `short`, and if they are few, still are after `pause`.

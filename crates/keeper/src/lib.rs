@@ -20,6 +20,7 @@ mod compare;
 mod config;
 mod domains;
 mod founding;
+mod gateways;
 mod invariants;
 mod jobs;
 mod metrics;
@@ -27,9 +28,11 @@ mod own_status;
 mod placement;
 mod reclaim;
 mod report;
+mod rivals;
 mod roster;
 mod server;
 mod sites;
+mod stalls;
 pub mod status;
 mod storage_admin;
 mod survey;
@@ -104,12 +107,17 @@ pub async fn run(
         deleting: Default::default(),
         map_edits: Default::default(),
         moved: Default::default(),
+        stalls: Default::default(),
+        reaches: Default::default(),
         audit_progress: Default::default(),
         watermarks: Default::default(),
     });
     keeper.node.set_ready(true);
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
-        keeper.lead_when_elected(&shutdown).await;
+        tokio::select! {
+            () = keeper.lead_when_elected(&shutdown) => {}
+            () = rivals::count_reach(&keeper) => {}
+        }
         keeper.node.set_ready(false);
     });
     Ok(())
@@ -128,6 +136,9 @@ struct Keeper {
     map_edits: Mutex<()>,
     /// The epoch of each group's latest move that this keeper has seen to its end.
     moved: parking_lot::Mutex<HashMap<GroupId, Epoch>>,
+    stalls: stalls::Stalls,
+    /// See [`own_status::OwnStatus::reaches`].
+    reaches: parking_lot::Mutex<Option<usize>>,
     audit_progress: own_status::AuditProgress,
     watermarks: watermarks::KnownWatermarks,
 }
@@ -150,8 +161,10 @@ impl Keeper {
             tracing::info!("leading");
             self.metrics.leading.set(1);
             self.audit_progress.expect_after(Duration::ZERO);
+            let mut is_outdone = false;
             tokio::select! {
                 () = jobs::run_all(self) => {}
+                () = rivals::until_outdone(self) => is_outdone = true,
                 () = leadership.lost() => {}
                 () = self.until_may_lead_is(false) => {}
                 () = shutdown.cancelled() => {}
@@ -160,6 +173,9 @@ impl Keeper {
             self.audit_progress.expect_none();
             self.metrics.step_down();
             leadership.resign().await;
+            if is_outdone {
+                shutdown.run_until_cancelled(tokio::time::sleep(TERM)).await;
+            }
         }
     }
 

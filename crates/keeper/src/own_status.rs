@@ -7,17 +7,22 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::cluster;
+use keelhaul_node::Role;
+use keelhaul_node::document::stream_error;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::Keeper;
-use crate::timers::REQUEST_TIMEOUT;
+use crate::timers::{REQUEST_TIMEOUT, ROUND};
 
 #[derive(Default, Deserialize, Serialize)]
 pub(crate) struct OwnStatus {
     pub(crate) leads: bool,
     pub(crate) problem: Option<String>,
+    /// How many storage nodes it reaches. It finds that out only while the map calls some down.
+    pub(crate) reaches: Option<usize>,
 }
 
 impl OwnStatus {
@@ -32,16 +37,23 @@ impl OwnStatus {
         } else {
             None
         };
-        Self { leads: expected.is_some(), problem }
+        Self { leads: expected.is_some(), problem, reaches: *keeper.reaches.lock() }
     }
 
     pub(crate) fn encode(&self) -> Bytes {
         serde_json::to_vec(self).unwrap_or_default().into()
     }
 
-    /// A keeper that cannot be understood does not count as leading.
-    pub(crate) fn decode(welcome: &[u8]) -> Self {
-        serde_json::from_slice(welcome).unwrap_or_default()
+    /// Dials `other`, and gives its status or why it is down. One that cannot be understood does not
+    /// count as leading.
+    pub(crate) async fn ask(keeper: &Keeper, other: &cluster::Keeper) -> Result<Self, String> {
+        let (dialer, name) =
+            (keeper.node.dialer(Default::default()), Role::Keeper.node_dns_name(&other.name));
+        match timeout(2 * ROUND, dialer.dial(&other.address, &name, Bytes::new())).await {
+            Ok(Ok((_, welcome))) => Ok(serde_json::from_slice(&welcome).unwrap_or_default()),
+            Ok(Err(error)) => Err(stream_error(error).reason),
+            Err(_) => Err("no answer in time".to_owned()),
+        }
     }
 }
 

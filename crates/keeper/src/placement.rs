@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet};
 
-use keelhaul_model::chunk::Scheme;
-use keelhaul_model::cluster::{ClusterMap, Group};
-use keelhaul_model::{Epoch, NodeId};
+use keelhaul_model::chunk::{Health, NodeStatus, Scheme};
+use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
+use keelhaul_model::{Epoch, GroupId, NodeId};
 
 use crate::domains::Domains;
 use crate::{Error, Roster};
@@ -26,12 +26,69 @@ pub(crate) enum NodeState {
     Fit,
     /// It keeps its groups, but is full or failing.
     Unfit,
+    /// It keeps its groups, and gets more only as a last resort, since it has lately failed to copy.
+    Stalled,
+    /// Its disk kept failing, and now seems to work. It has groups only as a last resort.
+    Recovered,
+    /// Its disk keeps failing. It is to lose its groups at once, but can still be copied from.
+    Broken,
     /// It is to lose its groups, a few at a time.
     Draining,
     /// It does not answer, but may soon.
     Silent,
     /// It is to lose its groups at once.
     Dead,
+}
+
+impl NodeState {
+    /// That of a node which answers.
+    pub(crate) fn of(node: &StorageNode, status: &NodeStatus) -> Self {
+        match status.health() {
+            Health::Failing if node.broken => Self::Broken,
+            _ if node.draining => Self::Draining,
+            Health::Good if status.map_epoch > Epoch(0) => match (node.broken, node.stalled) {
+                (true, _) => Self::Recovered,
+                (_, true) => Self::Stalled,
+                _ => Self::Fit,
+            },
+            _ => Self::Unfit,
+        }
+    }
+}
+
+/// A member that repair cannot fill.
+pub(crate) struct Stall {
+    pub(crate) group: GroupId,
+    pub(crate) member: NodeId,
+    /// What each member of the group is to hold.
+    pub(crate) bytes: u64,
+}
+
+/// Replaces these members, whether or not their groups are moving, where a fit node has the `room`.
+pub(crate) fn relieve(
+    map: &mut ClusterMap,
+    stalls: &[Stall],
+    state_of: impl Fn(NodeId) -> NodeState,
+    mut room: HashMap<NodeId, u64>,
+) {
+    let scheme_of =
+        |map: &ClusterMap, it: &Stall| map.groups.get(it.group.index()).map(Group::scheme);
+    for scheme in BTreeSet::from_iter(stalls.iter().filter_map(|it| scheme_of(map, it))) {
+        let mut loads = Loads::of(map, scheme);
+        for &Stall { group, member, bytes } in stalls {
+            let group = map.groups.get_mut(group.index());
+            let Some(group) = group.filter(|it| it.scheme() == scheme) else { continue };
+            let is_better = |node| {
+                node != member && state_of(node) == NodeState::Fit && room.get(&node) > Some(&bytes)
+            };
+            if group.members.contains(&member)
+                && let Some(newcomer) = loads.best_partner(&others(group, member), is_better)
+            {
+                loads.replace(group, member, newcomer);
+                room.entry(newcomer).and_modify(|room| *room -= bytes);
+            }
+        }
+    }
 }
 
 /// The map of a new cluster.
@@ -108,7 +165,7 @@ pub(crate) fn choose_scheme(
     map.set_scheme(scheme);
 }
 
-/// Begins the moves that are due: all of those off dead nodes, and then, if the cluster is calm, a
+/// Begins the moves that are due: all of those off dead and broken nodes, and then, if the cluster is calm, a
 /// few that separate members which share a failure domain, drain nodes, or even out their loads.
 ///
 /// To begin a move is to swap a member for a newcomer, list it as a leaver, and raise the epoch.
@@ -134,9 +191,11 @@ fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, state_of: impl Fn(NodeId
         members.iter().any(|&it| answers(it)) || members.iter().all(|it| presumed_dead.contains(it))
     };
     for group in groups.iter_mut().filter(|group| may_move(&group.members)) {
-        for dead in group.members.clone().into_iter().filter(|&m| state_of(m) == NodeState::Dead) {
-            if let Some(newcomer) = loads.best_partner(&others(group, dead), fit) {
-                loads.replace(group, dead, newcomer);
+        let is_useless =
+            |&member: &NodeId| matches!(state_of(member), NodeState::Dead | NodeState::Broken);
+        for useless in group.members.clone().into_iter().filter(is_useless) {
+            if let Some(newcomer) = loads.any_successor(group, useless, &state_of) {
+                loads.replace(group, useless, newcomer);
             }
         }
     }
@@ -146,6 +205,7 @@ fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, state_of: impl Fn(NodeId
     }
     separate(&mut groups, &mut loads, &state_of);
     even_out(&mut groups, &mut loads, &state_of);
+    drain_as_last_resort(&mut groups, &mut loads, &state_of);
 
     // A cluster that has grown needs more groups. They are made last, and empty, so that new nodes
     // first take their share of the old data.
@@ -161,7 +221,7 @@ fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, state_of: impl Fn(NodeId
 /// Replaces members that share a failure domain, as they may after the roster has changed a node's
 /// domain. A group that has all three in one domain takes two moves, one after the other.
 fn separate(groups: &mut [&mut Group], loads: &mut Loads, state_of: impl Fn(NodeId) -> NodeState) {
-    let mut room = loads.room_for_moves(groups);
+    let mut room = loads.room_for_moves(groups, &state_of);
     for group in groups.iter_mut().filter(|group| group.leavers.is_empty()) {
         if room == 0 {
             return;
@@ -169,8 +229,7 @@ fn separate(groups: &mut [&mut Group], loads: &mut Loads, state_of: impl Fn(Node
         let crowded = loads.domains.crowded(group);
         let is_going = |node| matches!(state_of(node), NodeState::Draining | NodeState::Dead);
         if let Some(from) = crowded.max_by_key(|&node| (is_going(node), loads.groups.get(&node)))
-            && let Some(to) =
-                loads.best_partner(&others(group, from), |node| state_of(node) == NodeState::Fit)
+            && let Some(to) = loads.any_successor(group, from, &state_of)
         {
             loads.replace(group, from, to);
             room -= 1;
@@ -182,7 +241,7 @@ fn separate(groups: &mut [&mut Group], loads: &mut Loads, state_of: impl Fn(Node
 /// them.
 fn even_out(groups: &mut [&mut Group], loads: &mut Loads, state_of: impl Fn(NodeId) -> NodeState) {
     let weight = |loads: &Loads, node| match state_of(node) {
-        NodeState::Draining => usize::MAX,
+        NodeState::Draining | NodeState::Recovered => usize::MAX,
         _ => loads.groups.get(&node).copied().unwrap_or(0),
     };
     let fit = |node| state_of(node) == NodeState::Fit;
@@ -192,7 +251,7 @@ fn even_out(groups: &mut [&mut Group], loads: &mut Loads, state_of: impl Fn(Node
         group.members.iter().for_each(|&node| groups_of.entry(node).or_default().push(number));
     }
     let mut heaviest: BinaryHeap<_> = groups_of.keys().map(|&n| (weight(loads, n), n)).collect();
-    let mut room = loads.room_for_moves(groups);
+    let mut room = loads.room_for_moves(groups, &state_of);
     while room > 0
         && let Some((_, from)) = heaviest.pop()
     {
@@ -212,6 +271,28 @@ fn even_out(groups: &mut [&mut Group], loads: &mut Loads, state_of: impl Fn(Node
         if let Some((_, number, to)) = swaps.min().filter(|(load, ..)| helps(*load)) {
             loads.replace(groups[number], from, to);
             heaviest.push((weight(loads, from), from));
+            room -= 1;
+        }
+    }
+}
+
+/// Takes groups from draining nodes where no fit node can.
+fn drain_as_last_resort(
+    groups: &mut [&mut Group],
+    loads: &mut Loads,
+    state_of: impl Fn(NodeId) -> NodeState,
+) {
+    let mut room = loads.room_for_moves(groups, &state_of);
+    for group in groups.iter_mut().filter(|group| group.leavers.is_empty()) {
+        let mut states = group.members.iter().map(|&member| state_of(member));
+        if room > 0
+            && let Some(&from) =
+                group.members.iter().find(|&&it| state_of(it) == NodeState::Draining)
+            && !states.any(|state| state == NodeState::Dead)
+            && let Some(to) = loads.any_successor(group, from, &state_of)
+            && state_of(to) != NodeState::Fit
+        {
+            loads.replace(group, from, to);
             room -= 1;
         }
     }
@@ -251,10 +332,33 @@ impl Loads {
         loads
     }
 
-    /// How many more moves may begin, so that about one is under way for each node.
-    fn room_for_moves(&self, groups: &[&mut Group]) -> usize {
-        let moving = groups.iter().filter(|group| !group.leavers.is_empty()).count();
+    /// How many more moves may begin, so that about one is under way for each node. One that waits for
+    /// a sick member is not under way, and must hold up no other.
+    fn room_for_moves(
+        &self,
+        groups: &[&mut Group],
+        state_of: impl Fn(NodeId) -> NodeState,
+    ) -> usize {
+        let works = |&member: &NodeId| {
+            matches!(state_of(member), NodeState::Fit | NodeState::Draining | NodeState::Recovered)
+        };
+        let moving =
+            groups.iter().filter(|it| !it.leavers.is_empty() && it.members.iter().all(works));
+        let moving = moving.count();
         self.groups.len().max(8).saturating_sub(moving)
+    }
+
+    /// A fit node to take the place of `member`, or failing that one that may do.
+    fn any_successor(
+        &self,
+        group: &Group,
+        member: NodeId,
+        state_of: impl Fn(NodeId) -> NodeState,
+    ) -> Option<NodeId> {
+        let others = others(group, member);
+        [NodeState::Fit, NodeState::Recovered, NodeState::Stalled].into_iter().find_map(|state| {
+            self.best_partner(&others, |node| node != member && state_of(node) == state)
+        })
     }
 
     /// The least loaded node whose domain has room beside `members`. Among equals it is the one that

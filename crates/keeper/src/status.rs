@@ -71,8 +71,10 @@ pub struct Warning {
 pub enum WarningKind {
     /// A storage node's disk should be replaced.
     UnreadableFiles,
-    /// A storage node gets no groups until it is restarted.
+    /// A storage node has only the groups that no other can take, until it is restarted.
     DiskKeptFailing,
+    /// A storage node has lately had no room for chunks, or could not reach the nodes that have them.
+    CannotCopy,
     /// A catalog member's disk or quota is nearly used up.
     MemberFull,
     /// New uploads get a narrower code than the cluster once had, or none.

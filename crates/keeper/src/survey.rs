@@ -81,8 +81,9 @@ impl Survey {
         if map.unreachable_chunks == 0 {
             let mut waiting = &roster::retired(map) & &roster::still_needed(map);
             waiting.extend(roster::awaiting_audit(map));
-            let silent = map.storage_nodes.iter().filter(|it| it.down && waiting.contains(&it.id));
-            events.extend(silent.map(|it| format!("{} fell silent while it drained", it.name)));
+            let sick = map.storage_nodes.iter().filter(|it| it.down || it.broken);
+            let sick = sick.filter(|it| waiting.contains(&it.id));
+            events.extend(sick.map(|it| format!("{} failed while it drained", it.name)));
         }
         if map.restored.is_some_and(|restored| !restored.audited) {
             events.push("the catalog was restored".to_owned());
@@ -178,6 +179,13 @@ impl GroupSurvey {
         let unheard = self.group.leavers.len() - self.leavers.len();
         self.members.len() == self.group.members.len()
             && (unheard <= allowed || unheard == self.given_up)
+    }
+
+    /// Forgets the holders that are not `heard`, as if they had not answered.
+    pub(crate) fn retain(&mut self, heard: impl Fn(Holder) -> bool) {
+        for holders in [&mut self.members, &mut self.leavers, &mut self.strays] {
+            holders.retain(|(holder, _)| heard(*holder));
+        }
     }
 
     /// The members, then the leavers, then the strays.

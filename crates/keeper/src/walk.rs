@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use keelhaul_coding::CodedChunk;
 use keelhaul_model::Error;
 use keelhaul_model::chunk::{
     Chunk, ChunkId, Holding, Inventory, InventoryPage, Owner, Scheme, UploadId,
 };
 use keelhaul_model::column::Holder;
+use parking_lot::Mutex;
 
 use crate::storage_admin::StorageAdmin;
 
@@ -125,13 +126,33 @@ pub(crate) struct Walk<'a> {
     holders: &'a [Holder],
     after: Option<ChunkKey>,
     ended: bool,
+    unheard: Option<&'a Unheard>,
+}
+
+/// The holders that a walk has gone on without. What it found says nothing about them.
+#[derive(Default)]
+pub(crate) struct Unheard(Mutex<HashSet<Holder>>);
+
+impl Unheard {
+    pub(crate) fn contains(&self, holder: Holder) -> bool {
+        self.0.lock().contains(&holder)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
 }
 
 impl<'a> Walk<'a> {
     /// Covers the chunks whose uploads started at `from_ms` or later.
     pub(crate) fn new(storage: &'a StorageAdmin, holders: &'a [Holder], from_ms: u64) -> Self {
         let after = ChunkKey { started_ms: from_ms, random: 0, sequence: 0 }.before();
-        Self { storage, holders, after, ended: false }
+        Self { storage, holders, after, ended: false, unheard: None }
+    }
+
+    /// Has it add a holder that fails to `unheard` and go on, where it would otherwise fail too.
+    pub(crate) fn sparing(self, unheard: &'a Unheard) -> Self {
+        Self { unheard: Some(unheard), ..self }
     }
 
     /// The next stretch, of a few thousand chunks at most, in brief.
@@ -171,10 +192,23 @@ impl<'a> Walk<'a> {
         detail: Detail,
     ) -> Result<(Vec<Copies>, Option<ChunkKey>), Error> {
         let (after, brief) = (after.map(ChunkKey::id), detail == Detail::Brief);
-        let pages = try_join_all(self.holders.iter().map(|&Holder { node, column }| {
-            self.storage.inventory(node, Inventory { column: column.id(), after, limit, brief })
-        }));
-        Ok(merge(self.holders.iter().copied().zip(pages.await?).collect()))
+        let is_heard = |holder: &Holder| self.unheard.is_none_or(|it| !it.contains(*holder));
+        let answers = self.holders.iter().copied().filter(is_heard).map(async |holder| {
+            let page = Inventory { column: holder.column.id(), after, limit, brief };
+            (holder, self.storage.inventory(holder.node, page).await)
+        });
+        let mut pages = Vec::new();
+        for (holder, answer) in join_all(Vec::from_iter(answers)).await {
+            match (answer, self.unheard) {
+                (Ok(page), _) => pages.push((holder, page)),
+                (Err(error), None) => return Err(error),
+                (Err(error), Some(unheard)) => {
+                    tracing::warn!(%holder.node, %error, "going on without an inventory");
+                    unheard.0.lock().insert(holder);
+                }
+            }
+        }
+        Ok(merge(pages))
     }
 }
 

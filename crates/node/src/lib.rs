@@ -13,6 +13,7 @@ mod monitor;
 mod node;
 pub mod pki;
 pub mod process;
+pub mod reach;
 pub mod reload;
 mod role;
 pub mod token;

@@ -8,6 +8,7 @@ mod files;
 mod growth;
 mod seals;
 mod serve;
+mod sick;
 mod tools;
 
 use std::time::Duration;

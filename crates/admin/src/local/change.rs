@@ -114,7 +114,15 @@ impl Cluster {
             topology.nodes.retain(|node| !is_part_of(node, name));
             Ok(())
         })?;
-        folders.iter().try_for_each(fs::remove_dir_all)?;
+        for folder in folders {
+            // Its disk may well be the reason for its removal.
+            if let Err(error) = fs::remove_dir_all(&folder) {
+                eprintln!(
+                    "warning: {} is not needed, and cannot be deleted: {error}",
+                    folder.display()
+                );
+            }
+        }
         self.apply(true, &[]).await
     }
 

@@ -197,6 +197,14 @@ impl Catalog {
         matches!(read, Ok(Ok(_))) || self.router.maps.root.shard.0.reaches_leader()
     }
 
+    /// The same for any shard of the map, whether or not it has keys yet.
+    pub async fn reaches_shard(&self, id: ShardId, timeout: Duration) -> bool {
+        let retry = &mut Retry::until(Instant::now() + timeout);
+        let Ok(routes) = self.router.maps.routes(retry).await else { return false };
+        let Some(shard) = routes.shard(id) else { return true };
+        shard.read(Query::keys([]), retry).await.is_ok() || shard.0.reaches_leader()
+    }
+
     /// Whether the root shard holds a map just now.
     pub async fn has_map(&self) -> Result<bool> {
         self.router.maps.exists().await

@@ -5,21 +5,25 @@
 //!    Absence never deletes.
 //! 3. If that left nothing out, take the leavers off the map, and free their disks.
 //!
+//! A holder that fails at any step is left out of the rest, as if it were silent, and keeps its chunks.
+//!
 //! No step records that it was done, and each can be done twice. After a crash, start again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use keelhaul_model::chunk::{Fetch, Holding};
+use keelhaul_model::ErrorKind;
+use keelhaul_model::chunk::{Fetch, FetchFailure, Holding};
 use keelhaul_model::column::Holder;
+use keelhaul_mux::Code;
 use prost::Message;
 
 use super::crash_point;
 use crate::compare::Comparison;
-use crate::survey::{GroupSurvey, ids};
+use crate::survey::{GroupSurvey, agree, ids};
 use crate::timers::SETTLE;
-use crate::walk::{ChunkKey, Copies};
+use crate::walk::{ChunkKey, Copies, Unheard};
 use crate::{Error, Keeper, millis, now_ms};
 
 /// A fetch must fit in a request, and not keep other groups' fetches waiting for long.
@@ -43,17 +47,26 @@ impl GroupRepair {
             crash_point("GroupEpochRaised");
         }
 
+        let unheard = Unheard::default();
+        let heard = || members.iter().copied().filter(|&member| !unheard.contains(member));
         let is_short = |copies: &Copies| {
-            members.iter().any(|&member| !copies.is_intact_on(member))
+            heard().any(|member| !copies.is_intact_on(member))
                 && !self.keeper.deleting.contains(copies.key)
         };
-        let mut comparison = Comparison::start(storage, &holders).await?;
-        let mut whole = true;
+        let mut comparison =
+            Comparison::start(storage, &holders, now_ms(), agree).await.sparing(&unheard);
+        let (mut whole, mut stalled) = (true, Vec::new());
         while let Some(short) = comparison.next(is_short, SETTLE).await? {
-            whole &= self.copy(comparison.describe(&short).await?, &members).await?;
+            let short = comparison.describe(&short).await?;
+            let able = Vec::from_iter(heard().filter(|member| !stalled.contains(member)));
+            for (&member, filled) in able.iter().zip(self.copy(short, &able).await) {
+                whole &= filled == Filled::Whole;
+                stalled.extend((filled == Filled::Stalled).then_some(member));
+            }
         }
 
-        let Some(raised) = raised else { return Ok(whole) };
+        let Some(mut raised) = raised else { return Ok(whole && unheard.is_empty()) };
+        raised.retain(|holder| !unheard.contains(holder));
         if !(whole && raised.can_finish_move()) {
             return Ok(false);
         }
@@ -66,7 +79,7 @@ impl GroupRepair {
         let outsiders = outsiders.into_iter();
         try_join_all(outsiders.map(|holder| storage.drop_group(holder, raised.group.epoch)))
             .await?;
-        Ok(true)
+        Ok(raised.holders().count() == holders.len())
     }
 
     /// Gives the survey of just the nodes that now refuse older epochs. A node whose disk is too sick
@@ -85,14 +98,12 @@ impl GroupRepair {
         };
         let done = join_all(ids(self.group_survey.holders()).into_iter().map(raise)).await;
         let mut raised = self.group_survey.clone();
-        for holders in [&mut raised.members, &mut raised.leavers, &mut raised.strays] {
-            holders.retain(|(holder, _)| done.contains(&Some(*holder)));
-        }
+        raised.retain(|holder| done.contains(&Some(holder)));
         raised
     }
 
-    /// Says whether every member now has each of these chunks, garbage aside.
-    async fn copy(&self, short: Vec<Copies>, members: &[Holder]) -> Result<bool, Error> {
+    /// Gives each of `members` these chunks, garbage aside.
+    async fn copy(&self, short: Vec<Copies>, members: &[Holder]) -> Vec<Filled> {
         // A lone copy may be one that the collector could not reach. To copy it would undo that
         // work, so ask. If it is not garbage, it is the most urgent.
         let (lone, rest) = short.into_iter().partition(|copies| !copies.has_spare());
@@ -104,22 +115,21 @@ impl GroupRepair {
         short.extend::<Vec<_>>(rest);
 
         // One member's trouble must not cut short another's copying.
-        let results = join_all(members.iter().map(|&member| self.fill(member, &short))).await;
-        results.into_iter().try_fold(true, |whole, filled| Ok(filled? && whole))
+        join_all(members.iter().map(|&member| self.fill(member, &short))).await
     }
 
-    async fn fill(&self, member: Holder, short: &[Copies]) -> Result<bool, Error> {
-        let mut whole = true;
+    async fn fill(&self, member: Holder, short: &[Copies]) -> Filled {
+        let mut filled = Filled::Whole;
         let mut batch = Batch::default();
         for copies in short.iter().filter(|copies| !copies.is_intact_on(member)) {
             let Some(model) = copies.model() else {
                 tracing::error!(chunk = ?copies.key, "no copy of a chunk can be trusted");
-                whole = false;
+                filled = Filled::Partly;
                 continue;
             };
             if copies.scheme() != self.group_survey.group.scheme() {
                 // The catalog was restored, and the group's number has since been given to another.
-                whole = false;
+                filled = Filled::Partly;
                 continue;
             }
             // A remnant's pieces move with their positions, in case the rest should turn up.
@@ -127,18 +137,21 @@ impl GroupRepair {
                 continue;
             }
             if !batch.has_room_for(model) {
-                whole &= self.fetch(member, std::mem::take(&mut batch)).await?;
+                filled = filled.max(self.fetch(member, std::mem::take(&mut batch)).await);
+                if filled == Filled::Stalled {
+                    return filled;
+                }
             }
             batch.add(member, model, copies);
         }
-        Ok(self.fetch(member, batch).await? && whole)
+        filled.max(self.fetch(member, batch).await)
     }
 
-    async fn fetch(&self, member: Holder, batch: Batch) -> Result<bool, Error> {
-        let Keeper { storage, metrics, config, .. } = &*self.keeper;
+    async fn fetch(&self, member: Holder, batch: Batch) -> Filled {
+        let Keeper { storage, metrics, config, stalls, .. } = &*self.keeper;
         let count = batch.holdings.len() as u64;
         if count == 0 {
-            return Ok(true);
+            return Filled::Whole;
         }
         // Damaged copies are sources too: between them they may have every block.
         let mut sources = Vec::from_iter(batch.sources);
@@ -155,21 +168,39 @@ impl GroupRepair {
             bytes_a_second: config.repair_rate.0.max(1),
             urgent: batch.lacks_spare,
         };
-        let failures = storage.fetch(member.node, fetch).await?.failures;
-        metrics.repaired_chunks.inc_by(count.saturating_sub(failures.len() as u64));
-        let written = batch.bytes / self.group_survey.group.scheme().data() as u64;
-        match failures.first() {
-            None => drop(metrics.repaired_bytes.inc_by(written)),
-            Some(first) => {
-                let (group, count) = (self.group_survey.number, failures.len());
-                tracing::warn!(
-                    %group, %member.node, count,
-                    first.reason,
-                    "chunks could not be copied"
-                );
+        let group = self.group_survey.number;
+        let failures = match storage.fetch(member.node, fetch).await {
+            Ok(fetched) => fetched.failures,
+            Err(error) => {
+                tracing::warn!(%group, %member.node, %error, "chunks could not be copied");
+                return Filled::Stalled;
             }
+        };
+        let copied = count.saturating_sub(failures.len() as u64);
+        metrics.repaired_chunks.inc_by(copied);
+        if copied > 0 {
+            stalls.note_progress(group, member.node);
         }
-        Ok(failures.is_empty())
+        let Some(first) = failures.first() else {
+            metrics
+                .repaired_bytes
+                .inc_by(batch.bytes / self.group_survey.group.scheme().data() as u64);
+            return Filled::Whole;
+        };
+        let count = failures.len();
+        tracing::warn!(%group, %member.node, count, first.reason, "chunks could not be copied");
+        // If there is no source to spare, it may be the source that cannot be reached.
+        let is_its_fault =
+            |failure: &FetchFailure| match ErrorKind::from_code(Code(failure.code as u16)) {
+                ErrorKind::StorageFull => true,
+                ErrorKind::Unavailable => !batch.lacks_spare,
+                _ => false,
+            };
+        if copied == 0 && failures.iter().any(is_its_fault) {
+            stalls.note_failure(group, member.node);
+            return Filled::Stalled;
+        }
+        Filled::Partly
     }
 
     /// Takes the leavers off the map, unless the group has moved again since it was surveyed.
@@ -191,6 +222,15 @@ impl GroupRepair {
         });
         retire.await
     }
+}
+
+/// How far a member has been filled. Later is worse.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Filled {
+    Whole,
+    Partly,
+    /// It takes nothing, so it is asked no more this time.
+    Stalled,
 }
 
 /// The chunks for one fetch.

@@ -6,32 +6,50 @@ use std::time::Duration;
 
 use keelhaul_model::chunk::Health;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
-use keelhaul_model::{Epoch, NodeId};
+use keelhaul_model::{GroupId, NodeId};
 use tokio::time::Instant;
 
 use super::Job;
 use super::watch::{Observation, Observations};
-use crate::placement::{self, NodeState};
+use crate::placement::{self, NodeState, Stall};
 use crate::sites::{self, Arrival};
-use crate::survey::holds_nothing;
+use crate::survey::{Survey, agree, holds_nothing};
 use crate::timers::ROUND;
-use crate::{Config, Error, Keeper, roster};
+use crate::{Config, Error, Keeper, gateways, roster};
+
+/// A node that has stalled is tried again after this many times `dead_after`.
+const STALLED_FOR: u32 = 10;
+
+/// What a pass knows besides the survey.
+#[derive(Default)]
+struct Troubles {
+    stalls: Vec<Stall>,
+    /// New nodes whose chunks most gateways could not read.
+    unreached: HashSet<NodeId>,
+}
 
 pub(super) struct Placement {
     observations: Observations,
-    /// The nodes whose disks are failing, or did so for too long: which run of the process, and
-    /// since when. An idle disk has nothing to fail at, so only a restart clears a node's name.
+    /// The nodes whose disks are failing: which run of the process, and since when.
     failing: HashMap<NodeId, (u64, Instant)>,
+    /// When each node that the map calls stalled was last found to be.
+    stalled: HashMap<NodeId, Instant>,
     /// The edition of the last observation, if it left nothing to wait for.
     settled: Option<u64>,
 }
 
 impl Placement {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations, failing: HashMap::new(), settled: None }
+        Self { observations, failing: HashMap::new(), stalled: HashMap::new(), settled: None }
     }
 
-    fn update(&mut self, map: &mut ClusterMap, seen: &Observation, config: &Config) {
+    fn update(
+        &mut self,
+        map: &mut ClusterMap,
+        seen: &Observation,
+        troubles: &Troubles,
+        config: &Config,
+    ) {
         // If it is not just older than the one in force, the health report says what is wrong.
         if config.roster.check(map).is_ok() {
             config.roster.enrol(map);
@@ -53,7 +71,13 @@ impl Placement {
             let silence = seen.silences.get(&node.id);
             // A round adds two `ROUND`s of silence at most, so one late answer changes nothing.
             node.down = silence.is_some_and(|&silence| node.down || silence >= ROUND * 5 / 2);
-            states.insert(node.id, self.state_of(node, seen, config));
+            let has_stalled = troubles.stalls.iter().any(|stall| stall.member == node.id);
+            self.judge_copying(node, has_stalled, config);
+            let state = match self.state_of(node, seen, config) {
+                NodeState::Fit if troubles.unreached.contains(&node.id) => NodeState::Unfit,
+                state => state,
+            };
+            states.insert(node.id, state);
         }
         let mut empty = roster::retired(&seen.survey.map);
         empty.retain(|node| seen.survey.status(*node).is_some_and(holds_nothing));
@@ -61,7 +85,20 @@ impl Placement {
         roster::remove_departed(map);
         let state_of = |id| *states.get(&id).unwrap_or(&NodeState::Silent);
         placement::choose_scheme(map, config.erasure_coding, state_of);
+        let room = seen.survey.statuses.iter().filter_map(|(&node, status)| {
+            status.as_ref().ok().map(|it| (node, it.capacity_bytes.saturating_sub(it.used_bytes)))
+        });
+        placement::relieve(map, &troubles.stalls, state_of, room.collect());
         placement::begin_moves(map, state_of);
+    }
+
+    fn judge_copying(&mut self, node: &mut StorageNode, has_stalled: bool, config: &Config) {
+        // A new leader knows only what the map says, and begins the time again.
+        let last = self.stalled.remove(&node.id).or(node.stalled.then(Instant::now));
+        let last = has_stalled.then(Instant::now).or(last);
+        let last = last.filter(|last| last.elapsed() <= STALLED_FOR * config.dead_after.0);
+        node.stalled = last.is_some();
+        self.stalled.extend(last.map(|last| (node.id, last)));
     }
 
     fn state_of(
@@ -77,17 +114,50 @@ impl Placement {
         };
         let known = self.failing.remove(&node.id).filter(|(run, _)| *run == status.incarnation);
         let since = known.map_or_else(Instant::now, |(_, since)| since);
-        node.broken = known.is_some() && since.elapsed() >= dead_after;
-        if node.broken || status.health() == Health::Failing {
+        // An idle disk has nothing to fail at, so only a restart clears a node's name.
+        node.broken &= node.broken_incarnation == status.incarnation;
+        if status.health() == Health::Failing {
             self.failing.insert(node.id, (status.incarnation, since));
+            if known.is_some() && since.elapsed() >= dead_after {
+                (node.broken, node.broken_incarnation) = (true, status.incarnation);
+            }
         }
-        if node.broken || node.draining {
-            NodeState::Draining
-        } else if status.map_epoch > Epoch(0) && status.health() == Health::Good {
-            NodeState::Fit
-        } else {
-            NodeState::Unfit
+        NodeState::of(node, status)
+    }
+}
+
+impl Troubles {
+    async fn find(keeper: &Keeper, survey: &Survey) -> Self {
+        let groups = if keeper.stalls.is_empty() { Vec::new() } else { survey.group_surveys() };
+        let still_lacks = |group: GroupId, node| {
+            groups.get(group.index()).is_some_and(|it| {
+                let own = it.members.iter().find(|(member, _)| member.node == node);
+                own.is_some_and(|own| it.holders().any(|other| !agree(&[*own, *other])))
+            })
+        };
+        let stall = |(group, member): (GroupId, NodeId)| {
+            let it = groups.get(group.index())?;
+            let bytes = it.holders().map(|(_, digest)| digest.bytes).max()?;
+            Some(Stall { group, member, bytes: bytes / it.group.scheme().data() as u64 })
+        };
+        let lasting = keeper.stalls.lasting(keeper.config.dead_after.0, still_lacks);
+        let stalls = lasting.into_iter().filter_map(stall).collect();
+
+        let members: HashSet<_> = survey.map.groups.iter().flat_map(|it| &it.members).collect();
+        let is_new = |node: &&StorageNode| {
+            !members.contains(&node.id)
+                && survey
+                    .status(node.id)
+                    .is_some_and(|it| NodeState::of(node, it) == NodeState::Fit)
+        };
+        let new = survey.map.storage_nodes.iter().filter(is_new).map(|node| node.id);
+        let mut unreached: HashSet<_> = new.collect();
+        if !unreached.is_empty() {
+            let reaches = gateways::ask_all(keeper, &survey.map).await;
+            unreached
+                .retain(|node| gateways::most(&reaches, |it| it.storage_nodes.contains(&node.0)));
         }
+        Self { stalls, unreached }
     }
 }
 
@@ -96,12 +166,13 @@ impl Job for Placement {
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let seen = self.observations.next().await;
-        if self.settled == Some(seen.edition) {
+        if self.settled == Some(seen.edition) && keeper.stalls.is_empty() {
             return Ok(Duration::ZERO);
         }
         let arrivals = sites::arrivals(keeper, &seen.survey).await;
+        let troubles = Troubles::find(keeper, &seen.survey).await;
         let update = keeper.edit_map(|map| {
-            self.update(map, &seen, &keeper.config);
+            self.update(map, &seen, &troubles, &keeper.config);
             for node in &mut map.storage_nodes {
                 if let Some((site, Arrival::ItsDisk)) = arrivals.get(&node.id)
                     && node.next_site.as_ref() == Some(site)
@@ -113,8 +184,9 @@ impl Job for Placement {
         });
         update.await?;
         let map = keeper.map();
-        let is_awaited = map.storage_nodes.iter().any(|node| node.next_site.is_some());
-        self.settled = (self.failing.is_empty() && !is_awaited).then_some(seen.edition);
+        let is_waiting = map.storage_nodes.iter().any(|it| it.next_site.is_some() || it.stalled)
+            || !(self.failing.is_empty() && troubles.unreached.is_empty());
+        self.settled = (!is_waiting).then_some(seen.edition);
         let down = map.storage_nodes.iter().filter(|node| node.down).count();
         let moving = map.groups.iter().filter(|group| !group.leavers.is_empty()).count();
         keeper.metrics.storage_nodes_down.set(down as i64);
@@ -131,7 +203,6 @@ mod tests {
     use super::*;
     use crate::jobs::watch::Watch;
     use crate::roster::tests::roster;
-    use crate::survey::Survey;
 
     /// Makes a round in which only the nodes up to `last` answer.
     fn round(map: &mut ClusterMap, last: u32) {
@@ -155,7 +226,7 @@ mod tests {
         let mut config: Config =
             keelhaul_node::config::parse(example, "keeper.toml".as_ref(), &[]).unwrap();
         config.roster = roster(4, 6);
-        Placement::new(Watch::new().1).update(map, &seen, &config);
+        Placement::new(Watch::new().1).update(map, &seen, &Troubles::default(), &config);
     }
 
     #[test]

@@ -4,8 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::GroupId;
-use tokio::task::{self, JoinSet};
+use keelhaul_model::{Epoch, GroupId};
+use tokio::task::{self, AbortHandle, JoinSet};
 use tokio::time::Instant;
 
 use super::Job;
@@ -25,7 +25,8 @@ pub(super) struct Repair {
     waiting: Vec<GroupSurvey>,
     /// Each says whether it made its group whole.
     tasks: JoinSet<bool>,
-    running: HashMap<task::Id, GroupId>,
+    /// The group and the epoch that each task is for.
+    running: HashMap<task::Id, (GroupId, Epoch, AbortHandle)>,
     /// Groups to leave alone, and until when.
     resting: HashMap<GroupId, Instant>,
     /// The edition of the last observation, if no group needed work.
@@ -41,6 +42,15 @@ impl Repair {
     /// Each observation replaces the queue, so a group that has just lost a second copy goes to
     /// the front at once.
     fn requeue(&mut self, keeper: &Keeper, seen: &Observation) {
+        // Such a task may be waiting for the very member that has been replaced.
+        self.running.retain(|_, (group, epoch, task)| {
+            let now = seen.survey.map.groups.get(group.index());
+            let is_outdated = now.is_some_and(|now| now.epoch > *epoch);
+            if is_outdated {
+                task.abort();
+            }
+            !is_outdated
+        });
         if self.settled == Some(seen.edition) {
             return;
         }
@@ -48,7 +58,8 @@ impl Repair {
         self.settled = self.waiting.is_empty().then_some(seen.edition);
         keeper.metrics.groups_to_repair.set(self.waiting.len() as i64);
         self.resting.retain(|_, until| *until > Instant::now());
-        let busy: HashSet<_> = self.resting.keys().chain(self.running.values()).collect();
+        let running = self.running.values().map(|(group, ..)| group);
+        let busy: HashSet<_> = self.resting.keys().chain(running).collect();
         self.waiting.retain(|group_survey| !busy.contains(&group_survey.number));
         self.waiting.sort_by_key(|group_survey| std::cmp::Reverse(spares(group_survey)));
     }
@@ -62,7 +73,7 @@ impl Job for Repair {
             seen = self.observations.next() => self.requeue(keeper, &seen),
             Some(ended) = self.tasks.join_next_with_id() => {
                 let (task, whole) = ended.unwrap_or_else(|panic| (panic.id(), false));
-                if let Some(group) = self.running.remove(&task).filter(|_| !whole) {
+                if let Some((group, ..)) = self.running.remove(&task).filter(|_| !whole) {
                     self.resting.insert(group, Instant::now() + RETRY_AFTER);
                 }
             }
@@ -70,7 +81,7 @@ impl Job for Repair {
         while self.running.len() < keeper.map().storage_nodes.len().max(MIN_PARALLEL)
             && let Some(group_survey) = self.waiting.pop()
         {
-            let group = group_survey.number;
+            let (group, epoch) = (group_survey.number, group_survey.group.epoch);
             let repair = GroupRepair { keeper: keeper.clone(), group_survey };
             let task = self.tasks.spawn(async move {
                 let whole = repair.run().await;
@@ -78,7 +89,7 @@ impl Job for Repair {
                     .inspect_err(|error| tracing::warn!(%group, %error, "repair failed"))
                     .unwrap_or(false)
             });
-            self.running.insert(task.id(), group);
+            self.running.insert(task.id(), (group, epoch, task));
         }
         Ok(Duration::ZERO)
     }

@@ -12,14 +12,13 @@ mod warnings;
 
 use std::collections::{BTreeMap, HashMap};
 
-use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_catalog::transport::{self, MemberStatus};
-use keelhaul_model::chunk::{Health, Status};
-use keelhaul_model::cluster::{self, ClusterMap, StorageNode};
-use keelhaul_model::{Epoch, ErrorKind, ShardId};
+use keelhaul_model::chunk::{Health, NodeStatus, Status};
+use keelhaul_model::cluster::{self, ClusterMap, Gateway, StorageNode};
+use keelhaul_model::{Epoch, ShardId};
 use keelhaul_node::Role;
-use keelhaul_node::document::stream_error;
+use keelhaul_node::reach::Unreached;
 use tokio::time::timeout;
 
 use crate::domains::Domains;
@@ -28,7 +27,7 @@ use crate::placement::{self, NodeState};
 use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport};
 use crate::survey::{GroupSurvey, Survey};
 use crate::timers::ROUND;
-use crate::{Keeper, roster};
+use crate::{Keeper, gateways, roster};
 
 pub(crate) async fn make(keeper: &Keeper) -> Report {
     let mut problems = Vec::new();
@@ -43,9 +42,10 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         let unserved = agreement::probe_ranges(keeper, &mut shards).await;
         (members, shards, unserved)
     };
-    let (survey, mut nodes, (members, shards, unserved)) = tokio::join!(
+    let (survey, reaches, keepers, (members, shards, unserved)) = tokio::join!(
         Survey::take(&keeper.storage, map.clone(), &digests),
-        probe_servers(keeper, &map),
+        gateways::ask_all(keeper, &map),
+        probe_keepers(keeper, &map),
         probe_shards,
     );
     problems.extend(unserved);
@@ -56,6 +56,10 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards, &members));
     let warnings = warnings::all(&survey, &members, &keeper.config);
+    let gateways = map.gateways.iter().zip(reaches);
+    let mut nodes =
+        Vec::from_iter(gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards)));
+    nodes.extend(keepers);
     nodes.extend(members.into_iter().map(member_report));
     nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
     problems
@@ -120,6 +124,8 @@ async fn check_chunks(
         short::count(keeper, &domains, group_surveys, !problems.is_empty()).await;
     if short > 0 {
         problems.push(format!("{short} chunks are short of copies or pieces"));
+        let stalled = map.storage_nodes.iter().filter(|node| node.stalled);
+        problems.extend(stalled.map(|node| format!("{}: {}", node.name, warnings::STALLED)));
     }
     if unverified > 0 {
         problems.push(format!("{unverified} groups could not be compared"));
@@ -176,9 +182,10 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
 /// Whether the leader is about to move or add groups.
 fn groups_are_due(keeper: &Keeper, survey: &Survey) -> bool {
     let state_of = |node: &StorageNode| match survey.status(node.id) {
-        _ if node.draining || node.broken => NodeState::Draining,
-        Some(status) if status.health() == Health::Good => NodeState::Fit,
-        _ => NodeState::Unfit,
+        // A node that is only starting is about to be given groups.
+        Some(status) => NodeState::of(node, &NodeStatus { map_epoch: Epoch(1), ..status.clone() }),
+        None if node.draining || node.broken => NodeState::Draining,
+        None => NodeState::Unfit,
     };
     let nodes = &survey.map.storage_nodes;
     let states: HashMap<_, _> = nodes.iter().map(|node| (node.id, state_of(node))).collect();
@@ -207,27 +214,38 @@ impl NodeReport {
     }
 }
 
-/// Dials every gateway and keeper.
-async fn probe_servers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
-    let dialer = keeper.node.dialer(Default::default());
-    let probe = async |(role, name, address): (Role, &String, &String)| {
-        let server_name = role.node_dns_name(name);
-        let dialled = timeout(2 * ROUND, dialer.dial(address, &server_name, Bytes::new())).await;
-        let why_down = match dialled.map(|dialled| dialled.map_err(stream_error)) {
-            Ok(Ok((_, welcome))) => {
-                let OwnStatus { leads, problem } = OwnStatus::decode(&welcome);
-                return NodeReport { leads, problem, ..NodeReport::new(name, role, address, None) };
-            }
-            // The keeper has no token, and only a gateway that serves would say so.
-            Ok(Err(error)) if error.kind == ErrorKind::Unauthenticated => None,
-            Ok(Err(error)) => Some(error.reason),
-            Err(_) => Some("no answer in time".to_owned()),
-        };
-        NodeReport::new(name, role, address, why_down)
+/// What the keeper cannot reach either is not the gateway's problem.
+fn gateway_report(
+    Gateway { name, address }: &Gateway,
+    reach: Result<Unreached, String>,
+    survey: &Survey,
+    shards: &[ShardReport],
+) -> NodeReport {
+    let report = NodeReport::new(name, Role::Gateway, address, reach.as_ref().err().cloned());
+    let Ok(unreached) = reach else { return report };
+    let shards = shards.iter().filter(|it| it.serves && unreached.shards.contains(&it.shard.0));
+    let nodes = survey.map.storage_nodes.iter().filter(|node| {
+        survey.status(node.id).is_some() && unreached.storage_nodes.contains(&node.id.0)
+    });
+    let names =
+        shards.map(|it| format!("shard {}", it.shard)).chain(nodes.map(|it| it.name.clone()));
+    let names = Vec::from_iter(names).join(", ");
+    NodeReport {
+        problem: (!names.is_empty()).then(|| format!("it cannot reach {names}")),
+        ..report
+    }
+}
+
+async fn probe_keepers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
+    let probe = async |other: &cluster::Keeper| {
+        let report =
+            |why_down| NodeReport::new(&other.name, Role::Keeper, &other.address, why_down);
+        match OwnStatus::ask(keeper, other).await {
+            Ok(OwnStatus { leads, problem, .. }) => NodeReport { leads, problem, ..report(None) },
+            Err(why_down) => report(Some(why_down)),
+        }
     };
-    let gateways = map.gateways.iter().map(|node| (Role::Gateway, &node.name, &node.address));
-    let keepers = map.keepers.iter().map(|node| (Role::Keeper, &node.name, &node.address));
-    join_all(gateways.chain(keepers).map(probe)).await
+    join_all(map.keepers.iter().map(probe)).await
 }
 
 fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {

@@ -10,6 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
+use keelhaul_model::chunk::GroupDigest;
+use keelhaul_model::column::Holder;
 use tokio::time::{Instant, timeout_at};
 
 use crate::compare::Comparison;
@@ -17,7 +19,7 @@ use crate::domains::Domains;
 use crate::survey::{GroupSurvey, agree, ids};
 use crate::timers::REQUEST_TIMEOUT;
 use crate::walk::Copies;
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, now_ms};
 
 /// More makes a report on a damaged cluster sooner, and asks more of its nodes at once.
 const PARALLEL_GROUPS: usize = 64;
@@ -85,11 +87,21 @@ impl Counter<'_> {
             self.domains.spread(scheme, copies.intact().filter(|it| counted.contains(it))) < wanted
                 && !copies.is_remnant()
         };
-        let mut comparison = Comparison::start(&self.keeper.storage, &holders).await?;
+        // A newcomer lacks old chunks until the move ends, and a leaver has had none since it began.
+        // The later ones are all listed, since a newcomer may have the only copy of one.
+        let begun_ms = group_survey.leavers.iter().map(|(_, digest)| digest.newest_ms);
+        let begun_ms = begun_ms.fold(now_ms(), u64::min);
+        let are_whole =
+            |digests: &[_]| agree(digests) || is_covered(self.domains, group_survey, digests);
+        let mut comparison =
+            Comparison::start(&self.keeper.storage, &holders, begun_ms, are_whole).await;
+        // A sick node may be unable to delete garbage that the group's own nodes have long lost.
+        let is_only_astray = |it: &Copies| it.held.iter().all(|(it, _)| !counted.contains(it));
         let mut short = 0;
         while let Some(suspects) = comparison.next(is_short, PAUSES[0]).await? {
             for suspects in suspects.chunks(SUSPECTS_PER_STEP) {
-                short += match self.is_unhealthy.load(Relaxed) {
+                let is_settled = self.is_unhealthy.load(Relaxed);
+                short += match is_settled && !suspects.iter().any(is_only_astray) {
                     true => suspects.len(),
                     false => self.confirm(&comparison, suspects, is_short).await?,
                 };
@@ -124,6 +136,19 @@ impl Counter<'_> {
     }
 }
 
+/// Whether the `digests` of a moving group show enough holders that agree, among them a leaver, while
+/// the others have fewer chunks.
+fn is_covered(domains: &Domains, survey: &GroupSurvey, digests: &[(Holder, GroupDigest)]) -> bool {
+    let leavers = ids(&survey.leavers);
+    let of_leavers = digests.iter().filter(|(holder, _)| leavers.contains(holder));
+    let Some(&model) = of_leavers.max_by_key(|(_, digest)| digest.chunks) else { return false };
+    let (alike, others): (Vec<_>, Vec<_>) = digests.iter().partition(|&&it| agree(&[model, it]));
+    survey.strays.is_empty()
+        && others.iter().all(|(_, it)| it.chunks + it.damaged_chunks < model.1.chunks)
+        && domains.spread(survey.group.scheme(), ids(&alike).into_iter())
+            >= survey.group.members.len()
+}
+
 /// From counts alone: how many more chunks the fullest node has than the fullest in the last of the
 /// failure domains, or of the positions, that are needed.
 fn estimate_short(domains: &Domains, group_survey: &GroupSurvey) -> u64 {
@@ -142,7 +167,6 @@ fn estimate_short(domains: &Domains, group_survey: &GroupSurvey) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_model::chunk::GroupDigest;
     use keelhaul_model::cluster::Group;
     use keelhaul_model::{Epoch, GroupId, NodeId};
 
@@ -179,5 +203,21 @@ mod tests {
             )
         };
         assert_eq!((short_with(NodeId(6)), short_with(NodeId(4))), (0, 9));
+    }
+
+    #[test]
+    fn p1_h_old_chunks_of_a_moving_group_need_no_listing_if_its_old_nodes_agree() {
+        let map = placement::first_map("c", &roster(4, 4)).unwrap();
+        // Member 3 is the newcomer, and node 4 the leaver.
+        let is_covered = |counts: [u64; 4]| {
+            let digest = |chunks| GroupDigest { chunks, ..GroupDigest::default() };
+            let digests = Vec::from_iter((1..).map(copies_on).zip(counts.map(digest)));
+            let (members, leavers) = (digests[..3].to_vec(), digests[3..].to_vec());
+            let (number, group, strays) = (GroupId(0), map.groups[0].clone(), Vec::new());
+            let survey = GroupSurvey { number, group, members, leavers, strays, given_up: 0 };
+            is_covered(&Domains::of(&map), &survey, &digests)
+        };
+        assert!(is_covered([9, 9, 0, 9]) && is_covered([9, 9, 8, 9]));
+        assert!(![[9, 8, 0, 9], [9, 9, 0, 8], [9, 9, 10, 9]].into_iter().any(is_covered));
     }
 }

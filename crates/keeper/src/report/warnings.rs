@@ -9,6 +9,9 @@ use crate::status::{Warning, WarningKind};
 use crate::survey::Survey;
 use crate::{Config, placement};
 
+pub(super) const STALLED: &str =
+    "it has kept failing to copy chunks, for lack of room or of a link to other storage nodes";
+
 pub(super) fn all(
     survey: &Survey,
     members: &[(ShardId, MemberStatus)],
@@ -31,19 +34,21 @@ pub(super) fn all(
 /// The chunks in an unreadable file count as missing until repair has replaced them. After that the
 /// disk is still bad, and an unhealthy cluster would only keep the operator from replacing it.
 ///
-/// A broken node's disk has nothing left to fail at once its groups have gone, so it seems well. But
-/// it gets no groups, and a drain or a move that needs it would wait with no reason given.
+/// A broken node's disk has nothing left to fail at once its groups have gone, so it seems well.
 fn of_disks(survey: &Survey) -> Vec<Warning> {
     let mut warnings = Vec::new();
-    for StorageNode { id, name, broken, .. } in &survey.map.storage_nodes {
+    for StorageNode { id, name, broken, stalled, .. } in &survey.map.storage_nodes {
         if let Some(files @ 1..) = survey.status(*id).map(|status| status.unreadable_files) {
             let message = format!("{files} files have unreadable parts; replace its disk");
             warnings.push(about(name, WarningKind::UnreadableFiles, &message));
         }
         if *broken {
-            let message = "its disk kept failing, so it is given no groups; see to the disk, and \
-                           restart the node";
+            let message = "its disk kept failing, so it is given only groups that no other node can \
+                           take; see to the disk, and restart the node";
             warnings.push(about(name, WarningKind::DiskKeptFailing, message));
+        }
+        if *stalled {
+            warnings.push(about(name, WarningKind::CannotCopy, STALLED));
         }
     }
     warnings

@@ -43,6 +43,7 @@ struct State {
     /// Syncs of files whose names end with this wait.
     stalled: Option<&'static str>,
     stalls_closes: bool,
+    is_read_only: bool,
     waiting: usize,
     syncs: u64,
     bytes_read: u64,
@@ -72,6 +73,7 @@ impl SimulatedDisk {
             capacity: 1 << 40,
             stalled: None,
             stalls_closes: false,
+            is_read_only: false,
             waiting: 0,
             syncs: 0,
             bytes_read: 0,
@@ -138,6 +140,11 @@ impl SimulatedDisk {
             Some((name.clone(), windows.position(|window| window == bytes)?))
         });
         found.expect("no file holds those bytes")
+    }
+
+    /// From now on no file can be opened for writing.
+    pub(crate) fn turn_read_only(&self) {
+        self.state().is_read_only = true;
     }
 
     pub(crate) fn set_capacity(&self, bytes: u64) {
@@ -249,6 +256,9 @@ impl Disk for SimulatedDisk {
 
     fn open(&self, name: &str, mode: Mode) -> io::Result<Arc<dyn File>> {
         let state = &mut *self.state();
+        if state.is_read_only && mode != Mode::ReadOnly {
+            return Err(Errno::ROFS.into());
+        }
         if matches!(mode, Mode::Create | Mode::CreateDirect) {
             state.step_or_fail()?;
             state.names.insert(name.to_owned(), state.inodes.len());

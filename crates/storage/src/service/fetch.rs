@@ -131,6 +131,8 @@ impl StorageService {
         let mut failure = Error::new(ErrorKind::Unavailable, "there is no source");
         // Every copy may be damaged within a step, and yet each block be good in one of them.
         for most in [STEP_BLOCKS.min(block_count(chunk.size) - first), 1] {
+            let mut sources = Vec::from_iter(sources);
+            sources.sort_by_cached_key(|source| self.silent_sources.lock().contains(&source.node));
             for source in sources {
                 match self.read_rows(source, chunk, first, account.lease(most).await).await {
                     Ok(rows) => return Ok(rows.blocks),
@@ -157,8 +159,12 @@ impl StorageService {
             && let Ok(read) =
                 timeout(HUNG_AFTER, self.read_from(source, chunk, first_block, lease)).await
         {
+            let is_silent = read.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable);
+            let mut silent = self.silent_sources.lock();
+            _ = if is_silent { silent.insert(source.node) } else { silent.remove(&source.node) };
             return read;
         }
+        self.silent_sources.lock().insert(source.node);
         source.is_hung.store(true, Ordering::Relaxed);
         Err(Error::new(ErrorKind::Unavailable, "a source does not answer"))
     }

@@ -7,6 +7,7 @@ mod rate_limiter;
 mod rebuild;
 mod transfer;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,6 +73,8 @@ pub(crate) struct StorageService {
     /// For finding the nodes to fetch from.
     map: Mutex<Arc<ClusterMap>>,
     dialer: Dialer,
+    /// The nodes that did not answer when they were last fetched from.
+    silent_sources: Mutex<HashSet<NodeId>>,
     fetches: FairQueue,
     rate_limiter: RateLimiter,
     metrics: Metrics,
@@ -88,6 +91,7 @@ impl StorageService {
             incarnation: rand::random(),
             map: Mutex::default(),
             dialer: node.dialer(link_config()),
+            silent_sources: Mutex::default(),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
             rate_limiter: RateLimiter::default(),
         }
@@ -124,7 +128,7 @@ impl StorageService {
             }
             // Boxed, so that appends and reads do not carry these larger futures.
             operation if caller.role == Role::Keeper => {
-                Box::pin(self.upkeep(operation, stream)).await
+                Box::pin(self.store.unless_hung(self.upkeep(operation, stream))).await?
             }
 
             _ => Err(Error::new(ErrorKind::Forbidden, "only the keeper may ask for that")),

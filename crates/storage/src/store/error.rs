@@ -63,6 +63,8 @@ pub(crate) enum Error {
     Unsynced,
     #[error("disk error: {0}")]
     Disk(Arc<io::Error>),
+    #[error("this node's disk does not answer")]
+    Hung,
     #[error("the store is closed")]
     Closed,
 }
@@ -91,7 +93,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::NoMap => ErrorKind::Unavailable,
             Error::Busy(_) => ErrorKind::Busy,
             Error::Full => ErrorKind::StorageFull,
-            Error::Unsynced | Error::Disk(_) => ErrorKind::Internal,
+            Error::Unsynced | Error::Disk(_) | Error::Hung => ErrorKind::Internal,
             Error::Closed => ErrorKind::Draining,
         };
         Self::new(kind, error.to_string())

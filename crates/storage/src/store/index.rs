@@ -235,6 +235,7 @@ impl Index {
             digest: totals.fingerprints,
             damaged_chunks: column.damaged.len() as u64,
             min_epoch: Epoch(0),
+            newest_ms: column.chunks.last().map_or(0, |last| last.key.started_ms()),
         }
     }
 }

@@ -54,6 +54,7 @@ pub use segment::fuzzing::disk as fuzz_disk;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -63,6 +64,7 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_queue::FairQueue;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use self::appender::Appender;
 use self::blocking_pool::BlockingPool;
@@ -85,6 +87,7 @@ pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
 use self::upkeep::Upkeep;
 use crate::disk::{Disk, Stamp, TimedDisk};
+use crate::timers::HUNG_AFTER;
 
 /// For small chunks that arrive whole, and wait in memory for their sync. Beyond it they go through
 /// the heap, so more saves those a second write when very many come at once.
@@ -95,6 +98,7 @@ const GATHERING_BYTES: u32 = 8 << 20;
 
 /// How many of the keeper's requests and background steps may have a thread at once.
 const UPKEEP_THREADS: u32 = 16;
+const INVENTORY_THREADS: u32 = 16;
 const STATUS_THREADS: u32 = 4;
 
 /// Whose store it is, and how much it may hold.
@@ -142,6 +146,9 @@ pub(crate) struct Store {
     /// kept apart from `staging`, whose holders wait for the network.
     gathering: FairQueue,
     upkeep_blocking_pool: BlockingPool,
+    /// Inventories only read. They must not wait behind syncs, so that a disk whose syncs hang can still
+    /// be copied from.
+    inventory_blocking_pool: BlockingPool,
     /// For the keeper's questions, which need no disk. Behind upkeep, a busy node would seem dead.
     status_blocking_pool: BlockingPool,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -232,6 +239,7 @@ impl Store {
             staging: FairQueue::new([STAGING_BYTES]),
             gathering: FairQueue::new([GATHERING_BYTES]),
             upkeep_blocking_pool: BlockingPool::new(UPKEEP_THREADS),
+            inventory_blocking_pool: BlockingPool::new(INVENTORY_THREADS),
             status_blocking_pool: BlockingPool::new(STATUS_THREADS),
             threads: Mutex::new(vec![small_thread, large_thread, heap_thread]),
         })
@@ -282,7 +290,22 @@ impl Store {
         work: impl FnOnce(&Arc<Core>) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let core = Arc::clone(&self.core);
+        if core.is_hung() {
+            return Err(Error::Hung);
+        }
         self.upkeep_blocking_pool.run(move || work(&core)).await.unwrap_or(Err(Error::Closed))
+    }
+
+    /// Gives `work` up once the disk is known to hang, so that the keeper can go on without this node.
+    pub(crate) async fn unless_hung<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        let mut work = pin!(work);
+        loop {
+            match timeout(HUNG_AFTER / 10, &mut work).await {
+                Ok(done) => return Ok(done),
+                Err(_) if self.core.is_hung() => return Err(Error::Hung),
+                Err(_) => {}
+            }
+        }
     }
 }
 
@@ -309,6 +332,10 @@ impl Drop for Store {
 impl Core {
     fn alone(&self) -> Result<MutexGuard<'_, bool>, Error> {
         Some(self.upkeep.lock()).filter(|is_allowed| **is_allowed).ok_or(Error::Closed)
+    }
+
+    fn is_hung(&self) -> bool {
+        self.timed_disk.longest_wait() >= HUNG_AFTER
     }
 
     /// A small disk gets small segments, since the unused end of one is lost to the others.

@@ -19,7 +19,6 @@ use super::index::Sealed;
 use super::read::mismatch;
 use super::record::{self, Head};
 use super::{Core, Error, SUPERBLOCK, Store, Superblock, segment};
-use crate::timers::HUNG_AFTER;
 
 const MAX_DAMAGE_LISTED: usize = 1000;
 
@@ -47,7 +46,7 @@ impl Upkeep<'_> {
             (digests.collect(), index.damage(MAX_DAMAGE_LISTED), index.live_bytes())
         };
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
-        let health = if has_failed || core.timed_disk.longest_wait() >= HUNG_AFTER {
+        let health = if has_failed || core.is_hung() {
             Health::Failing
         } else if core.space.is_full() {
             Health::Full
@@ -101,7 +100,9 @@ impl Upkeep<'_> {
         after: Option<ChunkKey>,
         limit: usize,
     ) -> Result<InventoryPage, Error> {
-        self.0.blocking(move |core| core.inventory(column, after, limit)).await
+        let core = Arc::clone(&self.0.core);
+        let page = self.0.inventory_blocking_pool.run(move || core.inventory(column, after, limit));
+        page.await.unwrap_or(Err(Error::Closed))
     }
 
     /// An inventory of what the index alone knows.

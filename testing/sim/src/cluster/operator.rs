@@ -20,8 +20,6 @@ use crate::kernel;
 /// How long the cluster may take over anything once the faults have stopped, as in the fault suite.
 pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 pub(super) const POLL: Duration = Duration::from_secs(1);
-/// A restart could hide a bug by curing it, so the cluster first gets half of [`PATIENCE`] to itself.
-const RESTART_AFTER: Duration = Duration::from_secs(60);
 /// From this many failure domains on, chunks are coded.
 const CODED_FROM: usize = 7;
 
@@ -118,20 +116,12 @@ impl<'a> Operator<'a> {
         wanted: impl Fn(&Report) -> bool,
     ) -> Report {
         let deadline = Instant::now() + PATIENCE;
-        let mut next_restart = Instant::now() + RESTART_AFTER;
         loop {
             let status = self.status().await;
             if wanted(&status) {
                 return status;
             }
             require!(Instant::now() < deadline, check, "after {PATIENCE:?}: {status:?}");
-            if Instant::now() >= next_restart {
-                for machine in self.warned_of(&status, WarningKind::DiskKeptFailing) {
-                    tracing::info!("RESTARTING {}, as the report advises", machine.name);
-                    machine.terminate();
-                    next_restart = Instant::now() + RESTART_AFTER / 4;
-                }
-            }
             sleep(POLL).await;
         }
     }

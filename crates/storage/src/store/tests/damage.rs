@@ -280,3 +280,12 @@ async fn p1_b_one_error_during_a_start_costs_nothing() {
         samples[0].read_all(&open(&disk)).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn p1_c_a_disk_that_has_turned_read_only_can_be_listed_and_read() {
+    let (disk, store) = fresh();
+    let samples = stock(&store, 400 * KIB).await;
+    disk.turn_read_only();
+    assert_eq!(list(&store, ColumnId(0)).await.len(), 3);
+    samples[0].read_all(&store).await.unwrap();
+}

@@ -1,0 +1,70 @@
+//! Finds out, when a keeper asks, which shards and storage nodes this gateway cannot reach (P1.h).
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use keelhaul_catalog::Catalog;
+use keelhaul_chunks::StorageClient;
+use keelhaul_model::cluster::{ClusterMap, Shard, StorageNode};
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_node::reach::{self, MAX_LISTED, Unreached};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::timers::PEER_TIMEOUT;
+
+/// The rest after a probe, for each shard and storage node, so that whoever keeps asking causes
+/// only 500 connections or reads a second.
+const REST_FOR_EACH: Duration = Duration::from_millis(2);
+const PARALLEL_CONNECTIONS: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct Prober {
+    latest: Mutex<Unreached>,
+    asked: Notify,
+}
+
+impl Prober {
+    /// The refusal that answers [`reach::QUESTION`].
+    pub(crate) fn answer(&self) -> Error {
+        let json = serde_json::to_string(&*self.latest.lock()).unwrap_or_default();
+        self.asked.notify_one();
+        Error::new(ErrorKind::Unauthenticated, json)
+    }
+
+    /// Never returns.
+    pub(crate) async fn run(&self, catalog: &Catalog, storage: &StorageClient) {
+        loop {
+            self.asked.notified().await;
+            self.latest.lock().begun += 1;
+            // The keeper may be asking about a node that has only just been added.
+            let _ = timeout(PEER_TIMEOUT / 3, catalog.refresh_map()).await;
+            let map = catalog.map().await;
+            let (shards, storage_nodes) =
+                tokio::join!(unreached_shards(catalog, &map), unreached_nodes(storage, &map));
+            let probe = self.latest.lock().begun;
+            *self.latest.lock() = Unreached { probe, begun: probe, shards, storage_nodes };
+            sleep(REST_FOR_EACH * (map.shards.len() + map.storage_nodes.len()) as u32).await;
+        }
+    }
+}
+
+async fn unreached_shards(catalog: &Catalog, map: &ClusterMap) -> Vec<u32> {
+    let probe = async |shard: &Shard| {
+        (!catalog.reaches_shard(shard.id, PEER_TIMEOUT).await).then_some(shard.id.0)
+    };
+    join_all(map.shards.iter().map(probe)).await.into_iter().flatten().take(MAX_LISTED).collect()
+}
+
+async fn unreached_nodes(storage: &StorageClient, map: &ClusterMap) -> Vec<u32> {
+    let probe = async |node: &StorageNode| {
+        let is_reached =
+            storage.is_linked(node.id) || reach::accepts(&node.address, PEER_TIMEOUT).await;
+        (!is_reached).then_some(node.id.0)
+    };
+    let probes = futures::stream::iter(Vec::from_iter(map.storage_nodes.iter().map(probe)));
+    let found: Vec<_> = probes.buffer_unordered(PARALLEL_CONNECTIONS).collect().await;
+    found.into_iter().flatten().take(MAX_LISTED).collect()
+}

@@ -1,0 +1,63 @@
+//! Asks the gateways what they cannot reach. That the keeper reaches a node does not show that
+//! clients can use it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keelhaul_model::cluster::{ClusterMap, Gateway};
+use keelhaul_model::{ErrorKind, ShardId};
+use keelhaul_node::Role;
+use keelhaul_node::document::stream_error;
+use keelhaul_node::reach::{QUESTION, Unreached};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Keeper;
+use crate::timers::ROUND;
+
+/// A gateway may first have to end a probe that has begun, and each can wait two seconds for a node.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// One for each gateway of the map: its answer, or why it gave none.
+pub(crate) type Answers = Vec<Result<Unreached, String>>;
+
+pub(crate) async fn ask_all(keeper: &Keeper, map: &ClusterMap) -> Answers {
+    join_all(map.gateways.iter().map(|gateway| ask_afresh(keeper, gateway))).await
+}
+
+/// Whether `holds` is true of most gateways that are in touch with the cluster. So one gateway's own
+/// trouble holds nothing up.
+pub(crate) fn most(answers: &Answers, holds: impl Fn(&Unreached) -> bool) -> bool {
+    let in_touch = || answers.iter().flatten().filter(|it| !it.shards.contains(&ShardId(0).0));
+    2 * in_touch().filter(|it| holds(it)).count() > in_touch().count()
+}
+
+async fn ask_afresh(keeper: &Keeper, gateway: &Gateway) -> Result<Unreached, String> {
+    let (deadline, first) = (Instant::now() + PATIENCE, ask(keeper, gateway).await?);
+    let mut pause = ROUND / 100;
+    loop {
+        sleep(pause).await;
+        let answer = ask(keeper, gateway).await?;
+        // A lower count is that of a process which has started since.
+        if answer.probe > first.begun || (answer.probe > 0 && answer.probe < first.probe) {
+            return Ok(answer);
+        } else if Instant::now() >= deadline {
+            return Err("it does not say in time what it can reach".to_owned());
+        }
+        pause = (2 * pause).min(ROUND / 4);
+    }
+}
+
+async fn ask(keeper: &Keeper, Gateway { name, address }: &Gateway) -> Result<Unreached, String> {
+    let (dialer, server_name) =
+        (keeper.node.dialer(Default::default()), Role::Gateway.node_dns_name(name));
+    let dial = dialer.dial(address, &server_name, Bytes::from_static(QUESTION));
+    match timeout(2 * ROUND, dial).await.map(|dialled| dialled.map_err(stream_error)) {
+        Ok(Err(error)) if error.kind == ErrorKind::Unauthenticated => {
+            serde_json::from_str(&error.reason).map_err(|_| error.reason)
+        }
+        Ok(Err(error)) => Err(error.reason),
+        Ok(Ok(_)) => Err("it is no gateway".to_owned()),
+        Err(_) => Err("no answer in time".to_owned()),
+    }
+}

@@ -1,0 +1,49 @@
+//! The keeper that reaches the most storage nodes is the one that should lead.
+//!
+//! To lead takes only the root shard, so a keeper that is cut off from the storage nodes could
+//! otherwise keep the lead, and repair nothing.
+
+use futures::future::join_all;
+use keelhaul_model::chunk::Status;
+use tokio::time::{sleep, timeout};
+
+use crate::Keeper;
+use crate::own_status::OwnStatus;
+use crate::survey::Survey;
+use crate::timers::ROUND;
+
+/// A leader gives way after so many looks in a row. Fewer would mistake a node that has just come
+/// back, and that one keeper has seen before the other, for a link that is cut.
+const LOOKS: u32 = 4;
+
+/// Keeps count of the storage nodes that this keeper reaches, while any is down. Never returns.
+pub(crate) async fn count_reach(keeper: &Keeper) {
+    loop {
+        // One that cannot read the map could not lead either.
+        let mut map = Some(keeper.map()).filter(|map| map.storage_nodes.iter().any(|it| it.down));
+        if map.is_some() {
+            map = timeout(ROUND, keeper.catalog.refresh_map()).await.ok().and_then(Result::ok);
+        }
+        let mut reaches = None;
+        if let Some(map) = map {
+            let survey = Survey::take(&keeper.storage, map, &Status::default()).await;
+            reaches = Some(survey.statuses.values().flatten().count());
+        }
+        *keeper.reaches.lock() = reaches;
+        sleep(ROUND).await;
+    }
+}
+
+/// Returns once another keeper has kept reaching more storage nodes than this one.
+pub(crate) async fn until_outdone(keeper: &Keeper) {
+    let mut looks = 0;
+    while looks < LOOKS {
+        sleep(ROUND).await;
+        let (own, map) = (*keeper.reaches.lock(), keeper.map());
+        let others = map.keepers.iter().filter(|it| own.is_some() && it.name != keeper.node.name());
+        let others =
+            join_all(Vec::from_iter(others).into_iter().map(|it| OwnStatus::ask(keeper, it))).await;
+        looks = if others.iter().flatten().any(|it| it.reaches > own) { looks + 1 } else { 0 };
+    }
+    tracing::warn!("another keeper reaches more storage nodes");
+}

@@ -1,0 +1,23 @@
+# Beside a hung disk, chunks never got their third copy
+
+**How it showed.** One node's syncs never returned. It was not named, chunks stayed short for good,
+and `cluster remove` never ended. The second script is `hung-disk-is-never-replaced`.
+
+**Cause.** A node called itself failing only when all its upkeep threads were stuck, and seals use
+none of those. Once they were stuck it could give no inventory, and repair failed unless every
+holder gave one.
+
+**Fix.** Every call to the disk is timed, and one that has waited for ten seconds makes the node
+failing. It then refuses the keeper's writes at once, and still lists and reads, on threads of their
+own. Repair goes on without a holder that fails. That holder counts as silent, so the rules for
+ending a move are as strict as before, and it keeps its chunks. A repair that is under way is
+dropped when its group gets other members.
+
+**Test.** `p1_c_a_node_whose_disk_hangs_is_named_and_replaced` printed `gave up waiting until it is
+replaced`. `p1_h_a_seal_whose_sync_hangs_shows_in_the_status` guards the first half. Both scripts
+now exit with 0.
+
+**Attempt to break it.** Not yet made.
+
+**Cost.** Two short locks for each write, sync and uncached read. A disk that takes ten seconds over
+one call makes the cluster unhealthy meanwhile.

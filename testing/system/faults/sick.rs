@@ -1,0 +1,194 @@
+//! Nodes that answer the keeper, and yet cannot do their work. The report names them, and no repair
+//! waits for them (P1.c, P1.h).
+
+use std::fs;
+use std::time::Duration;
+
+use keelhaul_lab::harness::{has_problem, is_whole};
+use keelhaul_lab::{Cluster, Lab, Loss, random_bytes, wait_until};
+use serde_json::Value;
+
+const SICK: &str = "storage-0";
+
+fn with_storage(nodes: usize, test: impl FnOnce(&Lab) + Send) {
+    let builder = Cluster::builder().gateways(1).catalog_shards(1).storage(nodes);
+    Lab::run(builder.set("keeper.dead_after=3s").set("keeper.erasure_coding=false"), |lab| {
+        lab.run(&["mb", "kh://media"]);
+        fill(lab, "old");
+        lab.wait_healthy();
+        test(lab);
+    });
+}
+
+/// Saves enough objects for nearly every group to get one.
+fn fill(lab: &Lab, prefix: &str) {
+    let folder = lab.dir().join(prefix);
+    fs::create_dir(&folder).expect("a folder");
+    for n in 0..200 {
+        fs::write(folder.join(n.to_string()), random_bytes(n, 5000)).expect("a file");
+    }
+    lab.run(&["cp", "-r", &folder.to_string_lossy(), &format!("kh://media/{prefix}/")]);
+}
+
+fn change(lab: &Lab, verb: &str, arguments: &[&str]) {
+    lab.run(&[&["cluster", verb, &lab.dir().to_string_lossy()], arguments].concat());
+}
+
+fn warns(status: &Value, kind: &str) -> bool {
+    let mut warnings = status["warnings"].as_array().into_iter().flatten();
+    warnings.any(|it| it["kind"] == kind && it["node"] == SICK)
+}
+
+fn chunks_on(status: &Value, name: &str) -> Option<u64> {
+    status["nodes"].as_array()?.iter().find(|node| node["name"] == name)?["chunks"].as_u64()
+}
+
+fn leader(lab: &Lab) -> String {
+    let leads = |name: &String| lab.metric(name, "keelhaul_keeper_leading") == 1.0;
+    let mut found = None;
+    wait_until("a keeper leads", || {
+        found = lab.names("keeper").into_iter().find(leads);
+        found.is_some()
+    });
+    found.expect("a leader")
+}
+
+/// Cuts the sick node's power when it is dropped. Nothing else ends a process that waits for its disk.
+struct PowerCut<'a>(&'a Lab);
+
+impl Drop for PowerCut<'_> {
+    fn drop(&mut self) {
+        self.0.cut_power(&[SICK], Loss::All);
+    }
+}
+
+#[test]
+fn p1_c_a_node_whose_disk_hangs_is_named_and_replaced() {
+    with_storage(5, |lab| {
+        let _ending = PowerCut(lab);
+        lab.disk(SICK).set_delay(Duration::from_secs(3600));
+        fill(lab, "new");
+        lab.wait_status("it is replaced", |status| {
+            has_problem(status, "storage-0: its disk is failing") && is_whole(status)
+        });
+    });
+}
+
+#[test]
+fn p1_c_a_failing_disk_is_replaced_in_groups_that_are_moving() {
+    with_storage(4, |lab| {
+        lab.disk(SICK).fail_syncs(true);
+        change(lab, "add", &["storage", "--count=2", "--no-wait"]);
+        fill(lab, "new");
+        lab.wait_status("it is replaced", |it| warns(it, "disk_kept_failing") && is_whole(it));
+    });
+}
+
+#[test]
+fn p1_c_a_disk_that_has_recovered_gets_only_the_groups_that_no_other_can_take() {
+    with_storage(4, |lab| {
+        lab.disk(SICK).fail_syncs(true);
+        fill(lab, "new");
+        lab.wait_status("it is given up on", |status| warns(status, "disk_kept_failing"));
+        lab.disk(SICK).fail_syncs(false);
+        let is_empty = |it: &Value| it["healthy"] == true && chunks_on(it, SICK) == Some(0);
+        lab.wait_status("it is empty", is_empty);
+
+        lab.restart(&leader(lab));
+        let leader = leader(lab);
+        let rounds = || lab.metric(&leader, r#"keelhaul_keeper_passes_total{task="place"}"#);
+        wait_until("the new leader has gone round", || rounds() >= 3.0);
+        let status = lab.admin_status();
+        assert!(warns(&status, "disk_kept_failing"), "the new leader has forgotten: {status:#}");
+
+        lab.kill("storage-1");
+        lab.wait_status("it makes up the third copies", is_whole);
+    });
+}
+
+#[test]
+fn p1_c_a_dead_nodes_groups_do_not_stay_with_a_node_that_has_no_room_for_them() {
+    with_storage(4, |lab| {
+        // It seems to have room, and copies nothing, until it has been given the groups.
+        lab.restart(SICK);
+        lab.wait_healthy();
+        lab.network().cut(&[SICK], &["storage-1", "storage-2"]);
+        lab.kill("storage-3");
+        lab.wait_status("groups move", |status| status["moving_groups"].as_u64() > Some(0));
+        lab.disk(SICK).set_full(true);
+        lab.network().heal();
+        lab.wait_status("it is full", |status| has_problem(status, "storage-0: its disk is full"));
+        change(lab, "add", &["storage", "--count=2", "--no-wait"]);
+        lab.wait_status("the new nodes have taken over", |it| it["under_replicated_chunks"] == 0);
+    });
+}
+
+#[test]
+fn p1_c_a_dead_nodes_groups_do_not_stay_with_a_node_that_cannot_copy_them() {
+    with_storage(5, |lab| {
+        lab.network().cut(&[SICK], &["storage-1", "storage-2", "storage-3", "storage-4"]);
+        lab.kill("storage-4");
+        lab.wait_status("it is named", |status| warns(status, "cannot_copy"));
+        lab.wait_status("it is replaced", is_whole);
+    });
+}
+
+#[test]
+fn p1_c_a_keeper_that_reaches_no_storage_node_gives_up_the_lead() {
+    with_storage(3, |lab| {
+        lab.network().partition(&[&leader(lab)], &["storage-0", "storage-1", "storage-2"]);
+        lab.kill(SICK);
+        fill(lab, "new");
+        lab.start_node(SICK);
+        wait_until("it is repaired", || lab.metric(SICK, "keelhaul_storage_chunks") >= 400.0);
+    });
+}
+
+#[test]
+fn p1_h_it_is_not_healthy_while_a_gateway_cannot_reach_a_shard_or_a_storage_node() {
+    let builder = Cluster::builder().gateways(2).catalog_shards(2).storage(3);
+    Lab::run(builder, |lab| {
+        let shard = ["catalog-1-0", "catalog-1-1", "catalog-1-2"];
+        for (nodes, name) in [(&shard[..], "shard 1"), (&[SICK], SICK)] {
+            lab.wait_healthy();
+            lab.network().partition(&["gateway-1"], nodes);
+            let problem = format!("gateway-1: it cannot reach {name}");
+            lab.wait_status("the gateway is named", |status| has_problem(status, &problem));
+            lab.network().heal();
+        }
+        lab.wait_healthy();
+    });
+}
+
+#[test]
+fn p1_h_nothing_moves_to_a_shard_or_a_storage_node_that_the_gateways_cannot_reach() {
+    let builder = Cluster::builder().gateways(1).catalog_shards(2).storage(4);
+    Lab::run(builder, |lab| {
+        // The lab can cut off only the nodes that it began with, so these are emptied and taken back.
+        let file = lab.dir().join("topology.toml");
+        let whole = fs::read(&file).expect("the topology");
+        lab.run(&["mb", "kh://media"]);
+        ["shard-1", SICK].iter().for_each(|part| change(lab, "drain", &[part]));
+        fill(lab, "old");
+        let new = ["catalog-1-0", "catalog-1-1", "catalog-1-2", SICK];
+        lab.network().partition(&["gateway-0"], &new);
+        fs::write(&file, whole).expect("the topology");
+        let dir = lab.dir().to_string_lossy();
+        lab.run(&["generate", &file.to_string_lossy(), &dir]);
+        // A link that was open takes a moment to be found dead.
+        lab.restart("gateway-0");
+        lab.run(&["admin", "apply", &dir, "--no-wait"]);
+
+        let leader = leader(lab);
+        for task in ["place", "reshard"] {
+            let metric = format!(r#"keelhaul_keeper_passes_total{{task="{task}"}}"#);
+            let first = lab.metric(&leader, &metric);
+            wait_until("the keeper has gone round", || lab.metric(&leader, &metric) > first + 3.0);
+        }
+        let status = lab.admin_status();
+        assert!(status["changes"].to_string().contains("shard 1 has no keys yet"), "{status:#}");
+        assert_eq!(chunks_on(&status, SICK), Some(0), "{status:#}");
+        lab.network().heal();
+        change(lab, "apply", &[]);
+    });
+}
