@@ -316,6 +316,7 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [A new leader gave groups to a disk that kept failing](bug-new-leader-forgets-a-broken-disk.md)
 - [The cluster was healthy while no gateway could read anything](bug-healthy-while-gateways-cannot-read.md)
 - [A large cluster would have been unhealthy whenever groups moved](bug-large-cluster-is-unhealthy-while-groups-move.md)
+- [The audit began again with each leader](bug-audit-begins-again-with-each-leader.md)
 
 ### In gateways and the S3 front
 

@@ -86,7 +86,7 @@ lost part looked collected. The test of lost parts caught it.
 
 ## Not done
 
-A new leader begins the pass again, taking the key ranges in a new random order. If leaders change
+([Since changed](bug-audit-begins-again-with-each-leader.md).) A new leader began the pass again, taking the key ranges in a new random order. If leaders change
 more often than a slow pass takes, some ranges wait for long, and the report does not say how long.
 A chunk of an upload that has no checkpoint yet is in no record, so if it is lost and the upload
 commits after the fast pass, only the next slow pass finds it. A report asks each keeper whether it

@@ -8,8 +8,10 @@ disk that it no longer had.
 
 **Fix.** The map records each node's `disk_id`. A new address is only noted, as `next_site`, and
 takes effect once that disk answers there and no other process answers at the old one. If another
-disk answers, `apply` fails and says what to do. After a real move it waits for the audit, and fails
-if chunks have gone missing, as they would from a stale copy of the disk.
+disk answers, `apply` fails and says what to do. Every `apply` also waits for the audit, and fails
+while any chunk is missing, as after a start on a stale copy or an empty folder. The first fix did
+that only when it saw an address change, so a second `apply` succeeded;
+`p1_b_apply_fails_however_often_it_is_run_while_nodes_lack_their_disks` guards that.
 
 **Test.** `p1_b_a_storage_node_gets_another_address_only_with_its_disk` printed ``called
 `Result::unwrap_err()` on an `Ok` value``, since the command succeeded. The script now exits with 0.
@@ -17,4 +19,4 @@ if chunks have gone missing, as they would from a stale copy of the disk.
 **Attempt to break it.** Not yet made.
 
 **Cost.** A node that gets both a new address and an empty disk needs a new name, or `--give-up`.
-The cluster map has two new fields.
+`apply` takes one urgent audit longer. The cluster map has two new fields.

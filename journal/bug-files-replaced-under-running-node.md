@@ -7,12 +7,14 @@ ran. The cluster stayed healthy, and a restart lost 20 of 30 objects.
 files that had gone.
 
 **Fix.** It remembers each file's inode, and stops if one differs. It also stops if the superblock
-has been written by anybody else, which shows a copy that was made in place, as by `cp`.
+has been written by anybody else, or if one of the latest entries that it has committed is no longer
+there. Those show a copy that was made in place, as by `cp`. If that is done to just one older file,
+it is damage like any other, which a read or the scrubber finds.
 
 **Test.** `p1_h_a_storage_node_stops_when_its_files_are_replaced_while_it_runs` printed `gave up
 waiting until the node has stopped`. The script now exits with 0.
 
 **Attempt to break it.** Not yet made.
 
-**Cost.** One `stat` for each file at the start, and one each second. Touching a running node's
-superblock stops the node.
+**Cost.** One `stat` for each file at the start, and each second one more and up to 16 small reads.
+Touching a running node's superblock stops the node.

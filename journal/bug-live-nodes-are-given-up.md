@@ -23,7 +23,9 @@ and the next audit reports it.
 ``called `Result::unwrap_err()` on an `Ok` value``, since the command succeeded.
 `p1_c_dead_nodes_that_hold_nothing_which_is_needed_are_removed_with_no_flag` guards the other side.
 Two older tests and two scenarios of the audit lose objects on purpose, and now pass `--give-up`.
-The script now exits with 0.
+One of them allowed fewer than 50 objects to be lost with three nodes, and met 56 on a busy machine,
+where gateways favour the quicker nodes. It now requires exactly those that the other nodes did not
+have. The script now exits with 0.
 
 **Attempt to break it.** Not yet made.
 

@@ -8,8 +8,9 @@ silence gave them up](bug-live-nodes-are-given-up.md).
 
 **Fix.** Silence no longer gives a node up. And a storage node or a catalog member now leaves the
 mark `needed` in its folder when it starts. `machine up` and `cluster up` start every folder that
-has the mark, listed or not, except for a member that the bundle knows to be on another machine.
-`machine down --removed`, or a `cluster apply` that succeeds, takes the mark away.
+has the mark, listed or not, except for one whose data folder is empty, and a member that the bundle
+knows to be on another machine. `machine down --removed`, or a `cluster apply` that succeeds, takes
+the mark away.
 
 **Test.** The same test as for the other bug, which also restarts the cluster in the middle of the
 change and after it. The script now exits with 0.

@@ -7,23 +7,39 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use keelhaul_client::Client;
 use keelhaul_keeper::Roster;
-use keelhaul_keeper::status::{NodeReport, Report};
+use keelhaul_keeper::status::Report;
 use keelhaul_node::{Role, files};
 
 use crate::deploy::{self, Node, Topology};
 use crate::timers::REFRESH;
 
+/// Which missing objects a change may end with.
+#[derive(Clone, Copy)]
+pub enum Losses<'a> {
+    /// None. An earlier attempt at the same change may be what lost them.
+    None,
+    /// Those that were known before, since it only adds nodes.
+    Known,
+    /// Any, since the operator has given up the storage nodes with these names.
+    GivenUp(&'a [String]),
+}
+
+impl<'a> Losses<'a> {
+    /// What `--give-up` with these `names` allows.
+    pub fn giving_up(names: &'a [String]) -> Self {
+        if names.is_empty() { Self::None } else { Self::GivenUp(names) }
+    }
+}
+
 /// A roster that the cluster has taken up, and may still be carrying out.
 pub struct Applied {
     revision: u64,
-    /// If storage nodes change their addresses, so many chunks were lost before.
-    /// Their disks may have been copied, and only an audit shows that the copies are whole.
-    lost_before_move: Option<u64>,
+    /// So many chunks may be lost or unreachable at the end.
+    may_miss: u64,
 }
 
-/// Gives the cluster the roster that was generated into `dir`. What only the storage nodes in
-/// `give_up` hold may be lost.
-pub async fn apply(client: &Client, dir: &Path, give_up: &[String]) -> anyhow::Result<Applied> {
+/// Gives the cluster the roster that was generated into `dir`.
+pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::Result<Applied> {
     let roster = deploy::roster(dir)?.context("there is no roster: run `keelhaul generate`")?;
     let cluster_id = files::read(&dir.join("cluster-id"))?;
     let before = report(client).await?;
@@ -31,18 +47,27 @@ pub async fn apply(client: &Client, dir: &Path, give_up: &[String]) -> anyhow::R
         confirm(&narrowing)?;
     }
     let mut json = serde_json::to_value(&roster)?;
-    if !give_up.is_empty() {
-        json[Roster::GIVE_UP] = give_up.into();
-    }
-    client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&json)?).await?;
-    let moves = |node: &NodeReport| {
-        roster.storage.get(&node.name).is_some_and(|listed| listed.address != node.address)
+    let may_miss = match losses {
+        Losses::None => 0,
+        Losses::Known => missing(&before),
+        Losses::GivenUp(names) => {
+            for name in names {
+                let is_listed = before.nodes.iter().any(|node| node.name == *name);
+                ensure!(
+                    is_listed || deploy::node_dir(dir, name).exists(),
+                    "there is no node {name:?}"
+                );
+            }
+            json[Roster::GIVE_UP] = names.into();
+            u64::MAX
+        }
     };
-    let is_move = give_up.is_empty() && before.nodes.iter().any(moves);
-    Ok(Applied {
-        revision: roster.revision,
-        lost_before_move: is_move.then_some(before.lost_chunks),
-    })
+    client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&json)?).await?;
+    Ok(Applied { revision: roster.revision, may_miss })
+}
+
+fn missing(report: &Report) -> u64 {
+    report.lost_chunks + report.unreachable_chunks
 }
 
 /// Gives a warning, and at a terminal asks whether to go on. A script goes on.
@@ -66,9 +91,11 @@ async fn report(client: &Client) -> anyhow::Result<Report> {
 
 /// Waits until all the moves that a roster calls for have ended, and every shard serves its keys
 /// at the addresses that it gives. Only then may an operator wipe what the roster has left out.
-/// It fails if the change could end only by losing objects.
-pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<()> {
-    let Applied { revision, lost_before_move } = applied;
+///
+/// A node may have answered with an empty disk or an old copy, so it also waits for the audit. It
+/// fails if objects are then missing that may not be, and otherwise says whether none is.
+pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<bool> {
+    let Applied { revision, may_miss } = applied;
     let remaining = |report: &Report| {
         if report.roster_revision < revision {
             return vec!["no keeper that answers has the roster".to_owned()];
@@ -77,19 +104,21 @@ pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<
         }
         let idle = report.shards.iter().filter(|shard| !shard.serves);
         let idle = idle.map(|it| format!("shard {} does not serve its keys", it.shard));
-        let audit = lost_before_move.filter(|_| report.audit_is_due);
-        let audit = audit.map(|_| "the disks that have moved are being audited".to_owned());
+        let audit = report.audit_is_due.then(|| "the disks are being audited".to_owned());
         report.changes.iter().cloned().chain(idle).chain(audit).collect()
     };
     let report = await_nothing(client, remaining).await?;
     ensure!(report.obstacles.is_empty(), "keep every disk: {}", report.obstacles.join("; "));
+    let objects = report.lost_objects.iter().chain(&report.unreachable_objects).take(5);
     ensure!(
-        lost_before_move
-            .is_none_or(|before| report.lost_chunks + report.unreachable_chunks <= before),
-        "keep every disk: chunks cannot be found since the nodes moved, and `admin status` names \
-         their objects; put the disks that the nodes had before back under their names"
+        missing(&report) <= may_miss,
+        "keep every disk: {} chunks cannot be found, of {} and any others that `admin status` \
+         lists. Put the disks that storage nodes had before back under their names, or delete those \
+         objects, or name the nodes whose disks are gone with --give-up",
+        missing(&report),
+        Vec::from_iter(objects.map(|it| format!("{}/{}", it.bucket, it.name))).join(", ")
     );
-    Ok(())
+    Ok(missing(&report) == 0)
 }
 
 /// Waits until any one of the topology's failure domains may be stopped. The cluster keeps copies

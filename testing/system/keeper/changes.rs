@@ -65,8 +65,14 @@ fn p1_b_silent_nodes_with_the_only_copies_are_not_given_up_and_start_again_with_
     let said = change(&cluster, "apply", &[]).unwrap_err();
     assert!(OLD.iter().all(|node| said.contains(node)) && said.contains("kept/"), "{said}");
 
-    // The power comes back. The topology no longer lists the old nodes.
+    // The power comes back. The topology no longer lists the old nodes, and at first their disks are
+    // not mounted.
+    let disks = OLD.map(|node| cluster.dir().join("nodes").join(node).join("data"));
     cluster.kill_all();
+    disks.iter().for_each(|it| fs::rename(it, it.with_extension("aside")).unwrap());
+    change(&cluster, "up", &["--detach"]).unwrap();
+    assert!(!change(&cluster, "status", &[]).unwrap().contains("still runs"));
+    disks.iter().for_each(|it| fs::rename(it.with_extension("aside"), it).unwrap());
     change(&cluster, "up", &["--detach"]).unwrap();
     cluster.wait_status("they are back", |status| status["unreachable_chunks"] == 0);
     change(&cluster, "apply", &[]).unwrap();
@@ -115,4 +121,18 @@ fn p1_b_a_storage_node_gets_another_address_only_with_its_disk() {
     }
     change(&cluster, "apply", &[]).unwrap();
     cluster.verify();
+}
+
+#[test]
+fn p1_b_apply_fails_however_often_it_is_run_while_nodes_lack_their_disks() {
+    let cluster = filled_cluster();
+    OLD.iter().for_each(|node| cluster.wipe(node));
+    cluster.start_all();
+    for _ in 0..2 {
+        let said = change(&cluster, "apply", &[]).unwrap_err();
+        assert!(said.contains("keep every disk") && said.contains("kept/"), "{said}");
+    }
+    assert!(change(&cluster, "apply", &["--give-up=typo"]).unwrap_err().contains("no node"));
+    change(&cluster, "add", &["storage"]).unwrap();
+    change(&cluster, "apply", &["--give-up", &OLD.join(",")]).unwrap();
 }

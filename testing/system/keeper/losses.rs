@@ -368,13 +368,14 @@ fn p1_c_several_dead_nodes_can_be_removed_and_what_only_they_had_is_named() {
     cluster.fill("objects", 200);
     cluster.wait_healthy();
     (0..3).for_each(|n| cluster.kill(&format!("storage-{n}")));
+    // Each object is one chunk. How many the others have depends on which nodes were quick to write to.
+    let left = cluster.admin_status()["chunks"].as_u64().unwrap() as usize;
     begin_to_remove(&cluster, 3);
     let status = cluster.wait_status("they have gone, and the rest is audited", |status| {
         is_settled(status) && status["unreachable_chunks"] == 0 && !has_problem(status, "the audit")
     });
-    // One group in twenty had all three, if they are spread evenly.
     let lost = names_in(&status["lost_objects"]);
-    assert!(lost.len() < 50, "{status:#}");
+    assert_eq!(lost.len(), 200 - left, "{status:#}");
     lost.iter().for_each(|name| cluster.forget(name));
     cluster.wait_healthy();
     cluster.verify();

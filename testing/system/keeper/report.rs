@@ -149,3 +149,33 @@ fn a_node_that_asks_for_another_neither_hides_its_death_nor_takes_it_along() {
         wait_until("it is back", || cluster.keeper_metric("storage_nodes_down") == 0.0);
     }
 }
+
+#[test]
+fn p1_h_a_new_leader_takes_up_the_audit_where_the_last_one_left_it() {
+    const OBJECTS: usize = 3000;
+    let builder = Cluster::builder().storage(3).catalog_shards(1).set("keeper.audit_rate=100");
+    let cluster = Harness::start(builder);
+    let put = async |n: usize| {
+        let name = n.to_string();
+        cluster.client.put(BUCKET, &name, random_bytes(0, 0), Default::default()).await.unwrap();
+    };
+    cluster.runtime.block_on(futures::stream::iter(0..OBJECTS).for_each_concurrent(64, put));
+    cluster.wait_healthy();
+    let keepers = cluster.names("keeper");
+    let restart = || {
+        keepers.iter().for_each(|keeper| cluster.kill(keeper));
+        cluster.start_node(&keepers[0]);
+    };
+    let metric = |name| cluster.metric(&keepers[0], &format!("keelhaul_keeper_{name}_total"));
+    // Each leader gets through only two thirds of the catalog.
+    for _ in 0..4 {
+        restart();
+        wait_until("its time is up", || {
+            metric("audits") + (metric("audited_chunks") / 2000.0) >= 1.0
+        });
+        if metric("audits") > 0.0 {
+            return;
+        }
+    }
+    panic!("no pass has ended");
+}

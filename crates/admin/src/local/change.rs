@@ -14,7 +14,7 @@ use keelhaul_node::{Role, Shutdown, files};
 use rustix::process::Signal;
 
 use super::{Cluster, TOPOLOGY, Unit, lock, plan, ports, stop};
-use crate::change;
+use crate::change::{self, Losses};
 use crate::deploy::{self, Node, Shards, Topology};
 
 /// What can be added.
@@ -87,7 +87,8 @@ impl Cluster {
             nodes.for_each(|node| node.drain = true);
             Ok(())
         })?;
-        let applied = self.apply(true, give_up.then(|| name.to_owned()).as_slice()).await;
+        let given_up = give_up.then(|| name.to_owned());
+        let applied = self.apply(true, Losses::giving_up(given_up.as_slice())).await;
         let kind = |error: &anyhow::Error| error.downcast_ref().map(keelhaul_client::Error::kind);
         if applied.as_ref().is_err_and(|error| kind(error) == Some(ErrorKind::Invalid)) {
             // Left in the topology, it would have every later change refused too.
@@ -123,7 +124,7 @@ impl Cluster {
                 );
             }
         }
-        self.apply(true, &[]).await
+        self.apply(true, if give_up { Losses::GivenUp(&[]) } else { Losses::None }).await
     }
 
     /// Gives a catalog member a new address and an empty disk, as a new machine would have.
@@ -149,16 +150,18 @@ impl Cluster {
     }
 
     /// Starts the nodes that have never run, and has the cluster take up the topology's roster.
-    pub async fn apply(&mut self, wait: bool, give_up: &[String]) -> anyhow::Result<()> {
+    pub async fn apply(&mut self, wait: bool, losses: Losses<'_>) -> anyhow::Result<()> {
         self.edit(|_, _| Ok(()))?;
         let new: Vec<_> = self.units.iter().filter(|unit| !unit.has_run()).collect();
         new.iter().try_for_each(|unit| self.spawn(unit).map(drop))?;
         self.await_ready(new, &Shutdown::new())?;
         let client = self.client()?;
-        let applied = change::apply(&client, &self.dir, give_up).await?;
+        let applied = change::apply(&client, &self.dir, losses).await?;
         if wait {
-            change::await_settled(&client, applied).await?;
-            self.release_removed()?;
+            let is_whole = change::await_settled(&client, applied).await?;
+            if is_whole || matches!(losses, Losses::GivenUp(_)) {
+                self.release_removed()?;
+            }
         }
         Ok(())
     }

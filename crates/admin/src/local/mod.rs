@@ -242,7 +242,9 @@ impl Cluster {
         // A member that has moved to another machine must not run here too.
         let elsewhere = fs::read_to_string(self.dir.join(deploy::ELSEWHERE)).unwrap_or_default();
         for unit in self.draining().filter(|unit| elsewhere.lines().all(|name| name != unit.name)) {
-            if self.spawn(&unit)? {
+            if !unit.has_data() {
+                eprintln!("{} has been removed, and is not started: its disk is empty", unit.name);
+            } else if self.spawn(&unit)? {
                 eprintln!("{} has been removed, and is started in case it still drains", unit.name);
             }
         }

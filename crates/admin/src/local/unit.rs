@@ -117,6 +117,10 @@ impl Unit {
         let folder = deploy::node_dir(dir, name);
         let role = fs::read_to_string(folder.join(NEEDED)).ok()?;
         let role = [Role::Storage, Role::Catalog].into_iter().find(|it| it.as_str() == role)?;
+        let config: toml::Table =
+            keelhaul_node::config::load(&deploy::config_path(dir, name), &[]).ok()?;
+        let data_dir =
+            folder.join(config.get("data_dir").and_then(|it| it.as_str()).unwrap_or("data"));
         Some(Self {
             name: name.to_owned(),
             role,
@@ -130,9 +134,15 @@ impl Unit {
             log_start: AtomicU64::new(0),
             address: String::new(),
             metrics: String::new(),
-            data_dir: PathBuf::new(),
+            data_dir,
             folder,
         })
+    }
+
+    /// A disk that has been taken away, or is not mounted, leaves an empty folder or none.
+    pub(super) fn has_data(&self) -> bool {
+        let mut entries = fs::read_dir(&self.data_dir).into_iter().flatten().flatten();
+        entries.any(|entry| entry.file_name() != "lost+found")
     }
 
     /// Records that it need never be started again.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use keelhaul_model::chunk::{Layout, Owner, UploadId};
-use keelhaul_model::cluster::DateSpan;
+use keelhaul_model::cluster::{DateSpan, KeySpan};
 use keelhaul_model::{Stamp, Version};
 
 use super::router::{Bounds, Router, Scan};
@@ -28,6 +28,18 @@ const PAGE_ROWS: usize = 1024;
 pub struct Cursor {
     from: Vec<u8>,
     until: Option<Vec<u8>>,
+}
+
+impl From<KeySpan> for Cursor {
+    fn from(KeySpan { from, until }: KeySpan) -> Self {
+        Self { from, until }
+    }
+}
+
+impl From<Cursor> for KeySpan {
+    fn from(Cursor { from, until }: Cursor) -> Self {
+        Self { from, until }
+    }
 }
 
 /// Part of a scan. It may be empty without being the last.

@@ -8,6 +8,7 @@ use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_s3::AccessKey;
 
 use crate::runtime;
+use keelhaul_admin::change::Losses;
 use keelhaul_admin::deploy::{self, Setting};
 use keelhaul_admin::local::{Cluster, Part, Shape, Status, Unit};
 
@@ -116,7 +117,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Down { dir, force } => Cluster::open(&dir)?.down(force),
         Command::Add { dir, part, count, no_wait } => change(&dir, async |cluster| {
             cluster.add(part, count)?.iter().for_each(|name| println!("{name}"));
-            cluster.apply(!no_wait, &[]).await
+            cluster.apply(!no_wait, Losses::Known).await
         }),
         Command::Drain { dir, name, give_up } => {
             change(&dir, async |cluster| cluster.drain(&name, give_up).await)
@@ -126,10 +127,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Replace { dir, name } => change(&dir, async |cluster| {
             cluster.replace(&name)?;
-            cluster.apply(false, &[]).await
+            cluster.apply(false, Losses::None).await
         }),
         Command::Apply { dir, give_up } => {
-            change(&dir, async |cluster| cluster.apply(true, &give_up).await)
+            change(&dir, async |cluster| cluster.apply(true, Losses::giving_up(&give_up)).await)
         }
         Command::Restart { dir, from } => {
             change(&dir, async |cluster| cluster.restart(from.as_deref()).await)

@@ -66,7 +66,10 @@ impl Placement {
         for node in &mut map.storage_nodes {
             node.silent_since_drain &= !draining_alive.contains(&node.id);
             node.given_up &= node.silent_since_drain;
-            node.disk_id = seen.survey.status(node.id).map_or(node.disk_id, |it| it.disk_id);
+            // Once its disk is awaited elsewhere, what answers at the old address may be an empty one.
+            if let Some(status) = seen.survey.status(node.id).filter(|_| node.next_site.is_none()) {
+                node.disk_id = status.disk_id;
+            }
             // A new leader has heard little silence yet. That is no reason to say a node is up.
             let silence = seen.silences.get(&node.id);
             // A round adds two `ROUND`s of silence at most, so one late answer changes nothing.

@@ -57,17 +57,8 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     problems.extend(shard_problems(&shards, &members));
     let warnings = warnings::all(&survey, &members, &keeper.config);
     let gateways = map.gateways.iter().zip(reaches);
-    let mut nodes =
-        Vec::from_iter(gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards)));
-    nodes.extend(keepers);
-    nodes.extend(members.into_iter().map(member_report));
-    nodes.extend(map.storage_nodes.iter().map(|node| storage_report(node, &survey)));
-    problems
-        .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
-
-    if !nodes.iter().any(|node| node.leads) {
-        problems.push("no keeper leads, so nothing is repaired or audited".to_owned());
-    }
+    let gateways = gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards));
+    let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
     problems.extend(audit_problems(&survey));
     let group_surveys = survey.group_surveys();
     let short = check_chunks(keeper, &map, &group_surveys, &mut problems).await;
@@ -103,6 +94,23 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         shards,
         nodes,
     }
+}
+
+/// Adds the members and the storage nodes to `nodes`, and to `problems` what is wrong with any node.
+fn check_nodes(
+    mut nodes: Vec<NodeReport>,
+    members: Vec<(ShardId, MemberStatus)>,
+    survey: &Survey,
+    problems: &mut Vec<String>,
+) -> Vec<NodeReport> {
+    nodes.extend(members.into_iter().map(member_report));
+    nodes.extend(survey.map.storage_nodes.iter().map(|node| storage_report(node, survey)));
+    problems
+        .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
+    if !nodes.iter().any(|node| node.leads) {
+        problems.push("no keeper leads, so nothing is repaired or audited".to_owned());
+    }
+    nodes
 }
 
 /// Adds to `problems` what is wrong with the copies and pieces. Gives how many chunks are short of any.

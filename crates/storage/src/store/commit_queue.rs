@@ -167,6 +167,7 @@ impl Committer {
                     index.remove(*column, sealed.key);
                     index.insert(*column, *sealed);
                 }
+                records.last().inspect(|last| self.core.witnesses.lock().note(last.sealed));
                 self.core.metrics.sealed_chunks.inc_by(records.len() as u64);
             }
             Err(error) => self.core.note_failure(error),

@@ -44,6 +44,7 @@ mod small_traffic;
 mod sorted_index;
 mod space;
 mod superblock;
+mod tampering;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -171,6 +172,7 @@ struct Core {
     damage_found: Notify,
     /// The damaged records that have been replaced, and whose entries could not yet be killed.
     superseded: Mutex<BTreeMap<(ColumnId, ChunkKey), Sealed>>,
+    witnesses: Mutex<tampering::Witnesses>,
     heap: Heap,
     open: OpenChunks,
     epochs: Arc<Epochs>,
@@ -212,6 +214,7 @@ impl Store {
             index: RwLock::default(),
             damage_found: Notify::new(),
             superseded: Mutex::default(),
+            witnesses: Mutex::default(),
             heap: Heap::default(),
             open: OpenChunks::default(),
             upkeep: Mutex::new(true),
@@ -252,14 +255,6 @@ impl Store {
 
     pub(crate) fn upkeep(&self) -> Upkeep<'_> {
         Upkeep(self)
-    }
-
-    /// Whether any of its files has been removed from under it, or replaced.
-    pub(crate) async fn has_lost_files(&self) -> Result<bool, Error> {
-        self.blocking(|core| {
-            Ok(core.files.is_any_gone()? || core.is_superblock_replaced(&core.alone()?)?)
-        })
-        .await
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -226,8 +226,8 @@ impl Reclaimer<'_> {
         segments.truncate(MAX_VICTIMS);
         let chunks = self.chunks_in(&segments.iter().map(|(id, _)| *id).collect());
         for (id, usage) in segments {
-            self.punch_around(id, &chunks)?;
             self.0.index.write().segments.entry(id).or_default().punched_at = Some(usage.live);
+            self.punch_around(id, &chunks)?;
         }
         Ok(())
     }

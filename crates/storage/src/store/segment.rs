@@ -170,6 +170,14 @@ pub(super) fn is_listed(file: &dyn File, disk_id: u64, sealed: &Sealed) -> io::R
     Ok(entry.is_some_and(|entry| entry.sealed == *sealed) && !is_dead(&bytes))
 }
 
+/// Whether the file is as it was before this entry was written. Mere damage does not look so.
+pub(super) fn is_unwritten(file: &dyn File, entry: u32) -> io::Result<bool> {
+    match file.read_vec(entry_offset(entry), ENTRY_BYTES, Reach::Device) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(true),
+        read => Ok(read?.iter().all(|&byte| byte == 0)),
+    }
+}
+
 /// What a segment's table says.
 #[derive(Default)]
 pub(super) struct Table {

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use self::pass::Pass;
@@ -32,6 +33,9 @@ use crate::{Error, Keeper, roster};
 /// lost every pass is urgent, so the rest is also no shorter than the pass, which halves the load on
 /// the catalog.
 const REST_ROUNDS: u32 = 5;
+
+/// Every node holds the cluster map, so the place in it is bounded. It has two keys for each range.
+const MAX_PLACE_BYTES: usize = 64 << 10;
 
 pub(super) struct Audit {
     observations: Observations,
@@ -54,14 +58,19 @@ impl Job for Audit {
         }
         pause_point("AuditBegun").await;
 
-        let (started, pass) = (Instant::now(), Pass::new(keeper, !events.is_empty()));
+        let (started, incarnations) = (Instant::now(), incarnations(&map, &seen.survey));
+        let pass = Pass::new(keeper, !events.is_empty(), incarnations.clone());
         tokio::select! {
             () = pass.run() => {}
             () = self.supervise(keeper, &pass) => return Ok(Duration::ZERO),
         }
-        let incarnations = incarnations(&map, &seen.survey);
         let record = |next: &mut ClusterMap| {
             next.audited_incarnations.clone_from(&incarnations);
+            next.audit_place = None;
+            // The rest takes a pass that began under `map`.
+            if pass.is_resumed {
+                return;
+            }
             if next.unreachable_chunks == 0 {
                 roster::release_unneeded(next, &map);
             }
@@ -70,7 +79,9 @@ impl Job for Audit {
             }
         };
         persist(|| pass.findings.publish(keeper, record)).await;
-        persist(|| pass.usage.publish(keeper)).await;
+        if !pass.is_resumed {
+            persist(|| pass.usage.publish(keeper)).await;
+        }
         keeper.metrics.audits.inc();
         let rest = if pass.findings.is_empty() {
             REST_ROUNDS * ROUND
@@ -87,15 +98,30 @@ impl Audit {
         Self { observations, rest_until: Instant::now() }
     }
 
-    /// Publishes losses while `pass` is still finding them, since it may take hours. Returns when
+    /// Publishes losses while `pass` is still finding them, and its place, since it may take days.
+    /// Returns when
     /// an event calls for a new pass, unless this one was begun for an event too: nodes that kept
     /// restarting would otherwise keep the end of the catalog from ever being audited.
     async fn supervise(&mut self, keeper: &Keeper, pass: &Pass<'_>) {
+        let (started, mut saved) = (Instant::now(), Instant::now());
         loop {
             let (seen, map) = (self.observations.next().await, keeper.map());
             keeper.metrics.show_findings(&map);
             if let Err(error) = pass.findings.publish_so_far(keeper).await {
                 tracing::warn!(%error, "cannot record lost chunks yet");
+            }
+            // Each save changes the map, so they get rarer as this keeper shows that it lasts.
+            if saved.elapsed() >= (started.elapsed() / 8).max(REST_ROUNDS * ROUND)
+                && let Some(place) = pass.place().filter(|it| it.encoded_len() <= MAX_PLACE_BYTES)
+            {
+                let save = keeper.edit_map(|map| {
+                    map.audit_place = Some(place.clone());
+                    Ok(())
+                });
+                if let Err(error) = save.await {
+                    tracing::warn!(%error, "cannot record how far the audit has got");
+                }
+                saved = Instant::now();
             }
             if !pass.follows_event && !seen.survey.unaudited_events(&map).is_empty() {
                 return;

@@ -8,6 +8,8 @@ use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
 use keelhaul_catalog::{Cursor, Page};
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner};
+use keelhaul_model::cluster::{AuditPlace, KeySpan};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
@@ -42,6 +44,22 @@ enum Records {
     Objects,
 }
 
+/// What a scan hands on, in order.
+enum Scanned {
+    /// `None` is a record that names no chunk.
+    Record(Option<Reference>),
+    /// The scan with this number has handed on everything before the cursor, or all that it had.
+    Reached(usize, Option<Cursor>),
+}
+
+/// How far the checks have got.
+#[derive(Default)]
+struct Place {
+    kinds_done: u32,
+    /// What is left of each scan of the next kind, by its number, once those have begun.
+    scans: Option<BTreeMap<usize, Cursor>>,
+}
+
 /// A chunk that a record names, directly or through manifests.
 struct Reference {
     owner: Arc<Owner>,
@@ -56,16 +74,35 @@ pub(super) struct Pass<'a> {
     pub(super) follows_event: bool,
     /// The map listed lost or unreachable chunks when this pass began.
     follows_loss: bool,
+    /// A former leader did the first part.
+    pub(super) is_resumed: bool,
+    place: Mutex<Place>,
+    incarnations: BTreeMap<u32, u64>,
     pub(super) findings: Findings,
     pub(super) usage: Usage,
 }
 
 impl<'a> Pass<'a> {
-    pub(super) fn new(keeper: &'a Keeper, follows_event: bool) -> Self {
+    /// It takes up the pass that the map records, if that began with the same `incarnations`.
+    pub(super) fn new(
+        keeper: &'a Keeper,
+        follows_event: bool,
+        incarnations: BTreeMap<u32, u64>,
+    ) -> Self {
         let map = keeper.map();
         let follows_loss = map.lost_chunks + map.unreachable_chunks > 0;
+        // Known losses are replaced by what a pass finds, so that must be a whole one.
+        let saved =
+            map.audit_place.clone().filter(|it| it.incarnations == incarnations && !follows_loss);
+        let place = saved.map(|AuditPlace { kinds_done, remaining, .. }| Place {
+            kinds_done,
+            scans: Some(remaining.into_iter().map(Cursor::from).enumerate().collect()),
+        });
         Self {
             keeper,
+            is_resumed: place.is_some(),
+            place: Mutex::new(place.unwrap_or_default()),
+            incarnations,
             follows_event,
             follows_loss,
             findings: Findings::default(),
@@ -75,16 +112,30 @@ impl<'a> Pass<'a> {
 
     pub(super) async fn run(&self) {
         // In the order in which a chunk can move, so that one which moves meanwhile is still seen.
-        for records in [Records::Checkpoints, Records::Parts, Records::Objects] {
+        let kinds = [Records::Checkpoints, Records::Parts, Records::Objects];
+        let kinds_done = self.place.lock().kinds_done;
+        for (kinds_done, records) in (1..).zip(kinds).skip(kinds_done as usize) {
             self.audit(records).await;
+            *self.place.lock() = Place { kinds_done, scans: None };
         }
     }
 
+    /// Where another keeper could go on from, unless that would lose findings.
+    pub(super) fn place(&self) -> Option<AuditPlace> {
+        let place = self.place.lock();
+        let remaining = place.scans.as_ref()?.values().cloned().map(KeySpan::from).collect();
+        let (incarnations, kinds_done) = (self.incarnations.clone(), place.kinds_done);
+        self.findings.is_empty().then_some(AuditPlace { incarnations, kinds_done, remaining })
+    }
+
     async fn audit(&self, records: Records) {
-        let catalog = &self.keeper.catalog;
-        let mut ranges = persist(|| catalog.scanner().cursors()).await;
-        // So that leaders which do not last for a whole pass do not all audit the same ranges.
-        ranges.shuffle(&mut rand::rng());
+        if self.place.lock().scans.is_none() {
+            let mut ranges = persist(|| self.keeper.catalog.scanner().cursors()).await;
+            // So that passes which are cut short do not all audit the same ranges.
+            ranges.shuffle(&mut rand::rng());
+            self.place.lock().scans = Some(ranges.into_iter().enumerate().collect());
+        }
+        let ranges = self.place.lock().scans.clone().unwrap_or_default();
         let nodes = self.keeper.map().storage_nodes.len();
         let batch = (nodes * CHUNKS_PER_FIND).clamp(1, MAX_BATCH);
         // The catalog works on one batch while the storage nodes work on the last.
@@ -92,7 +143,24 @@ impl<'a> Pass<'a> {
         let scans = stream::iter(ranges).for_each_concurrent(PARALLEL_RANGES, move |range| {
             records.scan(self, range, sender.clone())
         });
-        tokio::join!(scans, references.chunks(batch).for_each(|batch| self.check(batch)));
+        tokio::join!(scans, references.chunks(batch).for_each(|batch| self.advance(batch)));
+    }
+
+    async fn advance(&self, batch: Vec<Scanned>) {
+        let (mut records, mut reached) = (Vec::with_capacity(batch.len()), Vec::new());
+        for scanned in batch {
+            match scanned {
+                Scanned::Record(record) => records.push(record),
+                Scanned::Reached(number, next) => reached.push((number, next)),
+            }
+        }
+        self.check(records).await;
+        let mut place = self.place.lock();
+        let scans = place.scans.get_or_insert_default();
+        for (number, next) in reached {
+            scans.remove(&number);
+            scans.extend(next.map(|next| (number, next)));
+        }
     }
 
     /// Checks these chunks, and all that the manifests among them list. `None` is a record that
@@ -200,24 +268,26 @@ impl Records {
     async fn scan(
         self,
         pass: &Pass<'_>,
-        range: Cursor,
-        mut sender: mpsc::Sender<Option<Reference>>,
+        (number, range): (usize, Cursor),
+        mut sender: mpsc::Sender<Scanned>,
     ) {
         let mut next = Some(range);
         while let Some(cursor) = next {
             let page = persist(|| self.page(pass, &cursor)).await;
             for (owner, layout) in page.items {
                 if layout.extents.is_empty() {
-                    let _ = sender.feed(None).await;
+                    let _ = sender.feed(Scanned::Record(None)).await;
                 }
                 let owner = Arc::new(owner);
                 for extent in layout.extents {
                     let root = ChunkKey::of(&extent.chunk.unwrap_or_default());
                     let reference = Reference { owner: owner.clone(), root, extent };
-                    let _ = sender.feed(Some(reference)).await; // The receiver outlasts us.
+                    let _ = sender.feed(Scanned::Record(Some(reference))).await;
                 }
             }
             next = page.next;
+            // The receiver outlasts us, so no sending fails.
+            let _ = sender.feed(Scanned::Reached(number, next.clone())).await;
         }
     }
 

@@ -289,3 +289,16 @@ async fn p1_c_a_disk_that_has_turned_read_only_can_be_listed_and_read() {
     assert_eq!(list(&store, ColumnId(0)).await.len(), 3);
     samples[0].read_all(&store).await.unwrap();
 }
+
+#[tokio::test]
+async fn p1_h_an_old_copy_that_is_written_over_a_segment_is_noticed_though_commits_follow() {
+    let (disk, store) = fresh();
+    let samples = stock(&store, KIB).await;
+    let file = disk.open(&disk.find(&samples[0].label.key.0).0, Mode::Existing).unwrap();
+    let old = file.read_vec(0, file.size().unwrap() as usize, Reach::Device).unwrap();
+    Sample::new(4, KIB).put(&store, Epoch(1)).await.unwrap();
+    assert!(!store.has_lost_files().await.unwrap());
+    file.write_slice(&old, 0).unwrap();
+    Sample::new(5, KIB).put(&store, Epoch(1)).await.unwrap();
+    assert!(store.has_lost_files().await.unwrap());
+}
