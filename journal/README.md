@@ -367,6 +367,10 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [In an `ExitStack`, a wrapped Python writer was saved although the job raised](bug-python-exit-stack-saves-a-partial-object.md)
 - [Ctrl-C during a wrapper's last flush saved a short object](bug-python-ctrl-c-in-a-wrappers-close-saves-a-short-object.md)
 - [Python's `get_file` kept the setuid bit of the file that it replaced](bug-python-get-file-keeps-the-setuid-bit.md)
+- [fsspec ignored conditions, keys, versions and modes](bug-fsspec-ignores-keywords.md)
+- [fsspec left files out of a transfer, and hid the errors of a mapping](bug-fsspec-leaves-files-out.md)
+- [One call of fsspec's `cat_ranges` gave bytes of two versions](bug-fsspec-cat-ranges-mixes-two-versions.md)
+- [`object_store` reported two writes that had taken effect as definite failures](bug-object-store-denies-a-write.md)
 
 ### In the tests
 

@@ -17,6 +17,14 @@ def fs(cluster):
     return fsspec.filesystem("kh")
 
 
+@pytest.fixture
+def unreachable(cluster):
+    """The config of a client that no gateway answers."""
+    config = cluster.folder / "unreachable.toml"
+    config.write_text(re.sub(r"127\.0\.0\.1:\d+", "127.0.0.1:1", cluster.config.read_text()))
+    return config
+
+
 class Fixtures(abstract.AbstractFixtures):
     @pytest.fixture
     def fs(self, fs):
@@ -187,22 +195,20 @@ def test_p4_g_a_version_has_its_own_size(fs, bucket):
         lambda fs, top: list(fs.walk(top)),
     ],
 )
-def test_p4_a_a_folder_that_cannot_be_listed_is_not_an_empty_one(cluster, fs, bucket, search):
+def test_p4_a_a_folder_that_cannot_be_listed_is_not_an_empty_one(unreachable, fs, bucket, search):
     fs.pipe({f"{bucket}/{folder}/a": b"" for folder in ["early", "late"]})
 
     class Unlucky(type(fs)):
         """No gateway can be reached while it lists one of the folders."""
 
         async def _ls(self, path, **options):
-            self.client = unreachable if path.endswith("late") else fs.client
+            self.client = cut_off if path.endswith("late") else fs.client
             try:
                 return await super()._ls(path, **options)
             finally:
                 self.client = fs.client
 
-    config = cluster.folder / "unreachable.toml"
-    config.write_text(re.sub(r"127\.0\.0\.1:\d+", "127.0.0.1:1", cluster.config.read_text()))
-    unreachable = keelhaul.AsyncClient(config, timeout=0.1)
+    cut_off = keelhaul.AsyncClient(unreachable, timeout=0.1)
     with pytest.raises(keelhaul.Unavailable):
         search(Unlucky(skip_instance_cache=True), bucket)
 
@@ -211,4 +217,94 @@ def test_p2_c_a_transaction_does_not_save_a_file_that_is_still_open(fs, bucket):
     with pytest.raises(ValueError, match="closed"), fs.transaction:
         file = fs.open(f"{bucket}/a", "w")
         file.write("held back by the wrapper")
+    assert fs.ls(bucket) == []
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda fs, a, b: fs.mv(a, b, if_absent=True),
+        lambda fs, a, b: fs.mv(a, b, idempotency_key="k"),
+        lambda fs, a, b: fs.cp(a, b, mode="create"),
+        lambda fs, a, b: fs.cp(a, b, version=999),
+        lambda fs, a, b: fs.pipe_file(b, b"more", mode="append"),
+        lambda fs, a, b: fs.rm(a, if_version=999),
+        lambda fs, a, b: fs.rm([a, b], idempotency_key="k"),
+        lambda fs, a, b: fs.rm_file(a, if_version=999),
+        lambda fs, a, b: fs.cat_file(a, if_version=999),
+        lambda fs, a, b: fs.open(a, if_version=999),
+        lambda fs, a, b: fs.mv([a, b], [f"{a}2"]),
+        lambda fs, a, b: fs.cp([a, b], f"{a}2/"),
+    ],
+)
+def test_what_is_asked_for_is_honoured_or_refused(fs, bucket, call):
+    before = {f"{bucket}/{folder}/1": folder.encode() for folder in "ab"}
+    fs.pipe(before)
+    with pytest.raises((OSError, ValueError)):
+        call(fs, *before)
+    assert fs.cat(fs.find(bucket)) == before
+
+
+def test_a_key_and_a_version_are_honoured(fs, bucket, tmp_path):
+    fs.pipe(path := f"{bucket}/a", b"first")
+    version = fs.info(path)["version"]
+    for is_repeat in [False, True]:
+        fs.rm(path, idempotency_key="k")
+        assert fs.exists(path) == is_repeat
+        fs.pipe(path, b"later")
+    fs.get_file(path, str(tmp_path / "a"), version=version)
+    assert (tmp_path / "a").read_bytes() == b"first"
+
+
+def test_no_file_is_left_out_of_a_transfer_in_silence(fs, bucket, tmp_path):
+    for folder in ["hd", "sd"]:
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "1").write_text(folder)
+        fs.pipe(f"{bucket}/{folder}/1", b"")
+    with pytest.raises(ValueError, match="both"):
+        fs.put([f"{tmp_path}/hd", f"{tmp_path}/sd"], f"{bucket}/up/", recursive=True)
+    with pytest.raises(ValueError, match="both"):
+        fs.get([f"{bucket}/hd", f"{bucket}/sd"], f"{tmp_path}/down/", recursive=True)
+    (tmp_path / "hd/link").symlink_to("../sd")
+    with pytest.raises(ValueError, match="link"):
+        fs.put(f"{tmp_path}/hd", f"{bucket}/up/", recursive=True)
+    assert not fs.exists(f"{bucket}/up") and not (tmp_path / "down").exists()
+
+
+def test_p4_e_all_the_ranges_of_one_call_are_of_one_version(client, fs, bucket):
+    class Overtaken(type(fs)):
+        async def _cat_file(self, path, **options):
+            found = await super()._cat_file(path, **options)
+            client.put(bucket, "a", b"new")
+            return found
+
+    fs.pipe(f"{bucket}/a", b"old")
+    paths = [f"{bucket}/{name}" for name in ["a", "a", "gone", "gone"]]
+    found = Overtaken(skip_instance_cache=True).cat_ranges(paths, 0, 2, batch_size=1)
+    assert found[:2] == [b"ol", b"ol"] and all(
+        isinstance(it, keelhaul.NotFound) for it in found[2:]
+    )
+
+
+def test_touch_does_not_empty_what_is_written_meanwhile(client, fs, bucket, monkeypatch):
+    monkeypatch.setattr(fs, "exists", lambda _: False)
+    fs.touch(f"{bucket}/new", truncate=False)
+    client.put(bucket, "a", b"just written")
+    with pytest.raises(NotImplementedError):
+        fs.touch(f"{bucket}/a", truncate=False)
+    assert fs.cat(fs.find(bucket)) == {f"{bucket}/a": b"just written", f"{bucket}/new": b""}
+
+
+def test_a_mapping_does_not_take_an_outage_for_an_absence(fs, unreachable, bucket):
+    mapping = fsspec.filesystem("kh", config=unreachable, timeout=0.1).get_mapper(f"{bucket}/m")
+    for call in [mapping.clear, lambda: mapping.__delitem__("a")]:
+        with pytest.raises(keelhaul.Unavailable):
+            call()
+    mapping = fs.get_mapper(f"{bucket}/m")
+    mapping.clear()
+    mapping.update(a=b"1", b=b"2")
+    assert mapping.pop("a") == b"1" and list(mapping) == ["b"]
+    with pytest.raises(KeyError):
+        del mapping["a"]
+    mapping.clear()
     assert fs.ls(bucket) == []

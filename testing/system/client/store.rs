@@ -7,6 +7,7 @@ use futures::TryStreamExt;
 use keelhaul_client::store::Store;
 use keelhaul_client::{Attempt, Observer};
 use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::random_bytes;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, integration};
@@ -103,4 +104,35 @@ async fn p4_e_all_the_ranges_of_one_call_are_of_one_version() {
     let ranges: Vec<_> = (0..12).map(|n| n << 21..(n << 21) + 1).collect();
     let pieces = store.get_ranges(&Path::from("table"), &ranges).await.unwrap();
     assert_eq!(pieces.concat(), [1; 12]);
+}
+
+/// `WriteMultipart` aborts after a completion that has failed, and reports the abort's error.
+#[tokio::test(flavor = "multi_thread")]
+async fn o_14_an_abort_does_not_deny_a_completion_that_is_in_doubt() {
+    let farm = Farm::single().await;
+    let store = Store::new(farm.client.clone(), BUCKET);
+    let mut upload = store.put_multipart(&Path::from("film")).await.unwrap();
+    upload.put_part("frames".into()).await.unwrap();
+    farm.cluster.pause("serve");
+    let mut completion = upload.complete();
+    assert!(futures::poll!(&mut completion).is_pending());
+    farm.cluster.resume("serve");
+    eventually("it is saved", async || farm.read("film").await.is_ok()).await;
+    drop(completion);
+    assert_is_unknown(&upload.abort().await.unwrap_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_14_a_rename_that_has_made_its_copy_is_not_said_to_have_had_no_effect() {
+    let farm = Farm::single().await;
+    farm.put("old", &"frames".into()).await;
+    let may_not_delete = farm.client_with(&farm.token(&["--grant", "read,write:*"]));
+    let store = Store::new(may_not_delete, BUCKET);
+    assert_is_unknown(&store.rename(&"old".into(), &"new".into()).await.unwrap_err());
+    farm.assert_holds("new", b"frames").await;
+}
+
+fn assert_is_unknown(error: &object_store::Error) {
+    let ours = std::error::Error::source(error).unwrap().downcast_ref::<keelhaul_client::Error>();
+    assert!(ours.unwrap().is_outcome_unknown(), "{error}");
 }

@@ -2,6 +2,9 @@
 //!
 //! An object's ETag here is its version. Tags are ignored, and names that cannot be a [`Path`],
 //! such as `a//b` or `a/`, are left out of lists.
+//!
+//! `object_store`'s own `BufReader` makes an unrelated get for each buffer, so it can mix versions
+//! of an object that is replaced. To keep to one, use `get_ranges`, or `get_opts` with `if_match`.
 
 mod convert;
 mod multipart;
@@ -186,7 +189,8 @@ impl ObjectStore for Store {
         })
     }
 
-    /// A copy and then a delete. What is written to `from` in between is not deleted.
+    /// A copy and then a delete. What is written to `from` in between is not deleted. If
+    /// the delete fails, the rename has had some effect all the same.
     async fn rename_opts(&self, from: &Path, to: &Path, how: RenameOptions) -> Result<()> {
         let Self { client, bucket } = self;
         let mode = match how.target_mode {
@@ -197,7 +201,7 @@ impl ObjectStore for Store {
         self.copy_opts(from, to, CopyOptions::new().with_mode(mode)).await?;
         let condition = Some(Condition::Version(old.version));
         match client.delete(bucket, from.as_ref(), DeleteOptions { key: None, condition }).await {
-            Err(e) if e.kind() != ErrorKind::ConditionFailed => Err(error(e, from)),
+            Err(e) if e.kind() != ErrorKind::ConditionFailed => Err(error(e.in_doubt(), from)),
             _ => Ok(()),
         }
     }

@@ -63,7 +63,7 @@ impl MultipartStore for Store {
     ) -> Result<PutResult> {
         let parts: Option<Vec<_>> = parts.iter().map(parse_part).collect();
         let parts = parts.ok_or_else(|| invalid("that is not a part's id"))?;
-        complete(&self.resume(path, id)?, path, &parts).await
+        complete(&self.resume(path, id)?, &parts).await.map_err(|e| error(e, path))
     }
 
     async fn abort_multipart(&self, path: &Path, id: &MultipartId) -> Result<()> {
@@ -90,10 +90,10 @@ async fn put_part(
 }
 
 /// The key comes from the upload's id, so a caller whose outcome was unknown can simply try again.
-async fn complete(upload: &Multipart, path: &Path, parts: &[PartInfo]) -> Result<PutResult> {
+async fn complete(upload: &Multipart, parts: &[PartInfo]) -> crate::Result<PutResult> {
     let key = Some(Key::new(format!("complete-{}", upload.id())));
     let written = upload.complete(parts, CompleteOptions { key, ..Default::default() }).await;
-    written.map(convert::put_result).map_err(|e| error(e, path))
+    written.map(convert::put_result)
 }
 
 /// An upload whose parts are numbered as they are handed in. Dropping it aborts it.
@@ -104,11 +104,13 @@ pub(super) struct Upload {
     /// `None` until that part is saved.
     parts: Arc<Mutex<Vec<Option<PartInfo>>>>,
     has_ended: bool,
+    /// A completion has been begun, which is not known to have failed.
+    may_be_complete: bool,
 }
 
 impl Upload {
     pub(super) fn new(upload: Multipart, path: Path) -> Self {
-        Self { upload, path, parts: Arc::default(), has_ended: false }
+        Self { upload, path, parts: Arc::default(), has_ended: false, may_be_complete: false }
     }
 }
 
@@ -128,14 +130,19 @@ impl MultipartUpload for Upload {
     async fn complete(&mut self) -> Result<PutResult> {
         let parts: Option<Vec<_>> = self.parts.lock().iter().cloned().collect();
         let parts = parts.ok_or_else(|| invalid("a part has failed, or is still on its way"))?;
-        let result = complete(&self.upload, &self.path, &parts).await?;
-        self.has_ended = true;
-        Ok(result)
+        let was_in_doubt = std::mem::replace(&mut self.may_be_complete, true);
+        let result = complete(&self.upload, &parts).await;
+        self.has_ended |= result.is_ok();
+        self.may_be_complete =
+            was_in_doubt || result.as_ref().err().is_none_or(crate::Error::is_outcome_unknown);
+        result.map_err(|e| error(e, &self.path))
     }
 
+    /// `WriteMultipart` aborts after a completion that has failed, and reports this error instead.
     async fn abort(&mut self) -> Result<()> {
         self.has_ended = true;
-        self.upload.abort(None).await.map_err(|e| error(e, &self.path))
+        let aborted = self.upload.abort(None).await;
+        aborted.map_err(|e| error(if self.may_be_complete { e.in_doubt() } else { e }, &self.path))
     }
 }
 

@@ -3,20 +3,28 @@
 A folder exists while there are names under it. Nothing is cached, so no answer is stale.
 """
 
+import asyncio
 import errno
 import io
 import os
+from collections import Counter
 from contextlib import aclosing, suppress
+from functools import partial
+from glob import has_magic
 
 from fsspec import asyn
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.mapping import FSMap
 from fsspec.spec import AbstractBufferedFile
 
 from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound, Writer
 from ._core import Options, create_folder
 from ._native import AbortsOnError
+
+_WRITING = frozenset(Options.__slots__)
 
 
 class KeelhaulFileSystem(asyn.AsyncFileSystem):
@@ -50,7 +58,8 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         bucket, _, name = self._strip_protocol(path).lstrip("/").partition("/")
         return bucket, name
 
-    async def _info(self, path, version=None, **_):
+    async def _info(self, path, version=None, **options):
+        _heed(options)
         bucket, name = self._split(path)
         if version is not None:
             return _describe(bucket, Entry(name, await self._head(bucket, name, version)))
@@ -124,8 +133,18 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             pass
         return dict(sorted(found.items())) if detail else sorted(found)
 
-    async def _cat_file(self, path, start=None, end=None, version=None, **_):
-        bucket, name = self._split(path)
+    async def _cat_ranges(self, paths, *arguments, **options):
+        """All the ranges of one object are of one version."""
+        counts = Counter(map(self._split, paths))
+        heads = {at: None for at, count in counts.items() if count > 1}
+        return await super()._cat_ranges(paths, *arguments, heads=heads, **options)
+
+    async def _cat_file(self, path, start=None, end=None, version=None, heads=(), **options):
+        _heed(options)
+        bucket, name = at = self._split(path)
+        if version is None and at in heads:
+            heads[at] = heads[at] or asyncio.ensure_future(self.client.head(bucket, name))
+            version = (await heads[at]).version
         start = start or 0
         if end is not None and (start < 0 or end < 0 or end <= start):
             info = await self._head(bucket, name, version)
@@ -139,16 +158,61 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             return b""
 
     async def _pipe_file(self, path, value, mode="overwrite", **options):
-        await self.client.put(*self._split(path), value, **_writing(mode == "create", options))
+        await self.client.put(*self._split(path), value, **_writing(options, mode))
+
+    async def _put(
+        self,
+        lpath,
+        rpath,
+        recursive=False,
+        callback=DEFAULT_CALLBACK,
+        batch_size=None,
+        maxdepth=None,
+        **options,
+    ):
+        async def expand():
+            return LocalFileSystem().expand_path(lpath, recursive=recursive, maxdepth=maxdepth)
+
+        async def is_file(path):
+            return not os.path.isdir(path)
+
+        await _expect_own_places(lpath, rpath, expand, is_file)
+        if recursive and maxdepth is None:
+            _expect_all_listed(await expand())
+        return await super()._put(
+            lpath, rpath, recursive, callback, batch_size, maxdepth, **options
+        )
+
+    async def _get(
+        self, rpath, lpath, recursive=False, callback=DEFAULT_CALLBACK, maxdepth=None, **options
+    ):
+        expand = partial(self._expand_path, rpath, recursive, maxdepth)
+        await _expect_own_places(rpath, lpath, expand, self._isfile)
+        return await super()._get(rpath, lpath, recursive, callback, maxdepth, **options)
+
+    async def _copy(
+        self,
+        path1,
+        path2,
+        recursive=False,
+        on_error=None,
+        maxdepth=None,
+        batch_size=None,
+        **options,
+    ):
+        expand = partial(self._expand_path, path1, recursive, maxdepth)
+        await _expect_own_places(path1, path2, expand, self._isfile)
+        await super()._copy(path1, path2, recursive, on_error, maxdepth, batch_size, **options)
 
     async def _put_file(self, lpath, rpath, mode="overwrite", callback=DEFAULT_CALLBACK, **options):
         if not os.path.isdir(lpath):
-            options = _writing(mode == "create", options)
+            options = _writing(options, mode)
             written = await self.client.put_file(*self._split(rpath), lpath, **options)
             callback.set_size(written.size)
             callback.absolute_update(written.size)
 
-    async def _get_file(self, rpath, lpath, callback=DEFAULT_CALLBACK, **_):
+    async def _get_file(self, rpath, lpath, callback=DEFAULT_CALLBACK, version=None, **options):
+        _heed(options)
         bucket, name = self._split(rpath)
         if ".." in name.split("/") and ".." in os.fspath(lpath).split("/"):
             raise ValueError(f"the name of {rpath} is not safe to use as a path")
@@ -156,7 +220,7 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             return os.makedirs(lpath, exist_ok=True)
         create_folder(os.path.dirname(lpath))
         try:
-            info = await self.client.get_file(bucket, name, lpath)
+            info = await self.client.get_file(bucket, name, lpath, version=version)
         except NotFound:
             if not await self._has_entries(bucket, name):
                 raise
@@ -164,15 +228,13 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         callback.set_size(info.size)
         callback.absolute_update(info.size)
 
-    async def _cp_file(self, path1, path2, only_plan=None, **options):
+    async def _cp_file(self, path1, path2, only_plan=None, mode="overwrite", **options):
         if only_plan is not None:
             return only_plan.append((self._split(path1), self._split(path2)))
         bucket, name = self._split(path1)
         try:
             if name:
-                await self.client.copy(
-                    bucket, name, *self._split(path2), **_writing(False, options)
-                )
+                await self.client.copy(bucket, name, *self._split(path2), **_writing(options, mode))
         except NotFound as error:
             # A recursive copy passes over every FileNotFoundError, as a source that has gone.
             if error.kind == "BucketNotFound":
@@ -180,8 +242,11 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             if not await self._has_entries(bucket, name):
                 raise
 
-    async def _mv(self, path1, path2, recursive=False, maxdepth=None, **_):
+    async def _mv(self, path1, path2, recursive=False, maxdepth=None, mode="overwrite", **options):
         """The base class copies, and then removes all that `path1` matches: even the copies."""
+        how = _writing(options, mode)
+        # A repeat would find other sources, or none.
+        _heed(options, *_WRITING - {"idempotency_key"})
         plan = []
         await self._copy(path1, path2, recursive=recursive, maxdepth=maxdepth, only_plan=plan)
         plan = [(source, dest) for source, dest in dict.fromkeys(plan) if source[1]]
@@ -199,7 +264,7 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         for bucket, name in folders:
             if not await self._has_entries(bucket, name):
                 raise _missing(f"{bucket}/{name}")
-        await self._each(self.client.copy(*source, *dest) for source, dest, _ in moves)
+        await self._each(self.client.copy(*source, *dest, **how) for source, dest, _ in moves)
         # What was written meanwhile may not have been copied.
         await self._each(self.client.delete(*source, if_version=it) for source, _, it in moves)
         await self._each(self._rm_marker(*folder) for folder in folders)
@@ -222,13 +287,17 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
     async def _each(self, calls):
         return await asyn._run_coros_in_chunks(list(calls), self.batch_size, nofiles=True)
 
-    async def _rm_file(self, path, **_):
+    async def _rm_file(self, path, **options):
         bucket, name = self._split(path)
-        if not name or await self.client.delete(bucket, name) is None:
+        how = _heed(options, "if_version", "idempotency_key")
+        if not name or await self.client.delete(bucket, name, **how) is None:
             raise _missing(path)
 
-    async def _rm(self, path, recursive=False, batch_size=None, maxdepth=None, **_):
+    async def _rm(self, path, recursive=False, batch_size=None, maxdepth=None, **options):
         """Removes objects. A bucket stays, until `rmdir`."""
+        is_one = isinstance(path, str) and not recursive and not has_magic(path)
+        if _heed(options, *(["if_version", "idempotency_key"] if is_one else [])):
+            return await self._rm_file(path, **options)
 
         async def remove(path):
             bucket, name = self._split(path)
@@ -270,6 +339,18 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
 
     rmdir = asyn.sync_wrapper(_rmdir)
 
+    def touch(self, path, truncate=True, **options):
+        """The base class looks and then writes, and would empty what came in between."""
+        try:
+            self.pipe_file(path, b"", "overwrite" if truncate else "create", **options)
+        except AlreadyExists as error:
+            if truncate:
+                raise
+            raise NotImplementedError("an object's time cannot be changed") from error
+
+    def get_mapper(self, root="", check=False, create=False, missing_exceptions=None):
+        return _Mapping(root, self, check, create, missing_exceptions)
+
     def modified(self, path):
         return self.info(path)["mtime"]
 
@@ -285,13 +366,14 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
 
     def _open(self, path, mode="rb", block_size=None, autocommit=True, **options):
         if mode == "rb":
+            _heed(options, "version")
             return _File(self, path, mode, block_size or "default", **options)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"an object cannot be opened with the mode {mode!r}")
         # This tells early. The condition is what makes it safe.
         if mode == "xb" and self.exists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-        how = Options(**_writing(mode == "xb", options))
+        how = Options(**_writing(options, "create" if mode == "xb" else "overwrite"))
         upload = self.client._pool.upload(self._split(path), None, how)
         return Writer(upload) if autocommit else _DeferredWriter(upload)
 
@@ -309,6 +391,20 @@ class _File(AbstractBufferedFile):
 
     def _fetch_range(self, start, end):
         return self.fs.cat_file(self.path, start, end, version=self.kwargs["version"])
+
+
+class _Mapping(FSMap):
+    """The base class takes every error of a removal for an absence."""
+
+    def clear(self):
+        with suppress(FileNotFoundError):
+            self.fs.rm(self.root, recursive=True)
+
+    def __delitem__(self, key):
+        try:
+            self.fs.rm_file(self._key_to_str(key))
+        except FileNotFoundError as error:
+            raise KeyError(key) from error
 
 
 class _DeferredWriter(Writer):
@@ -369,6 +465,27 @@ def _describe(bucket, entry):
     return {"name": name, "size": info.size, "type": "file"} | details
 
 
+async def _expect_own_places(sources, dest, expand, is_file):
+    """Fails if the base class would drop one of a list of `sources`, or write over its copy."""
+    if isinstance(sources, str | os.PathLike):
+        return
+    if isinstance(dest, list):
+        pairs = list(zip(sources, dest, strict=True))
+    else:
+        pairs = [(it, it.rstrip("/").rpartition("/")[2]) for it in await expand()]
+    counts = Counter(place for _, place in pairs)
+    _expect_apart([it for it in pairs if counts[it[1]] > 1 and await is_file(it[0])])
+
+
+def _expect_all_listed(paths):
+    """The base class passes over a local folder that is unreadable, or is behind a link."""
+    listed = {os.path.dirname(it) for it in paths}
+    for path in paths:
+        is_unlisted = path not in listed and os.path.isdir(path) and os.listdir(path)
+        if is_unlisted and os.path.islink(path):
+            raise ValueError(f"{path} is a link to a folder, whose files would be left out")
+
+
 def _expect_apart(pairs):
     """From a list of sources, fsspec takes every file of every tree straight into one folder."""
     sources = {}
@@ -390,7 +507,16 @@ def _raise_unless_missing(error):
         raise error
 
 
-def _writing(if_absent, options):
-    """Ours, among the keywords that fsspec passes along."""
-    ours = {name: options[name] for name in Options.__slots__ if name in options}
-    return {"if_absent": if_absent} | ours
+def _heed(options, *heeded):
+    """Ours, among the keywords that fsspec passes along. Fails if one of them would be ignored."""
+    ours = {name: options[name] for name in _WRITING | {"version"} if name in options}
+    ours = {name: value for name, value in ours.items() if value is not None and value is not False}
+    if ignored := ours.keys() - set(heeded):
+        raise ValueError(f"{' and '.join(sorted(ignored))} cannot be honoured here")
+    return ours
+
+
+def _writing(options, mode):
+    if mode not in ("overwrite", "create"):
+        raise ValueError(f"an object cannot be written with the mode {mode!r}")
+    return _heed(options, *_WRITING) | ({"if_absent": True} if mode == "create" else {})
