@@ -15,5 +15,12 @@ for links. The script exits with 0.
 
 **Attempt to break it.** Not yet made.
 
+**Since then.** A store through a mapping moves no time while its page is dirty. So `mv` now always
+compares the checksum, which reads each file twice. And in Rust and Go, a file that was modified in the
+last two minutes is synced before it is read, after which a store does move its times. That delays the
+upload of a file that has just been written by the time of its writeback. On a file system in memory,
+only `mv` can tell. `test_p2_c_a_file_that_is_edited_through_a_mapping_is_not_lost` printed `assert 323
+<= 1`, and `TestP2cAFileThatIsEditedThroughAMappingIsNotSaved` printed `got <nil>`.
+
 **Cost.** A file that is renamed, or given a new mode or owner, during its upload now fails it. `cp`
 still misses an edit that keeps the size and time if the file also gains or loses a link meanwhile.

@@ -14,4 +14,9 @@ and then commits. An exception, or dropping it, aborts both.
 
 **Attempt to break it.** Not yet made.
 
+**Since then.** `fsspec.open(url, compression=...).open()` wraps the codec itself, and still saved
+nothing. So the two are now joined in fsspec's table of codecs, which both ways use, and `open` is no
+longer overridden. `test_a_compressed_file_from_an_open_file_is_saved_when_it_is_closed` failed before
+that. `pipe_file` refuses `compression`, which it had ignored.
+
 **Cost.** What is returned is not a `GzipFile`, so it lacks that class's own attributes.

@@ -15,4 +15,9 @@ script exits with 0.
 prefixed bucket. Each returned an error and kept the old object. The script is right on the release
 program.
 
+**Since then.** `Upload` of a file that shrank still saved its beginning. It now goes through `Put`, and
+so has [its checks](bug-go-put-saves-a-file-that-shrinks.md).
+`TestP2cAnUploadOfAFileThatShrinksSavesNothing` printed `it gave <nil>, and that the object exists is
+true`.
+
 **Cost.** None.

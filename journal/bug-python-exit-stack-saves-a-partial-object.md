@@ -15,5 +15,12 @@ object's version. `test_a_stack_can_still_save` is its control. The script exits
 
 **Attempt to break it.** Not yet made.
 
-**Cost.** Opening and closing a writer each walk the call stack. A `close()` that the application itself
-sends to another thread from a `finally` has no exception among its callers, and commits.
+**Since then.** Two more ways were found, and `_unwinding.py` now sees both: a block that raises again
+the exception that was being handled when its writer was opened, and a `close` that a failing task sends
+through `asyncio.to_thread`. Their tests, `test_p2_c_an_earlier_exception_that_is_raised_again_aborts`
+and `test_p2_c_a_close_that_a_failing_task_sends_to_a_thread_aborts`, each found the old object
+replaced.
+
+**Cost.** Opening and closing a writer each walk the call stack. A `close()` that the application hands
+to a thread in any other way commits: nothing ties it to the job, and any thread's exception would abort
+uploads that are whole.

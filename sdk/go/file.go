@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 )
 
 type statter interface{ Stat() (fs.FileInfo, error) }
@@ -28,10 +29,19 @@ func watchFile(body any) watchedFile {
 	case statter:
 		// A source that cannot be described is still held to its length.
 		if before, err := body.Stat(); err == nil && before.Mode().IsRegular() {
+			exposeMappedWrites(body, before)
 			return watchedFile{body, before}
 		}
 	}
 	return watchedFile{}
+}
+
+// exposeMappedWrites makes the next store through a mapping move the file's times. Only the first
+// to each page does, until that page is written back, which takes the kernel about half a minute.
+func exposeMappedWrites(file any, now fs.FileInfo) {
+	if file, ok := file.(interface{ Sync() error }); ok && time.Since(now.ModTime()) < 2*time.Minute {
+		_ = file.Sync() // some file systems cannot, and those have nothing to write back
+	}
 }
 
 // expectUnchanged is for the last moment at which a mix of two states of the file can be kept out.

@@ -4,7 +4,8 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use keelhaul_model::BLOCK_SIZE;
@@ -127,6 +128,7 @@ impl Source for Bytes {
 pub struct FileSource {
     file: Arc<File>,
     before: Arc<Metadata>,
+    first_read: Arc<Once>,
 }
 
 impl FileSource {
@@ -142,7 +144,11 @@ impl FileSource {
         if !metadata.is_file() {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file"));
         }
-        Ok(Self { file: Arc::new(file), before: Arc::new(metadata) })
+        Ok(Self {
+            file: Arc::new(file),
+            before: Arc::new(metadata),
+            first_read: Arc::new(Once::new()),
+        })
     }
 
     /// The last moment at which a part of the file, or a mix of two of its states, can be kept out.
@@ -158,6 +164,16 @@ impl FileSource {
             0 => Ok(()),
             _ => Err(io::Error::other("the file has more bytes than its size says")),
         }
+    }
+}
+
+/// Makes the next store through a mapping move the file's times. Only the first to each page does,
+/// until that page is written back, which takes the kernel about half a minute.
+fn expose_mapped_writes(file: &File, now: &Metadata) {
+    let age = now.modified().ok().and_then(|at| at.elapsed().ok());
+    if age.is_none_or(|age| age < Duration::from_secs(120)) {
+        // Some file systems cannot, and those have nothing to write back.
+        _ = file.sync_data();
     }
 }
 
@@ -179,8 +195,9 @@ impl Source for FileSource {
     }
 
     async fn fill(&mut self, mut offset: u64, mut pages: Pages) -> io::Result<Pages> {
-        let file = self.file.clone();
+        let Self { file, before, first_read } = self.clone();
         let read = move || {
+            first_read.call_once(|| expose_mapped_writes(&file, &before));
             for slice in pages.slices() {
                 file.read_exact_at(slice, offset)?;
                 offset += slice.len() as u64;

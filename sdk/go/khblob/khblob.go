@@ -193,19 +193,30 @@ func (b *bucket) NewTypedWriter(ctx context.Context, key, contentType string, op
 	if err := before(opts.BeforeWrite, options); err != nil {
 		return nil, err
 	}
-	return writer{b.client.Create(ctx, b.name, key, options)}, nil
+	put := func(source io.Reader) error {
+		_, err := b.client.Put(ctx, b.name, key, source, options)
+		return err
+	}
+	stream := b.client.Create(ctx, b.name, key, options)
+	return &writer{Writer: stream, put: put, close: stream.Close}, nil
 }
 
-type writer struct{ *keelhaul.Writer }
+type writer struct {
+	*keelhaul.Writer
+	put   func(io.Reader) error
+	close func() error
+}
 
-// Upload implements driver.Uploader. Without it, the CDK would commit what a failing source had given.
-func (w writer) Upload(source io.Reader) error {
-	_, err := io.Copy(w.Writer, source)
-	if err != nil {
-		w.Abort()
-	}
+// Upload implements driver.Uploader, and comes in place of any Write. Without it, the CDK would
+// commit whatever a source had given before it failed, or changed.
+func (w *writer) Upload(source io.Reader) error {
+	w.Abort()
+	err := w.put(source)
+	w.close = func() error { return err }
 	return err
 }
+
+func (w *writer) Close() error { return w.close() }
 
 func (b *bucket) Copy(ctx context.Context, key, sourceKey string, opts *driver.CopyOptions) error {
 	options := &keelhaul.CopyOptions{}

@@ -89,6 +89,20 @@ func TestP2cAnUploadWhoseSourceFailsKeepsTheOldObject(t *testing.T) {
 	}
 }
 
+// shrinking can seek, and ends before the end that it has shown.
+type shrinking struct{ io.ReadSeeker }
+
+func (shrinking) Read([]byte) (int, error) { return 0, io.EOF }
+
+func TestP2cAnUploadOfAFileThatShrinksSavesNothing(t *testing.T) {
+	h := newHarness(t)
+	b := OpenBucket(h.client, h.bucket)
+	err := b.Upload(t.Context(), "a", shrinking{strings.NewReader("frames")}, &blob.WriterOptions{ContentType: "a/b"})
+	if exists, _ := b.Exists(t.Context(), "a"); err == nil || exists {
+		t.Errorf("it gave %v, and that the object exists is %v", err, exists)
+	}
+}
+
 func TestP4eAReaderKeepsItsVersionWhenItSeeks(t *testing.T) {
 	h := newHarness(t)
 	b := OpenBucket(h.client, h.bucket)

@@ -1,5 +1,6 @@
 """fsspec's own suite, and what it leaves out."""
 
+import gzip
 import os
 import pickle
 import posixpath
@@ -228,6 +229,7 @@ def test_p2_c_a_transaction_does_not_save_a_file_that_is_still_open(fs, bucket):
         lambda fs, a, b: fs.cp(a, b, mode="create"),
         lambda fs, a, b: fs.cp(a, b, version=999),
         lambda fs, a, b: fs.pipe_file(b, b"more", mode="append"),
+        lambda fs, a, b: fs.pipe_file(b, b"plain", compression="gzip"),
         lambda fs, a, b: fs.rm(a, if_version=999),
         lambda fs, a, b: fs.rm([a, b], idempotency_key="k"),
         lambda fs, a, b: fs.rm_file(a, if_version=999),
@@ -308,3 +310,9 @@ def test_a_mapping_does_not_take_an_outage_for_an_absence(fs, unreachable, bucke
         del mapping["a"]
     mapping.clear()
     assert fs.ls(bucket) == []
+
+
+def test_a_compressed_file_from_an_open_file_is_saved_when_it_is_closed(fs, bucket):
+    with fsspec.open(f"kh://{bucket}/a", "wb", compression="gzip").open() as file:
+        file.write(b"new")
+    assert gzip.decompress(fs.cat(f"{bucket}/a")) == b"new"

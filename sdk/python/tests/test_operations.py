@@ -3,16 +3,23 @@
 import array
 import asyncio
 import inspect
+import itertools
+import mmap
 import os
 import pickle
 import re
+import subprocess
 import sys
+import tempfile
+import threading
+import time
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import keelhaul
 import pytest
-from conftest import MIB, noise, run
+from conftest import MIB, TIMEOUT_S, noise, run
 
 
 class Blocking:
@@ -170,3 +177,44 @@ def test_a_download_does_not_keep_the_setuid_bit(client, bucket, tmp_path):
     path.chmod(0o6750)
     client.get_file(bucket, "a", path)
     assert path.stat().st_mode & 0o7777 == 0o750
+
+
+@contextmanager
+def edited_through_a_mapping(path):
+    """Counts at both ends of a file. Gives whether its file system ever notes such a store."""
+    path.write_bytes(bytes(32 * MIB))
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+
+        def count():
+            time.sleep(0.0002)
+            mapping[:8] = mapping[-8:] = next(numbers).to_bytes(8)
+
+        def keep_counting():
+            while not is_over.is_set():
+                count()
+
+        numbers, is_over = itertools.count(), threading.Event()
+        count()
+        os.fsync(file.fileno())
+        before = path.stat().st_mtime_ns
+        time.sleep(0.02)
+        count()
+        (counter := threading.Thread(target=keep_counting)).start()
+        try:
+            yield path.stat().st_mtime_ns != before
+        finally:
+            is_over.set()
+            counter.join()
+
+
+@pytest.mark.parametrize("verb", ["cp", "mv"])
+def test_p2_c_a_file_that_is_edited_through_a_mapping_is_not_lost(client, bucket, tmp_path, verb):
+    # In memory, no store moves a time, so only the checksum can tell.
+    with tempfile.TemporaryDirectory(dir="/dev/shm" if verb == "mv" else tmp_path) as folder:
+        with edited_through_a_mapping(path := Path(folder, "a")) as is_noted:
+            command = ["keelhaul", verb, path, f"kh://{bucket}/a"]
+            done = subprocess.run(command, check=False, capture_output=True, timeout=TIMEOUT_S)
+        if done.returncode == 0 and (is_noted or verb == "mv"):
+            saved = client.get(bucket, "a")
+            assert abs(int.from_bytes(saved[:8]) - int.from_bytes(saved[-8:])) <= 1
+        assert done.returncode == 0 or path.exists()

@@ -89,6 +89,35 @@ def test_p2_c_an_exception_from_another_exit_in_a_stack_aborts(client, old):
             asyncio.run(stack_asynchronously(output))
 
 
+def test_p2_c_an_earlier_exception_that_is_raised_again_aborts(client, old):
+    with pytest.raises(ZeroDivisionError):
+        try:
+            raise ZeroDivisionError
+        except ZeroDivisionError:
+            with io.TextIOWrapper(client.writer(*old)):
+                raise
+
+
+def test_p2_c_a_close_that_a_failing_task_sends_to_a_thread_aborts(client, old):
+    async def stacked():
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(asyncio.to_thread, client.writer(*old).close)
+            stack.enter_context(encoder())
+
+    async def plain(name, divisor):
+        writer = client.writer(old[0], name)
+        try:
+            writer.write(bytes(1 // divisor))
+        finally:
+            await asyncio.to_thread(writer.close)
+
+    for job in [stacked(), plain(old[1], 0)]:
+        with pytest.raises(ZeroDivisionError):
+            asyncio.run(job)
+    asyncio.run(plain("whole", 1))
+    assert client.head(old[0], "whole").size == 1
+
+
 def test_a_stack_can_still_save(client, bucket):
     with contextlib.ExitStack() as stack:
         stack.enter_context(io.TextIOWrapper(client.writer(bucket, "excused")))

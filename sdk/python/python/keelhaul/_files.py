@@ -1,15 +1,13 @@
 """Objects as blocking binary files."""
 
-import inspect
 import io
-import sys
 import warnings
-from collections.abc import Iterator
-from types import FrameType, TracebackType
+from types import TracebackType
 from typing import Any
 
 from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
+from ._unwinding import Lookout
 
 
 class _RawReader(io.RawIOBase):
@@ -100,7 +98,7 @@ class Writer(io.BufferedIOBase):
     def __init__(self, upload: _native.Upload):
         self._upload, self._gatherer, self._size = upload, _core.Gatherer(), 0
         self._failure: BaseException | None = None
-        self._under_way_at_start = list(_exceptions_under_way())
+        self._lookout = Lookout()
 
     def writable(self) -> bool:
         return True
@@ -142,13 +140,12 @@ class Writer(io.BufferedIOBase):
             raise failure
         if self.closed:
             return
-        for error in _exceptions_under_way():
-            if not any(error is earlier for earlier in self._under_way_at_start):
-                self.abort()
-                error.add_note(
-                    "An upload was closed meanwhile, and is aborted. commit() would save it."
-                )
-                raise error
+        if (error := self._lookout.failure()) is not None:
+            self.abort()
+            error.add_note(
+                "An upload was closed meanwhile, and is aborted. commit() would save it."
+            )
+            raise error
         self._close_cleanly()
 
     def __exit__(
@@ -177,23 +174,3 @@ class Writer(io.BufferedIOBase):
 
     def _close_cleanly(self) -> None:
         self.commit()
-
-
-def _exceptions_under_way() -> Iterator[BaseException]:
-    """The one that is being handled, and those that a `with` block on this stack is ending with.
-
-    An `ExitStack` catches what one exit raises, and only passes it to the next as an argument. A
-    wrapper ignores that and closes us, so the stack's own frame is the one place where it shows.
-    """
-    if (error := sys.exception()) is not None:
-        yield error
-    frame: FrameType | None = sys._getframe()
-    while frame is not None:
-        code = frame.f_code
-        if code.co_name in ("__exit__", "__aexit__"):
-            count = code.co_argcount + bool(code.co_flags & inspect.CO_VARARGS)
-            for name in code.co_varnames[:count]:
-                value = frame.f_locals.get(name)
-                values = value if type(value) is tuple else (value,)
-                yield from (it for it in values if isinstance(it, BaseException))
-        frame = frame.f_back

@@ -15,7 +15,6 @@ from glob import has_magic
 from fsspec import asyn
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
-from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.mapping import FSMap
 from fsspec.spec import AbstractBufferedFile
@@ -354,16 +353,6 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
     def modified(self, path):
         return self.info(path)["mtime"]
 
-    def open(
-        self, path, mode="rb", block_size=None, cache_options=None, compression=None, **options
-    ):
-        # The base class comes back here for the binary file under a text one.
-        if "r" in mode or "b" not in mode:
-            return super().open(path, mode, block_size, cache_options, compression, **options)
-        compression = get_compression(self._strip_protocol(path), compression)
-        file = super().open(path, mode, block_size, cache_options, **options)
-        return _CompressingWriter(file, compr[compression]) if compression else file
-
     def _open(self, path, mode="rb", block_size=None, autocommit=True, **options):
         if mode == "rb":
             _heed(options, "version")
@@ -373,6 +362,7 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         # This tells early. The condition is what makes it safe.
         if mode == "xb" and self.exists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        _Codec.register()
         how = Options(**_writing(options, "create" if mode == "xb" else "overwrite"))
         upload = self.client._pool.upload(self._split(path), None, how)
         return Writer(upload) if autocommit else _DeferredWriter(upload)
@@ -423,13 +413,36 @@ class _DeferredWriter(Writer):
         io.BufferedIOBase.close(self)
 
 
+class _Codec:
+    """Stands in for one of fsspec's codecs, and acts differently only on our writers.
+
+    fsspec wraps a file in its codec after we have handed it over, so its table of codecs is the one
+    place where the two can be joined.
+    """
+
+    def __init__(self, codec):
+        self._codec = codec
+
+    def __call__(self, file, *arguments, **options):
+        def wrap(file):
+            return self._codec(file, *arguments, **options)
+
+        return _CompressingWriter(file, wrap) if isinstance(file, Writer) else wrap(file)
+
+    @classmethod
+    def register(cls):
+        for name, codec in list(compr.items()):
+            if name is not None and not isinstance(codec, cls):
+                compr[name] = cls(codec)
+
+
 class _CompressingWriter(Writer):
     """A codec and the upload under it, as one file. Most codecs leave open what they write to."""
 
     def __init__(self, file, codec):
         super().__init__(file._upload)
         self._file, self._codec = file, None
-        self._codec = codec(file, mode="w")
+        self._codec = codec(file)
 
     def abort(self):
         self._file.abort()
@@ -509,7 +522,9 @@ def _raise_unless_missing(error):
 
 def _heed(options, *heeded):
     """Ours, among the keywords that fsspec passes along. Fails if one of them would be ignored."""
-    ours = {name: options[name] for name in _WRITING | {"version"} if name in options}
+    ours = {
+        name: options[name] for name in _WRITING | {"version", "compression"} if name in options
+    }
     ours = {name: value for name, value in ours.items() if value is not None and value is not False}
     if ignored := ours.keys() - set(heeded):
         raise ValueError(f"{' and '.join(sorted(ignored))} cannot be honoured here")

@@ -17,13 +17,9 @@ pub(super) enum Original<'a> {
     File { path: &'a Path, stamp: Stamp },
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Stamp {
-    /// The inode, the size and the time of modification, which a program can set back.
-    outward: (u64, u64, i64, i64),
-    /// Any write moves this, but so does the removal of another of the file's names.
-    changed_at: (i64, i64),
-}
+/// A file's inode, size and time of modification.
+#[derive(PartialEq)]
+pub(super) struct Stamp(u64, u64, i64, i64);
 
 impl<'a> Original<'a> {
     pub(super) async fn find(client: &Client, source: &'a Location) -> anyhow::Result<Self> {
@@ -64,17 +60,12 @@ impl<'a> Original<'a> {
 impl Stamp {
     fn of(path: &Path) -> io::Result<Self> {
         let file = fs::metadata(path)?;
-        Ok(Self {
-            outward: (file.ino(), file.size(), file.mtime(), file.mtime_nsec()),
-            changed_at: (file.ctime(), file.ctime_nsec()),
-        })
+        Ok(Self(file.ino(), file.size(), file.mtime(), file.mtime_nsec()))
     }
 
-    /// Whether the file that had this stamp still has the bytes of its `copy`.
+    /// Whether the file that had this stamp still has the bytes of its `copy`. No time is proof of
+    /// that: it can be set back, and a store through a mapping need not move it.
     fn holds(self, path: &Path, copy: &ObjectInfo) -> io::Result<bool> {
-        let now = Self::of(path)?;
-        let has_same_bytes =
-            now == self || (now.outward == self.outward && local::checksum(path)? == copy.checksum);
-        Ok(has_same_bytes && Self::of(path)?.outward == self.outward)
+        Ok(local::checksum(path)? == copy.checksum && Self::of(path)? == self)
     }
 }
