@@ -371,6 +371,19 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bug-fsspec-leaves-files-out.md)
 - [One call of fsspec's `cat_ranges` gave bytes of two versions](bug-fsspec-cat-ranges-mixes-two-versions.md)
 - [`object_store` reported two writes that had taken effect as definite failures](bug-object-store-denies-a-write.md)
+- [One future that was not polled blocked every new operation of a Rust client](bug-unpolled-waiter-blocks-the-whole-client.md)
+- [A Go client queued its uploads on one connection, behind stalled ones](bug-go-transfers-queue-behind-stalled-ones.md)
+- [A small upload through a writer never got a reserved slot](bug-small-writer-misses-the-reserved-slots.md)
+- [A Python child that was forked during a transfer could hang for good](bug-python-forked-child-hangs.md)
+- [Uploads and copies retried for many times their timeout](bug-retries-outlast-the-timeout.md)
+- [Uploads that shared a slow link timed out while they were sending](bug-uploads-on-a-slow-link-time-out-while-they-move.md)
+- [Time spent reading a file counted against the timeout](bug-slow-file-counts-against-the-timeout.md)
+- [A stalled upload added up its lost connections, and gave up](bug-stalled-upload-runs-out-of-retries.md)
+- [A slow upload from a file was refused as too old](bug-go-slow-file-outlives-its-key.md)
+- [`cp -r` of many large files failed behind its own uploads](bug-cp-of-many-large-files-times-out-behind-itself.md)
+- [A client stayed with a gateway that had lost a shard](bug-client-stays-with-a-gateway-that-lost-a-shard.md)
+- [Running Go clients never used a gateway that had been added](bug-go-clients-never-use-a-new-gateway.md)
+- [No client left a gateway that was already slow when it was dialled](bug-clients-stay-on-a-gateway-that-was-slow-when-dialled.md)
 
 ### In the tests
 

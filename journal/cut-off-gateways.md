@@ -80,8 +80,8 @@ is cut off.
 ## What is left
 
 - A gateway that is cut off from only one shard, other than the root, or from a minority of storage
-  nodes, says nothing. A call for that shard waits 8 s and is retried elsewhere, if the client has a
-  connection elsewhere.
+  nodes, says nothing. A call for that shard waits 8 s and is retried elsewhere,
+  [on a new connection if need be](bug-client-stays-with-a-gateway-that-lost-a-shard.md).
 - The advice has one bit. While the root shard is down for all, it cannot single out a gateway that
   has lost everything else too.
 - A gateway learns of lost storage nodes only from links that it uses. It forgets after a minute

@@ -29,6 +29,8 @@ type Client struct {
 	memory  *budget.Budget
 	pool    *pool
 	retries retryBudget
+	// extraParts has an element for each part of a PutParallel that is under way beside its first.
+	extraParts chan struct{}
 }
 
 // Open makes a client from a client.toml, as LoadConfig and New do.
@@ -52,7 +54,8 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("keelhaul: config: the token or the label is too long, or not UTF-8")
 	}
 	memory := budget.New(int(config.Memory / blockSize))
-	return &Client{config: config, memory: memory, pool: newPool(config, roots, memory)}, nil
+	extraParts := make(chan struct{}, extraPartsPerConnection*config.Connections)
+	return &Client{config: config, memory: memory, pool: newPool(config, roots, memory), extraParts: extraParts}, nil
 }
 
 // Close closes the connections. Operations that are under way end with ErrClosed.

@@ -78,6 +78,22 @@ func TestAGatewayThatStaysSlowIsLeftThoughItsConnectionIsIdle(t *testing.T) {
 	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
 }
 
+func TestAGatewayThatWasSlowWhenItWasDialledIsLeftToo(t *testing.T) {
+	var relay string
+	s := newStore(t, func(c *keelhaul.Config) {
+		relay = cluster.Relay(t, c.Gateways[1], func(fromClient bool, f *frame.Frame) bool {
+			if !fromClient && f.Type == frame.Pong {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return true
+		})
+		c.Gateways, c.NoDiscovery, c.Connections = []string{c.Gateways[0], relay}, true, 2
+	})
+	s.put("a", nil)
+	s.workUntil("both gateways are used", spread)
+	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
+}
+
 func TestP6cAGatewayThatReturnsGetsItsShareBack(t *testing.T) {
 	s := newStore(t, func(c *keelhaul.Config) { c.Connections = 2 })
 	s.put("a", nil)

@@ -1,6 +1,7 @@
 package keelhaul
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -46,11 +47,16 @@ func (p *pool) monitor() {
 func (p *pool) judge(now time.Time) {
 	const noPing = -1
 	lags := map[*gateway]time.Duration{}
+	// By its own best, a gateway that was slow from the start would never seem so.
+	best := time.Duration(math.MaxInt64)
+	for _, c := range p.open {
+		best = min(best, cmp.Or(c.State().BestRoundTrip, best))
+	}
 	for _, c := range p.open {
 		if _, seen := lags[c.gateway]; !seen {
 			lags[c.gateway] = noPing
 		}
-		if lag, ok := c.Lag(pollPeriod); ok {
+		if lag, ok := c.Lag(best, pollPeriod); ok {
 			lags[c.gateway] = max(lags[c.gateway], lag)
 			c.load.Record(lag, now) // so that no request has to find out that it is still slow
 			if lag > lateLag {

@@ -71,17 +71,38 @@ func (o *operation) waiting(field *uint32, wait time.Duration) *operation {
 	return o
 }
 
-// open starts an attempt.
+// open starts an attempt, and returns when it has a slot. It does not wait for one in a full
+// connection while another has room.
 func (o *operation) open(opening mux.Opening) error {
-	opening.Timeout = o.client.config.Timeout
-	since, avoid := time.Now(), (*gateway)(nil)
-	if o.failures > 0 {
-		since, avoid = o.failingSince, o.gateway
-	}
 	opening.Small = opening.Small && !time.Now().Before(o.waitsUntil)
+	var avoid *gateway
+	if o.failures > 0 {
+		avoid = o.gateway
+	}
+	conn, err := o.enqueue(opening, avoid)
+	timeout := o.client.config.Timeout
+	for since := time.Now(); err == nil && !o.stream.AwaitSlot(min(answerTime, timeout)); {
+		isLate := time.Since(since) >= timeout && time.Since(o.waitsUntil) >= timeout
+		if (isLate || o.client.pool.hasRoomBeside(conn, avoid, opening.Small)) && o.stream.Withdraw() {
+			if o.hangUp(false); isLate {
+				return mux.ErrNoSlot
+			}
+			conn, err = o.enqueue(opening, avoid)
+		}
+	}
+	return err
+}
+
+// enqueue makes the attempt's stream, in the best connection.
+func (o *operation) enqueue(opening mux.Opening, avoid *gateway) (*connection, error) {
+	opening.Timeout = o.client.config.Timeout
+	since := time.Now()
+	if o.failures > 0 {
+		since = o.failingSince
+	}
 	conn, err := o.client.pool.get(o.ctx, avoid, opening.Small, since.Add(opening.Timeout))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if o.key != nil && len(o.key.Id) == 0 { // only now is the gateways' clock known (O-16)
 		o.key.Id, o.key.IssuedMs = make([]byte, 16), uint64(o.client.pool.now().UnixMilli())
@@ -96,10 +117,10 @@ func (o *operation) open(opening mux.Opening) error {
 		o.request.TimeLeftMs = o.timeLeftMs()
 	}
 	if opening.Request, err = proto.Marshal(o.request); err != nil {
-		return impossible{fmt.Errorf("%w: %v", ErrInvalid, err)}
+		return nil, impossible{fmt.Errorf("%w: %v", ErrInvalid, err)}
 	}
 	if len(opening.Request) > frame.MaxMessage {
-		return impossible{fmt.Errorf("%w: its names and metadata are too long", ErrInvalid)}
+		return nil, impossible{fmt.Errorf("%w: its names and metadata are too long", ErrInvalid)}
 	}
 	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
 	if o.key != nil {
@@ -109,7 +130,7 @@ func (o *operation) open(opening mux.Opening) error {
 		o.load = conn.load
 		o.load.Begin(o.opened)
 	}
-	return nil
+	return conn, nil
 }
 
 // stopTiming takes the present attempt out of its connection's load.

@@ -22,6 +22,9 @@ const (
 	maxObjectSize = 1 << 40 // O-8
 	// partsPerConnection keeps one part flowing while another waits for its commit.
 	partsPerConnection = 2
+	// Each put may always have one part under way. All of a client's together may have so many more
+	// for each connection, or a few dozen puts would take every slot from each other.
+	extraPartsPerConnection = 16
 )
 
 // PutParallel stores the first size bytes of body, which must not change meanwhile: if it is a file, that
@@ -98,8 +101,15 @@ func (m *Multipart) sendParts(ctx context.Context, body io.ReaderAt, size int64,
 	}
 	senders, ctx := errgroup.WithContext(ctx)
 	senders.SetLimit(partsPerConnection * m.client.config.Connections)
+	own := make(chan struct{}, 1)
 	for i := range parts {
 		senders.Go(func() (err error) {
+			select {
+			case own <- struct{}{}:
+				defer func() { <-own }()
+			case m.client.extraParts <- struct{}{}:
+				defer func() { <-m.client.extraParts }()
+			}
 			if err := ctx.Err(); err != nil {
 				return err
 			}

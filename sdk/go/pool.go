@@ -136,6 +136,9 @@ func (p *pool) choose(avoid *gateway, small bool) (best *connection, ideal bool)
 			if c.gateway == avoid {
 				standing++
 			}
+			if isFull(state, small) { // stalled streams may keep its slots for ever
+				standing = max(standing, 2*int(slow)+1)
+			}
 			candidates = append(candidates, candidate{c, standing, state.Streams, c.load.Cost(now)})
 		}
 	}
@@ -148,6 +151,20 @@ func (p *pool) choose(avoid *gateway, small bool) (best *connection, ideal bool)
 	})
 	chosen := slices.MinFunc(candidates, func(a, b candidate) int { return a.streams - b.streams })
 	return chosen.connection, chosen.standing == 0 && chosen.streams == 0
+}
+
+func isFull(state mux.State, small bool) bool { return state.Full && !(small && state.HasReserved) }
+
+// hasRoomBeside reports whether a stream that waits for a slot in own would do better elsewhere. If
+// not, it may dial, so that the next answer is another.
+func (p *pool) hasRoomBeside(own *connection, avoid *gateway, small bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	best, ideal := p.choose(avoid, small)
+	if !ideal {
+		p.grow(avoid)
+	}
+	return best != nil && best.status <= slow && isFull(own.State(), small) && !isFull(best.State(), small)
 }
 
 // usable returns the connections that take new streams, oldest first, and by how many each gateway's
@@ -327,9 +344,21 @@ func (p *pool) learn(addresses []string) {
 	for _, address := range addresses {
 		known := slices.ContainsFunc(p.gateways, func(g *gateway) bool { return g.address == address })
 		if !known && len(p.gateways) < maxGateways {
-			p.gateways = append(p.gateways, &gateway{address: address})
+			p.add(&gateway{address: address})
 		}
 	}
+}
+
+// add moves each assignment to a new gateway with the chance that leaves it a fair share (P6.c).
+func (p *pool) add(added *gateway) {
+	for _, g := range p.gateways {
+		for range g.assigned {
+			if rand.N(len(p.gateways)+1) == 0 {
+				g.assigned, added.assigned = g.assigned-1, added.assigned+1
+			}
+		}
+	}
+	p.gateways = append(p.gateways, added)
 }
 
 // assign gives our connections round-robin to the gateways at the head of the first welcome's list.

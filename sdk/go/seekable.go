@@ -79,6 +79,7 @@ func (s *seekable) next(u *upload) (piece, error) {
 // budget, so that an upload can always go on.
 func (s *seekable) fill(u *upload, most int) (piece, error) {
 	defer u.excuse(time.Now())
+	defer u.keepKey()()
 	s.release()
 	if err := u.ctx.Err(); err != nil {
 		return piece{}, err

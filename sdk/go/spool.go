@@ -211,6 +211,13 @@ func (s *spool) skip(u *upload, saved checksum.Prefix) error {
 func (s *spool) next(u *upload) (piece, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// An attempt that has sent all there is, and then lasts a while, has got as far as it could. So the
+	// connections that are lost during a long stall do not add up.
+	defer func(since time.Time) {
+		if time.Since(since) >= answerTime && !s.short && s.position().Size == u.sent {
+			u.progressed()
+		}
+	}(time.Now())
 	for {
 		saved, err := u.checkpoint()
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -194,6 +195,45 @@ func (u *upload) send(body source) error {
 			u.stream.End(next.trailer())
 			return nil
 		}
+	}
+}
+
+// keepKey sees to it that the upload has a stream until stop is called, while its own goroutine is
+// inside a Read. Without one its key would expire (O-18), and its checkpoint too (O-29).
+func (u *upload) keepKey() (stop func()) {
+	if u.stream == nil {
+		return func() {}
+	}
+	lost, over, stopped := u.stream.Done(), make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(settleTime, func() {
+		defer close(stopped)
+		ctx, cancel := context.WithCancel(u.ctx)
+		go func() { <-over; cancel() }()
+		for waitFor(ctx, lost) && waitFor(ctx, time.After(settleTime+rand.N(settleTime))) {
+			// It sends no END, so it can have no effect.
+			request := proto.CloneOf(u.request)
+			request.GetPut().Resume, request.GetPut().StartOver = true, false
+			standIn := u.client.begin(ctx, u.verb, u.bucket, u.name, request).writing(request.GetPut().Key)
+			if standIn.open(mux.Opening{}) == nil {
+				<-standIn.stream.Done()
+			}
+			standIn.hangUp(false)
+		}
+	})
+	return func() {
+		if close(over); !timer.Stop() {
+			<-stopped
+		}
+	}
+}
+
+// waitFor reports whether event comes before the end of ctx.
+func waitFor[T any](ctx context.Context, event <-chan T) bool {
+	select {
+	case <-event:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Account, Budget};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::download::Downloads;
+use crate::multipart::EXTRA_PARTS_PER_CONNECTION;
 use crate::pool::Pool;
 use crate::retry::{Limits, Retry, SharedBudget};
 use crate::{Config, Error, Key, Observer, Result, memory};
@@ -32,6 +34,8 @@ pub(crate) struct Shared {
     budget: Budget,
     /// The parent of each replayable upload's account.
     pub(crate) uploads: Account,
+    /// For the parts that parallel puts send beside their first.
+    pub(crate) extra_parts: Semaphore,
     pub(crate) downloads: Arc<Downloads>,
     pub(crate) release_after: Option<Duration>,
     pub(crate) retry_budget: SharedBudget,
@@ -94,6 +98,7 @@ impl Builder {
             pool,
             uploads: budget.account(""),
             budget,
+            extra_parts: Semaphore::new(EXTRA_PARTS_PER_CONNECTION * config.connections),
             downloads,
             release_after,
             retry_budget: SharedBudget::new(),
@@ -138,7 +143,7 @@ impl Client {
         self.pool().connected(1, Retry::new(self.limits).limit()).await.map(drop)
     }
 
-    /// A view whose operations give up after `timeout` without progress.
+    /// A view whose operations give up after `timeout` without getting further than before.
     ///
     /// That covers waiting for a slot, retrying, and a request that goes unanswered. Time spent
     /// in an upload's source, or between reads of a download, never counts, and nor does the
@@ -210,7 +215,7 @@ impl Client {
         Ok(Key::dated(rand::random(), link.time_ms(Instant::now())))
     }
 
-    pub(crate) fn pool(&self) -> &Pool {
+    pub(crate) fn pool(&self) -> &Arc<Pool> {
         &self.shared.pool
     }
 }

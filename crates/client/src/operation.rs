@@ -7,6 +7,7 @@ use bytes::Bytes;
 use keelhaul_model::object::{IdempotencyKey, Request, request};
 use keelhaul_model::{ErrorKind, time_left};
 use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open, Repeatable};
+use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::timeout_at;
 
@@ -99,6 +100,12 @@ impl Operation {
         Self { is_put: true, ..Self::write(client, key) }
     }
 
+    /// A put that stands by for this one, with the same key, and will never send its end mark.
+    pub(crate) fn stand_in(&self) -> Self {
+        let key = if let Effect::Write(key) = &self.effect { Some(key.for_step()) } else { None };
+        Self::put(&Client { observer: None, ..self.client.clone() }, key)
+    }
+
     /// A change of settings. Having no key, it has no receipt that could settle a doubt.
     pub(crate) fn change(client: &Client) -> Self {
         Self::new(client, Effect::Change)
@@ -124,37 +131,26 @@ impl Operation {
     ) -> Result<Exchange> {
         opening.is_small &= self.retry.waits_until.is_none();
         let started = Instant::now();
-        let open = |link: &Link| {
-            let key = self.key_for(link, started).map(|key| key.to_wire());
-            // While a body is still to be sent, its progress restarts the clock (O-75).
-            let time_left = self.retry.limit().saturating_duration_since(Instant::now().into());
-            let time_left_ms = if opening.end.is_some() { time_left::encode(time_left) } else { 0 };
-            let request = Request { id: self.id, time_left_ms, operation: Some(request(key)) };
-            if request.encoded_len() > MAX_MESSAGE {
-                let reason = "the name, key or metadata is too long";
-                return Err(Fault::Impossible(Error::new(ErrorKind::Invalid, reason)));
-            }
-            Ok(Open {
-                request: request.encode_to_vec().into(),
-                body: opening.body.clone(),
-                end: opening.end.clone(),
-                credit: match opening.expects_body {
-                    true => self.client.read_ahead.map_or(Credit::Window, Credit::Within),
-                    false => Credit::None,
-                },
-            })
-        };
+        let frame = self.first_frame(request, &opening, started).map_err(|it| self.give_up(it))?;
         let route = Route {
             subchannel: self.client.subchannel,
             avoid: self.avoid.as_deref(),
             is_small: opening.is_small,
         };
-        let (stream, link) = match self.client.pool().open(route, open, self.retry.limit()).await {
-            Ok(opened) => opened,
-            Err(fault) => return Err(self.give_up(fault)),
+        let (stream, link) = match self.client.pool().try_open(route, |link| frame.on(link)) {
+            Some(opened) => opened,
+            None => {
+                let (pool, limit) = (self.client.pool().clone(), frame.limit);
+                // Boxed, so that the many streams that never wait do not carry room for waiting.
+                match Box::pin(pool.open(route, move |link| frame.on(link), limit)).await {
+                    Ok(opened) => opened,
+                    Err(error) if error.is_outcome_unknown() => return Err(error),
+                    Err(error) => return Err(self.give_up(error.into())),
+                }
+            }
         };
 
-        // The request may have been made before the wait for a slot, with all the time that was left then.
+        // The request was made before the wait for a slot, with all the time that was left then.
         if let Some(until) = &mut self.retry.waits_until {
             *until += started.elapsed();
         }
@@ -182,6 +178,39 @@ impl Operation {
             }
         }
         Ok(exchange)
+    }
+
+    fn first_frame(
+        &self,
+        request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
+        opening: &Opening,
+        started: Instant,
+    ) -> Result<Box<FirstFrame>, Fault> {
+        let limit = self.retry.limit();
+        if limit <= started.into() {
+            return Err(Error::new(ErrorKind::TimedOut, "before the request was sent").into());
+        }
+        // What is not known yet is as long as it can be.
+        let key = match &self.effect {
+            Effect::Read | Effect::Change => None,
+            Effect::Undated(id) => Some(IdempotencyKey { id: id.to_vec(), issued_ms: u64::MAX }),
+            Effect::Write(key) => Some(key.to_wire()),
+        };
+        let request =
+            Request { id: self.id, time_left_ms: u32::MAX, operation: Some(request(key)) };
+        if request.encoded_len() > MAX_MESSAGE {
+            let reason = "the name, key or metadata is too long";
+            return Err(Fault::Impossible(Error::new(ErrorKind::Invalid, reason)));
+        }
+        Ok(Box::new(FirstFrame {
+            request: request.into(),
+            dated_at: matches!(self.effect, Effect::Undated(_)).then_some(started),
+            limit,
+            body: opening.body.clone(),
+            end: opening.end.clone(),
+            expects_body: opening.expects_body,
+            read_ahead: self.client.read_ahead,
+        }))
     }
 
     fn key_for(&self, link: &Link, now: Instant) -> Option<Key> {
@@ -226,6 +255,13 @@ impl Operation {
     pub(crate) async fn recover(&mut self, exchange: Exchange, fault: Fault) -> Result<()> {
         let gateway = exchange.gateway.clone();
         self.end_attempt(exchange, &fault);
+        if let Fault::Answered(error) = &fault
+            && matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
+        {
+            // Boxed, so that the many streams that never fail do not carry room for it.
+            _ = Box::pin(timeout_at(self.retry.limit(), self.client.pool().look_beyond(&gateway)))
+                .await;
+        }
         // A lost connection is replaced by the pool, which knows better where to go.
         self.avoid = (!matches!(fault, Fault::Lost(_))).then_some(gateway);
         let waited = self.retry.wait(fault, &self.client.shared.retry_budget).await;
@@ -251,6 +287,56 @@ impl Operation {
     }
 }
 
-fn timed_out(what: &str) -> Error {
+/// An attempt's OPEN, but for what depends on its connection and on when it leaves.
+struct FirstFrame {
+    request: Mutex<Request>,
+    /// The time that its key is to have, by its gateway's clock.
+    dated_at: Option<Instant>,
+    limit: tokio::time::Instant,
+    body: Vec<Block>,
+    end: Option<Bytes>,
+    expects_body: bool,
+    read_ahead: Option<u32>,
+}
+
+impl FirstFrame {
+    fn on(&self, link: &Link) -> Open {
+        let mut request = self.request.lock();
+        if let (Some(at), Some(key)) = (self.dated_at, request.operation.as_mut().and_then(key_of))
+        {
+            key.issued_ms = link.time_ms(at);
+        }
+        // While a body is still to be sent, its progress restarts the clock (O-75).
+        let time_left = self.limit.saturating_duration_since(Instant::now().into());
+        request.time_left_ms = if self.end.is_some() { time_left::encode(time_left) } else { 0 };
+        Open {
+            request: request.encode_to_vec().into(),
+            body: self.body.clone(),
+            end: self.end.clone(),
+            credit: match self.expects_body {
+                true => self.read_ahead.map_or(Credit::Window, Credit::Within),
+                false => Credit::None,
+            },
+        }
+    }
+}
+
+/// A write that is missing here has a key from the far future, which every gateway refuses (O-16).
+fn key_of(operation: &mut request::Operation) -> Option<&mut IdempotencyKey> {
+    use request::Operation as Kind;
+    match operation {
+        Kind::Put(it) => it.key.as_mut(),
+        Kind::Delete(it) => it.key.as_mut(),
+        Kind::Copy(it) => it.key.as_mut(),
+        Kind::CreateBucket(it) => it.key.as_mut(),
+        Kind::DeleteBucket(it) => it.key.as_mut(),
+        Kind::CreateMultipart(it) => it.key.as_mut(),
+        Kind::CompleteMultipart(it) => it.key.as_mut(),
+        Kind::AbortMultipart(it) => it.key.as_mut(),
+        _ => None,
+    }
+}
+
+pub(crate) fn timed_out(what: &str) -> Error {
     Error::new(ErrorKind::TimedOut, format!("waiting for {what}"))
 }

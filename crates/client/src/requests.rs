@@ -6,15 +6,15 @@ use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{Policy, PolicyChange};
 use keelhaul_model::object::request::Operation as Request;
-use keelhaul_model::object::{self, BucketPage, Deleted, IdempotencyKey};
+use keelhaul_model::object::{self, BucketPage, Deleted, IdempotencyKey, Progress};
 use prost::Message;
 
 use crate::error::{Fault, Result};
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::{
-    BucketInfo, BucketOptions, Client, Condition, CopyOptions, DeleteOptions, Entry, ErrorKind,
-    Key, ListOptions, ListPage, ObjectInfo, Written,
+    BucketInfo, BucketOptions, Client, Condition, CopyOptions, DeleteOptions, Entry, Key,
+    ListOptions, ListPage, ObjectInfo, Written,
 };
 
 /// Several times the largest page of a list.
@@ -257,12 +257,13 @@ impl Operation {
         reply: Reply,
         parse: impl Fn(Bytes, &mut Exchange) -> Result<T, Fault>,
     ) -> Result<T> {
+        let mut furthest = 0;
         loop {
             let opening = Opening::without_body(reply == Reply::Body, reply != Reply::SlowAnswer);
             let mut exchange = self.open(&request, opening).await?;
             let bytes = match reply {
                 Reply::Answer => self.wait("an answer", exchange.stream.answer()).await,
-                Reply::SlowAnswer => self.slow_answer(&exchange).await,
+                Reply::SlowAnswer => self.slow_answer(&exchange, &mut furthest).await,
                 Reply::Body => self.wait("an answer", read_document(&exchange)).await,
             };
             match bytes.and_then(|bytes| parse(bytes, &mut exchange)) {
@@ -275,17 +276,21 @@ impl Operation {
         }
     }
 
-    /// A gateway that is alive bounds each step of its work, so this waits as long as it takes.
-    /// But one that keeps refusing earns no more time by it.
-    async fn slow_answer(&mut self, exchange: &Exchange) -> Result<Bytes, Fault> {
-        match self.wait("an answer", exchange.stream.answer()).await {
-            Err(Fault::Fatal(error)) if error.kind() == ErrorKind::TimedOut => {
-                let answer = self.wait_without_timeout("an answer", exchange.stream.answer()).await;
-                self.retry.restart_clock();
-                answer
+    /// A gateway that is alive bounds each step of its work, so this waits as long as it takes. But
+    /// only work that has got beyond the `furthest` earns the time for another attempt.
+    async fn slow_answer(
+        &mut self,
+        exchange: &Exchange,
+        furthest: &mut u64,
+    ) -> Result<Bytes, Fault> {
+        while let Ok(note) = self.wait_without_timeout("an answer", exchange.stream.note()).await {
+            let size = Progress::decode(note)?.size;
+            if size > *furthest {
+                *furthest = size;
+                self.retry.progress();
             }
-            answer => answer,
         }
+        self.wait_without_timeout("an answer", exchange.stream.answer()).await
     }
 }
 

@@ -85,11 +85,12 @@ pub(crate) struct Limits {
 /// What one operation's attempts have come to so far.
 pub(crate) struct Retry {
     limits: Limits,
+    /// When it last got further than ever before, plus the time since that was the application's.
     progress_at: Instant,
+    /// How long this attempt has spent sending again what an earlier one had sent. That counts against
+    /// the timeout only if this one fails too.
+    resending: Duration,
     failures: u32,
-    /// The pauses between those failures. An upload restarts its clock even when it sends the same
-    /// bytes again, so without this one that always fails at its commit would ignore its timeout.
-    paused: Duration,
     garbled: u8,
     has_retried: bool,
     /// Until then the gateway may rightly be silent, since it is waiting for a write.
@@ -98,12 +99,12 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (failures, paused, garbled, has_retried) = Default::default();
+        let (failures, resending, garbled, has_retried) = Default::default();
         Self {
             limits,
             progress_at: Instant::now(),
             failures,
-            paused,
+            resending,
             garbled,
             has_retried,
             waits_until: None,
@@ -113,7 +114,7 @@ impl Retry {
     /// When the operation gives up, unless it makes progress first.
     pub(crate) fn limit(&self) -> Instant {
         let since = self.waits_until.map_or(self.progress_at, |it| it.max(self.progress_at));
-        let limit = since + self.limits.timeout.min(FOREVER);
+        let limit = since + self.resending + self.limits.timeout.min(FOREVER);
         self.limits.deadline.map_or(limit, |deadline| deadline.min(limit))
     }
 
@@ -121,16 +122,25 @@ impl Retry {
         self.limits.deadline
     }
 
-    /// Bytes have moved, or the wait so far was the application's own.
+    /// The application has come back for more, so the time until now was its own.
     pub(crate) fn restart_clock(&mut self) {
-        self.progress_at = Instant::now();
+        (self.progress_at, self.resending) = (Instant::now(), Duration::ZERO);
+    }
+
+    /// Leaves out the time `since` then, which was spent in the operation's source.
+    pub(crate) fn excuse(&mut self, since: Instant) {
+        self.progress_at += since.elapsed();
+    }
+
+    /// The time `since` then has brought this attempt nearer to where an earlier one had got.
+    pub(crate) fn catch_up(&mut self, since: Instant) {
+        self.resending += since.elapsed();
     }
 
     /// The operation has got further than ever before.
-    pub(crate) fn forget_failures(&mut self) {
-        self.failures = 0;
-        self.paused = Duration::ZERO;
-        self.garbled = 0;
+    pub(crate) fn progress(&mut self) {
+        self.restart_clock();
+        (self.failures, self.garbled) = (0, 0);
     }
 
     /// The operation has succeeded. A retry that succeeds pays for two more, so that when an
@@ -156,10 +166,11 @@ impl Retry {
         let is_waiting = self.waits_until.is_some_and(|until| Instant::now() < until);
         if is_waiting {
             if self.progress_at.elapsed() >= WAIT_IS_PROGRESS {
-                self.forget_failures();
+                self.progress();
             }
             self.restart_clock();
         }
+        self.resending = Duration::ZERO;
         // Work that loses its connection is not extra load, and the pool paces the redial.
         let is_moving = self.failures == 0 && matches!(fault, Fault::Lost(_));
         let mut is_paid = is_moving || budget.try_spend();
@@ -172,9 +183,7 @@ impl Retry {
         self.failures += 1;
         self.has_retried = true;
         loop {
-            self.paused += delay;
-            let is_stuck = self.failures > MAX_FAILURES || self.paused >= self.limits.timeout;
-            if is_stuck || Instant::now() + delay >= self.limit() {
+            if self.failures > MAX_FAILURES || Instant::now() + delay >= self.limit() {
                 return Err(fault);
             }
             if !delay.is_zero() {
@@ -278,11 +287,13 @@ mod tests {
         for _ in 0..2 {
             let started = Instant::now();
             while wait(&mut retry, answer(ErrorKind::Unavailable), &budget).await.is_ok() {
-                retry.restart_clock();
+                let since = Instant::now();
+                tokio::time::advance(Duration::from_millis(50)).await;
+                retry.catch_up(since);
             }
             let (took, rounding) = (started.elapsed(), Duration::from_millis(100));
             assert!((timeout - MAX_BACKOFF..timeout + rounding).contains(&took), "{took:?}");
-            retry.forget_failures();
+            retry.progress();
         }
     }
 

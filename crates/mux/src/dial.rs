@@ -171,6 +171,11 @@ impl Connection {
         self.shared().with(|state| state.liveness.lag(within, Instant::now()))
     }
 
+    /// The shortest time that a ping has taken.
+    pub fn best_round_trip(&self) -> Option<Duration> {
+        self.shared().with(|state| state.liveness.round_trip)
+    }
+
     /// Asks for one more ping as soon as a busy connection would have it, even if this one is idle.
     pub fn probe(&self) {
         self.shared().with(|state| state.probe());

@@ -16,3 +16,5 @@ mod s3_front;
 mod shell;
 mod store;
 mod sync;
+mod timeout;
+mod waiting;

@@ -428,6 +428,25 @@ async fn a_gateway_that_stays_slow_is_left_though_its_connection_is_idle() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_was_slow_when_it_was_dialled_is_left_too() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let mut addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let delay;
+    (addresses[1], delay) = relay(addresses[1].clone()).await;
+    delay.send_replace(Duration::from_millis(300));
+    let (client, log) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (addresses, false, 2);
+    });
+    client.ready().await.unwrap();
+    eventually("both connections are to the prompt one", async || {
+        client.head(BUCKET, "thumb", None).await.unwrap();
+        (0..2).all(|place| log.gateway_at(place) == "gateway-0")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn small_operations_go_round_a_gateway_that_lags_a_little_and_its_connection_stays() {
     let farm = Farm::replicated(|_| {}).await;
     farm.put("thumb", &"x".into()).await;

@@ -256,3 +256,26 @@ fn calls_for_a_shard_that_one_gateway_cannot_reach_are_retried_on_another() {
         });
     });
 }
+
+#[test]
+fn a_client_with_one_connection_retries_on_another_gateway_too() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+        lab.run(&["mb", "kh://calls"]);
+        let (runtime, tried) = (Runtime::new().expect("a runtime"), Arc::<Gateways>::default());
+        let config =
+            Config { connections: 1, ..Config::load(lab.client_config()).expect("a config") };
+        let build = async { Client::builder(config).observer(tried.clone()).build() };
+        let client = runtime.block_on(build).expect("a client");
+        let look_for = async |number: u32| {
+            let head = client.head("calls", &number.to_string(), None).await;
+            assert_eq!(head.expect_err("there is no object").kind(), ErrorKind::NotFound);
+        };
+
+        runtime.block_on(look_for(0));
+        let (own, mut members) = (tried.0.lock().pop().expect("an attempt"), lab.names("catalog"));
+        members.retain(|name| name.starts_with("catalog-1-"));
+        lab.network().partition(&[&own], &Vec::from_iter(members.iter().map(String::as_str)));
+        runtime.block_on(join_all((0..60).map(look_for)));
+        assert!(tried.0.lock().iter().any(|gateway| *gateway != own), "no name is in that shard");
+    });
+}

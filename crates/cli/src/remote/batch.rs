@@ -10,7 +10,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::exit;
 
-/// Half of a default pool's slots: enough to hide a commit's latency, with room left to list.
+/// Half of a default pool's slots: enough to hide a commit's latency, with room left to list, and
+/// for the extra parts of large files.
 pub(crate) const DEFAULT_JOBS: u16 = 256;
 
 /// Runs `jobs`, `at_once` at a time, and returns how many there were.

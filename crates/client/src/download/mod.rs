@@ -95,7 +95,7 @@ impl Download {
             let fault = match self.receive().await {
                 Ok(Some(chunk)) if chunk.is_empty() => continue,
                 Ok(Some(chunk)) => {
-                    self.fetcher.operation.retry.forget_failures();
+                    self.fetcher.operation.retry.progress();
                     self.close_if_done();
                     return Ok(Some(chunk));
                 }

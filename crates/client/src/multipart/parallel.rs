@@ -6,6 +6,7 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, stream};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_OBJECT_BYTES, MAX_PARTS, MAX_TRANSFER_BLOCKS};
+use tokio::sync::Semaphore;
 
 use crate::{
     Client, CompleteOptions, Error, ErrorKind, Key, Multipart, MultipartOptions, Pages, PartInfo,
@@ -20,6 +21,10 @@ const LEAST_BYTES: u64 = 4 * PART_UNIT;
 
 /// One part flows while another waits for its syncs and its commit.
 const PARTS_PER_CONNECTION: usize = 2;
+
+/// Each put may always have one part under way, so that none waits for another. All of a client's
+/// together may have so many more for each connection, or a few dozen puts would take every slot.
+pub(crate) const EXTRA_PARTS_PER_CONNECTION: usize = 16;
 
 impl Client {
     /// Like [`put`](Self::put), but a large source goes over all the pool's connections at once.
@@ -104,11 +109,20 @@ impl Multipart {
         expect_end(source.clone(), size).await?;
         let saved = if resume { self.parts().await? } else { Vec::new() };
         let part_size = size.div_ceil(MAX_PARTS.into()).next_multiple_of(PART_UNIT);
+        let (own_turn, extra_turns) = (&Semaphore::new(1), &self.client.shared.extra_parts);
         let sends = stream::iter(1..=size.div_ceil(part_size) as u32).map(|number| {
             let start = u64::from(number - 1) * part_size;
             let slice = Slice { source: source.clone(), range: start..size.min(start + part_size) };
             let earlier = saved.binary_search_by_key(&number, |part| part.number);
-            self.send_part(number, slice, earlier.ok().map(|index| saved[index].clone()))
+            let earlier = earlier.ok().map(|index| saved[index].clone());
+            async move {
+                let _turn = tokio::select! {
+                    biased;
+                    turn = own_turn.acquire() => turn,
+                    turn = extra_turns.acquire() => turn,
+                };
+                self.send_part(number, slice, earlier).await
+            }
         });
         let in_flight = PARTS_PER_CONNECTION * self.client.connections();
         let mut parts: Vec<_> = sends.buffer_unordered(in_flight).try_collect().await?;

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use keelhaul_mux::Health;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::Instant;
 
 use super::monitor::COOLDOWNS;
@@ -156,6 +156,12 @@ impl Gateways {
         let chosen = equals.choose(&mut rand::rng())?.1.clone();
         self.subchannels[subchannel].at = Some(chosen.clone());
         Some(chosen)
+    }
+
+    /// One of the members other than `except`, at random.
+    pub(super) fn any_but(&self, except: &Address) -> Option<Address> {
+        let others = self.known.iter().filter(|it| it.is_member && it.address != *except);
+        others.choose(&mut rand::rng()).map(|gateway| gateway.address.clone())
     }
 
     pub(super) fn count(&self) -> usize {

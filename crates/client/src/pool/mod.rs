@@ -5,6 +5,7 @@
 
 mod connector;
 mod credentials;
+mod detour;
 mod dial;
 mod gateways;
 mod load;
@@ -23,7 +24,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
+use self::detour::Detour;
 use self::dial::Directory;
 use self::gateways::Address;
 use self::load::Load;
@@ -31,12 +34,12 @@ pub(crate) use self::load::Outstanding;
 use self::monitor::Status;
 use self::route::Candidate;
 pub(crate) use self::route::Route;
-use crate::error::Fault;
 use crate::upload::StripeSize;
 use crate::{Config, Error, Observer, Result};
 
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
+    detour: Detour,
     directory: Directory,
     observer: Option<Arc<dyn Observer>>,
     /// Wakes waiters when a subchannel gets a connection or fails to, or a connection's status changes.
@@ -130,6 +133,7 @@ impl Pool {
     ) -> Result<Arc<Self>> {
         let pool = Arc::new(Self {
             subchannels: (0..config.connections).map(|_| Subchannel::default()).collect(),
+            detour: Detour::default(),
             directory: Directory::new(config, budget)?,
             observer,
             changed: Notify::new(),
@@ -143,6 +147,7 @@ impl Pool {
             tasks.spawn(connector::keep_connected(pool.clone(), subchannel));
         }
         tasks.spawn(monitor::run(pool.clone()));
+        tasks.spawn(detour::run(pool.clone()));
         Ok(pool)
     }
 
@@ -185,24 +190,42 @@ impl Pool {
         }
     }
 
-    /// Opens a stream with the frame that `open` makes. An error means that nothing was sent.
-    pub(crate) async fn open(
+    /// Opens a stream with the frame that `open` makes, if a slot is free and nobody is ahead.
+    pub(crate) fn try_open(
         &self,
         route: Route<'_>,
-        open: impl Fn(&Link) -> Result<Open, Fault>,
+        open: impl FnOnce(&Link) -> Open,
+    ) -> Option<(ClientStream, Arc<Link>)> {
+        let link = self.best_link(route)?;
+        let stream = link.open(open(&link), route.is_small).now_or_never()?.ok()?;
+        Some((stream, link))
+    }
+
+    /// Waits for a slot, and opens a stream in it. An error means that nothing was sent.
+    ///
+    /// A task does the waiting. The caller's future may never be polled again, and would keep its
+    /// place at the head of the queue, and any slot that it had been given (P5.d).
+    pub(crate) async fn open(
+        self: Arc<Self>,
+        route: Route<'_>,
+        open: impl Fn(&Link) -> Open + Send + Sync + 'static,
         limit: Instant,
-    ) -> Result<(ClientStream, Arc<Link>), Fault> {
-        if Instant::now() >= limit {
-            return Err(Error::new(ErrorKind::TimedOut, "before the request was sent").into());
+    ) -> Result<(ClientStream, Arc<Link>)> {
+        let (Route { subchannel, is_small, .. }, avoid) = (route, route.avoid.map(Box::from));
+        let mut waiting = Box::pin(async move {
+            let route = Route { subchannel, is_small, avoid: avoid.as_deref() };
+            let opened = timeout_at(limit, self.wait_and_open(route, open)).await;
+            opened.unwrap_or_else(|_| Err(self.why_no_slot(subchannel)))
+        });
+        // It joins the queue here, since tasks do not start in the order in which they are spawned.
+        if let Some(opened) = (&mut waiting).now_or_never() {
+            return opened;
         }
-        if let Some(link) = self.best_link(route)
-            && let Some(Ok(stream)) = link.open(open(&link)?, route.is_small).now_or_never()
-        {
-            return Ok((stream, link));
+        match AbortOnDropHandle::new(tokio::spawn(waiting)).await {
+            Ok(opened) => opened,
+            // Nobody can tell how far it had got.
+            Err(stopped) => Err(Error::new(ErrorKind::OutcomeUnknown, stopped.to_string())),
         }
-        // Boxed, so that the many streams that never wait do not carry room for waiting.
-        let opened = Box::pin(timeout_at(limit, self.wait_and_open(route, open))).await;
-        opened.unwrap_or_else(|_| Err(self.why_no_slot(route.subchannel).into()))
     }
 
     /// The connection to try without waiting, if that would pass nobody in the queue.
@@ -230,7 +253,8 @@ impl Pool {
             };
             (link, candidate)
         };
-        let (links, candidates): (Vec<_>, Vec<_>) = self.links().map(describe).unzip();
+        let links = self.links().chain(route.avoid.and_then(|_| self.detour.link()));
+        let (links, candidates): (Vec<_>, Vec<_>) = links.map(describe).unzip();
         let delay = route.delays(&candidates);
         links.into_iter().zip(candidates).filter_map(move |(link, it)| Some((link, delay(it)?)))
     }
@@ -242,8 +266,8 @@ impl Pool {
     async fn wait_and_open(
         &self,
         route: Route<'_>,
-        open: impl Fn(&Link) -> Result<Open, Fault>,
-    ) -> Result<(ClientStream, Arc<Link>), Fault> {
+        open: impl Fn(&Link) -> Open,
+    ) -> Result<(ClientStream, Arc<Link>)> {
         let (subchannel, queue, began) = (route.subchannel, self.queue(route), Instant::now());
         // An attempt that has a connection of its own waits in that connection's queue.
         let _waiting = subchannel.is_none().then(|| Waiting::join(&queue.waiting));
@@ -260,7 +284,7 @@ impl Pool {
             // Only the future that completes has sent anything.
             let mut opens = FuturesUnordered::new();
             for (link, delay) in self.links_for(route) {
-                let open = open(&link)?;
+                let open = open(&link);
                 opens.push(async move {
                     if !delay.is_zero() {
                         sleep_until(began + delay).await;

@@ -51,11 +51,13 @@ pub(super) async fn run(pool: Arc<Pool>) {
         let now = Instant::now();
         let retiring =
             pool.subchannels.iter().flat_map(|subchannel| subchannel.retiring.lock().clone());
-        let links: Vec<_> = pool.links().chain(retiring).collect();
-        slow_since = since(judge_gateways(&links, now), &slow_since, now);
+        let links: Vec<_> = pool.links().chain(retiring).chain(pool.detour.link()).collect();
+        let best = links.iter().filter_map(|link| link.connection.best_round_trip()).min();
+        let best = best.unwrap_or_default();
+        slow_since = since(judge_gateways(&links, best, now), &slow_since, now);
         for link in &links {
             // Pings keep a slow connection's cost up, so that no request has to find that out.
-            let lag = link.connection.lag(POLL_PERIOD).unwrap_or_default();
+            let lag = lag_of(link, best).unwrap_or_default();
             link.load.record(lag, now);
             if lag > LATE_LAG {
                 // Small operations now pass it over, and an idle one has too few pings to be judged.
@@ -103,6 +105,12 @@ pub(super) async fn run(pool: Arc<Pool>) {
     }
 }
 
+/// How much longer its latest ping has taken than the `best` of the whole pool's. By its own best, a
+/// gateway that was slow from the start would never seem so.
+fn lag_of(Link { connection, .. }: &Link, best: Duration) -> Option<Duration> {
+    Some(connection.lag(POLL_PERIOD)? + connection.best_round_trip()?.saturating_sub(best))
+}
+
 /// Since when each of `gateways` has been in some state, given the same from the last check.
 fn since<'a>(
     gateways: impl Iterator<Item = &'a Address>,
@@ -113,11 +121,15 @@ fn since<'a>(
 }
 
 /// Gives each gateway's health its worst ping since the last check, and returns those that are slow.
-fn judge_gateways(links: &[Arc<Link>], now: Instant) -> impl Iterator<Item = &Address> {
+fn judge_gateways(
+    links: &[Arc<Link>],
+    best: Duration,
+    now: Instant,
+) -> impl Iterator<Item = &Address> {
     let mut gateways = HashMap::new();
     for link in links {
         let (_, lag) = gateways.entry(&link.address).or_insert((&link.health, None));
-        *lag = link.connection.lag(POLL_PERIOD).max(*lag);
+        *lag = lag_of(link, best).max(*lag);
     }
     // A gateway with no work is seldom pinged, and counts as prompt.
     let usual =

@@ -4,10 +4,12 @@ mod backlog;
 mod burst;
 mod checksum;
 mod handle;
+mod outflow;
 mod reader;
 mod send;
 
 use std::mem;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +28,7 @@ pub use self::handle::Upload;
 use self::reader::Reader;
 use self::send::Sender;
 use crate::error::Fault;
+use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::{Client, Condition, Error, PutOptions, Result, Source, Written, memory};
 
@@ -85,17 +88,12 @@ impl Client {
                     part: part.clone(),
                 })
             };
-            let opening = if resume { Ok(Opening::default()) } else { body.open(salt, size).await };
-            let mut opening = opening.map_err(|stop| operation.give_up(stop.into_fault()))?;
-            // Blocks that are not the whole body begin its first stripe.
-            let first_blocks = opening.end.is_none().then(|| mem::take(&mut opening.body));
-            // A retry may hold its body back (O-78), but is no larger for that.
-            is_small |= opening.is_small;
-            opening.is_small = is_small;
-
-            let mut exchange =
-                operation.open(|key| request(key, resume, start_over), opening).await?;
-            let sender = Sender::new(&mut operation, &mut body, &mut exchange);
+            let (attempt, resumption) =
+                (|key| request(key, resume, start_over), |key| request(key, true, false));
+            let opened =
+                body.open(&mut operation, attempt, (!resume).then_some(salt), &mut is_small);
+            let (mut exchange, first_blocks) = opened.await?;
+            let sender = Sender::new(&mut operation, &mut body, &mut exchange, &resumption);
             let fault = match sender.run(resume, first_blocks).await {
                 Ok(written) => {
                     exchange.set_version(Some(written.version));
@@ -174,6 +172,15 @@ async fn discard(
     }
 }
 
+/// The first blocks of an attempt's body, before its stream is open.
+enum Start {
+    /// They are all of it, and this is its end mark.
+    Whole(Vec<Block>, Bytes),
+    /// It may yet turn out small.
+    Unsure(Vec<Block>),
+    Long(Vec<Block>),
+}
+
 /// Why an attempt stopped.
 enum Stop {
     Fault(Fault),
@@ -213,6 +220,8 @@ struct Body<S> {
     /// It stands in place of `account` while the source is slow.
     slow_account: Option<Account>,
     checkpoint: Checkpoint,
+    /// The furthest that it has left, in any attempt.
+    gone: u64,
 }
 
 /// What is known of the upload's checkpoint.
@@ -237,6 +246,7 @@ impl<S: Source> Body<S> {
             account,
             slow_account: None,
             checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
+            gone: 0,
         }
     }
 
@@ -261,34 +271,76 @@ impl<S: Source> Body<S> {
         Ok(())
     }
 
-    /// Starts from the beginning, and reads the body if it is small enough to leave with the request.
-    async fn open(&mut self, salt: u64, size: Option<u64>) -> Result<Opening, Stop> {
+    /// Opens an attempt's stream. With a `salt` it starts from the beginning, and a body that is
+    /// small leaves with the request. Otherwise it also gives the blocks that have been read.
+    async fn open(
+        &mut self,
+        operation: &mut Operation,
+        request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
+        salt: Option<u64>,
+        is_small: &mut bool,
+    ) -> Result<(Exchange, Option<Vec<Block>>)> {
+        let since = Instant::now();
+        let mut start = match salt {
+            Some(salt) => self.start(salt).await,
+            None => Ok(Start::Long(Vec::new())),
+        };
+        operation.retry.excuse(since);
+        let since = Instant::now();
+        let whole = {
+            // A retry may hold its body back (O-78), but is no larger for that.
+            let opening = Opening { is_small: *is_small, ..Opening::default() };
+            let mut opened = pin!(operation.open(&request, opening));
+            // A body that ends while it waits for a slot may take a reserved one after all (P5.m).
+            // If its first stream is opened at that moment, it gets no end mark, and has no effect.
+            loop {
+                start = match start {
+                    Ok(Start::Whole(body, end)) => break Ok((body, Some(end))),
+                    Err(stop) => break Err(stop.into_fault()),
+                    Ok(Start::Long(blocks)) => return Ok((opened.await?, Some(blocks))),
+                    Ok(Start::Unsure(blocks)) => tokio::select! {
+                        biased;
+                        exchange = &mut opened => return Ok((exchange?, Some(blocks))),
+                        ready = self.reader.ready() => self.go_on(blocks, ready).await,
+                    },
+                };
+            }
+        };
+        let (body, end) = whole.map_err(|fault| operation.give_up(fault))?;
+        operation.retry.excuse(since);
+        *is_small = true;
+        let opening = Opening { body, end, is_small: true, expects_body: false };
+        Ok((operation.open(&request, opening).await?, None))
+    }
+
+    /// Starts from the beginning, and reads what the source has at once of a body that may be small.
+    async fn start(&mut self, salt: u64) -> Result<Start, Stop> {
         self.rewind(salt, BodySum::default())?;
-        let mut opening = Opening::default();
-        if size.is_some_and(|size| size > SMALL_BYTES) {
-            return Ok(opening);
+        if self.reader.size().is_some_and(|size| size > SMALL_BYTES) {
+            return Ok(Start::Long(Vec::new()));
         }
-        opening.body = self.replay(OPENING_BLOCKS)?;
+        let blocks = self.replay(OPENING_BLOCKS)?;
+        let mut start = if self.has_replay() { Start::Long(blocks) } else { Start::Unsure(blocks) };
         let linger_until = Instant::now() + LINGER;
-        while !self.has_replay()
+        while let Start::Unsure(blocks) = &mut start
             && let Ok(ready) = timeout_at(linger_until, self.reader.ready()).await
         {
-            let ready = ready?;
-            // Only surplus memory: the request may yet have to wait for a slot, and must not
-            // keep pages from the streams that would free one.
-            let lease =
-                self.try_lease(ready, OPENING_BLOCKS.saturating_sub(opening.body.len() as u32));
-            if lease.is_none() && self.reader.needs_page(ready) {
-                break;
-            }
-            opening.body.extend(self.read(ready, lease).await?);
-            if ready == 0 {
-                opening.end = Some(self.trailer()?);
-                opening.is_small = true;
-                break;
-            }
+            start = self.go_on(mem::take(blocks), ready).await?;
         }
-        Ok(opening)
+        Ok(start)
+    }
+
+    /// Adds what the source has `ready` to the first `blocks` of a body that may be small.
+    async fn go_on(&mut self, mut blocks: Vec<Block>, ready: Result<u64>) -> Result<Start, Stop> {
+        let ready = ready?;
+        // Only surplus memory: the request may yet have to wait for a slot, and must not
+        // keep pages from the streams that would free one.
+        let lease = self.try_lease(ready, OPENING_BLOCKS.saturating_sub(blocks.len() as u32));
+        if lease.is_none() && self.reader.needs_page(ready) {
+            return Ok(Start::Long(blocks));
+        }
+        blocks.extend(self.read(ready, lease).await?);
+        Ok(if ready == 0 { Start::Whole(blocks, self.trailer()?) } else { Start::Unsure(blocks) })
     }
 
     /// Whether the next block comes from the backlog.

@@ -20,6 +20,10 @@ impl<S: Source> Reader<S> {
         Self { source, offset: 0, partial: Vec::new(), has_ended: false }
     }
 
+    pub(super) fn size(&self) -> Option<u64> {
+        self.source.size()
+    }
+
     pub(super) fn tag(&self) -> Option<Tag> {
         self.source.tag()
     }

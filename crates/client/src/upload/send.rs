@@ -1,5 +1,6 @@
 //! One attempt of an upload, from its open stream to its answer.
 
+use std::convert::Infallible;
 use std::mem;
 use std::pin::pin;
 use std::time::Duration;
@@ -7,17 +8,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::BodySum;
-use keelhaul_model::object::{CheckpointWanted, Progress, PutStart};
+use keelhaul_model::object::{CheckpointWanted, IdempotencyKey, Progress, PutStart, request};
 use keelhaul_mux::{Block, ClientStream, Lease};
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use super::backlog::Backlog;
 use super::burst::{Burst, StripeSize};
+use super::outflow::Outflow;
 use super::{Body, Checkpoint, Stop};
 use crate::error::Fault;
 use crate::exchange::Exchange;
-use crate::operation::Operation;
+use crate::operation::{Opening, Operation};
+use crate::retry::at_least;
+use crate::timing::{ANSWER_TIME, SETTLE_TIME};
 use crate::{Client, Source, Written, memory};
 
 /// The most blocks to read from the source at once.
@@ -44,6 +48,7 @@ pub(super) struct Sender<'a, S> {
     operation: &'a mut Operation,
     body: &'a mut Body<S>,
     exchange: &'a mut Exchange,
+    resumption: Resumption<'a>,
     burst: Burst,
     /// For the source, since the last whole stripe.
     waited: Duration,
@@ -54,8 +59,9 @@ impl<'a, S: Source> Sender<'a, S> {
         operation: &'a mut Operation,
         body: &'a mut Body<S>,
         exchange: &'a mut Exchange,
+        resumption: Resumption<'a>,
     ) -> Self {
-        Self { operation, body, exchange, burst: Burst::new(0), waited: Duration::ZERO }
+        Self { operation, body, exchange, resumption, burst: Burst::new(0), waited: Duration::ZERO }
     }
 
     /// `first_blocks` have been read and not sent. `None` says that the whole body left with the
@@ -73,11 +79,12 @@ impl<'a, S: Source> Sender<'a, S> {
         if let Some(blocks) = first_blocks {
             self.burst.add(blocks);
             self.send_body().await?;
-            self.operation.wait("credit", self.exchange.stream.flushed()).await?;
+            let (mut outflow, listener) = self.outflow();
+            outflow.wait("credit", listener.stream.flushed()).await?;
             self.exchange.end(self.body.trailer()?);
-            self.operation.retry.restart_clock();
         }
-        let answer = self.operation.wait("the commit", self.exchange.stream.answer()).await?;
+        let (mut outflow, listener) = self.outflow();
+        let answer = outflow.wait("the commit", listener.stream.answer()).await?;
         let written = Written::decode(answer)?;
         if (BodySum { size: written.size, checksum: written.checksum }) != self.body.sums.sent {
             return Err(Fault::Garbled("the gateway confirmed other bytes than were sent").into());
@@ -101,7 +108,7 @@ impl<'a, S: Source> Sender<'a, S> {
             let left = (size - self.body.sums.sent.size).div_ceil(BLOCK_SIZE as u64);
             let ready = self.ready().await?;
             let lease = self.lease(ready, left.min(BATCH_BLOCKS.into()) as u32).await?;
-            self.body.read(ready, lease).await?;
+            self.read(ready, lease).await?;
             self.body.backlog.iter_mut().for_each(|backlog| backlog.release(size));
             if ready == 0 {
                 break;
@@ -124,16 +131,37 @@ impl<'a, S: Source> Sender<'a, S> {
             // The source comes first, so an upload that is stalled asks for no credit or memory.
             let room = if self.body.reader.fills_block(ready) { self.room().await? } else { 1 };
             let lease = self.lease(ready, room).await?;
-            let furthest = self.body.sums.furthest.size;
-            let blocks = self.body.read(ready, lease).await?;
+            let blocks = self.read(ready, lease).await?;
             self.gather(blocks, at_hand)?;
-            if self.body.sums.furthest.size > furthest {
-                self.operation.retry.forget_failures();
-            }
             if ready == 0 {
                 return Ok(self.flush()?);
             }
         }
+    }
+
+    async fn read(&mut self, ready: u64, lease: Option<Lease>) -> Result<Vec<Block>, Stop> {
+        let since = Instant::now();
+        let Self { operation, exchange, resumption, .. } = self;
+        let blocks = tokio::select! {
+            biased;
+            blocks = self.body.read(ready, lease) => blocks,
+            // Lazily boxed, since most reads are over before their stream is.
+            never = async {
+                exchange.stream.closed().await;
+                Box::pin(keep_key(operation, *resumption)).await
+            } => match never {},
+        };
+        self.operation.retry.excuse(since);
+        blocks
+    }
+
+    /// The means to wait for the gateway while blocks are leaving.
+    fn outflow(&mut self) -> (Outflow<'_>, Listener<'_>) {
+        let Body { sums, backlog, checkpoint, gone, .. } = &mut *self.body;
+        let Operation { client, retry, .. } = &mut *self.operation;
+        let queued_to = if self.burst.is_empty() { sums.sent.size } else { self.burst.sent() };
+        let outflow = Outflow { retry, stream: &self.exchange.stream, queued_to, gone };
+        (outflow, Listener::new(client, self.exchange, backlog, checkpoint))
     }
 
     fn note_wait(&mut self, waited: Duration) {
@@ -178,6 +206,19 @@ impl<'a, S: Source> Sender<'a, S> {
     /// Waits for the source, however long it takes. Meanwhile an upload that is idle does not sit on
     /// memory that others need.
     async fn ready(&mut self) -> Result<u64, Fault> {
+        let since = Instant::now();
+        let ready = self.wait_for_source().await;
+        // An attempt that has caught up with its source, and then lasted a while, has got as far as
+        // it could. So the connections that are lost during a long stall do not add up.
+        let has_caught_up = self.body.sums.sent == self.body.sums.furthest;
+        match ready.is_err() && has_caught_up && since.elapsed() >= ANSWER_TIME {
+            true => self.operation.retry.progress(),
+            false => self.operation.retry.excuse(since),
+        }
+        ready
+    }
+
+    async fn wait_for_source(&mut self) -> Result<u64, Fault> {
         loop {
             let Body { reader, backlog, checkpoint, .. } = &mut *self.body;
             let is_gathering = !self.burst.is_empty();
@@ -194,7 +235,6 @@ impl<'a, S: Source> Sender<'a, S> {
             let mut listener = Listener::new(client, self.exchange, backlog, checkpoint);
             let wake =
                 self.operation.wait_without_timeout("the source", listener.during(ready)).await;
-            self.operation.retry.restart_clock();
             match wake? {
                 Wake::Ready(ready) => return Ok(ready),
                 Wake::Stopped => self.flush()?,
@@ -209,13 +249,9 @@ impl<'a, S: Source> Sender<'a, S> {
 
     /// Waits until more blocks could leave soon, and says how many to read.
     async fn room(&mut self) -> Result<u32, Fault> {
-        let Body { backlog, checkpoint, .. } = &mut *self.body;
-        let mut listener =
-            Listener::new(&self.operation.client, self.exchange, backlog, checkpoint);
-        let room = listener.during(self.exchange.stream.ready(BLOCKS_AHEAD));
-        let room = self.operation.wait("credit", room).await?.min(BATCH_BLOCKS);
-        self.operation.retry.restart_clock();
-        Ok(room)
+        let (mut outflow, mut listener) = self.outflow();
+        let room = listener.stream.ready(BLOCKS_AHEAD);
+        Ok(outflow.wait("credit", listener.during(room)).await?.min(BATCH_BLOCKS))
     }
 
     /// Waits until some of the `ready` bytes can be read, into `max_blocks` blocks at most.
@@ -229,21 +265,35 @@ impl<'a, S: Source> Sender<'a, S> {
             if !self.body.backlog.as_ref().is_some_and(|it| it.holds_before(self.burst.sent())) {
                 self.flush()?;
             }
-            let (client, stream) = (&self.operation.client, &self.exchange.stream);
-            let account = self.body.account().clone();
-            let Body { reader, backlog, checkpoint, .. } = &mut *self.body;
-            let Some(held) = backlog.as_mut().filter(|backlog| !backlog.is_empty()) else {
-                let pages = reader.pages_needed(ready, max_blocks);
+            let (account, sent) = (self.body.account().clone(), self.burst.sent());
+            let pages = self.body.reader.pages_needed(ready, max_blocks);
+            let (mut outflow, mut listener) = self.outflow();
+            let Some(held) = listener.backlog.as_mut().filter(|backlog| !backlog.is_empty()) else {
                 let lease = async { Ok::<_, Fault>(Some(account.lease(pages).await)) };
-                let mut listener = Listener::new(client, self.exchange, backlog, checkpoint);
-                return self.operation.wait("memory", listener.during(lease)).await;
+                return outflow.wait("memory", listener.during(lease)).await;
             };
             // Waiting for memory while holding the backlog could deadlock. A checkpoint needs
             // no memory of ours, so waiting for one cannot.
-            ask(stream, held.ran_short(self.burst.sent()));
-            let note = self.operation.wait("a checkpoint", stream.note()).await;
-            Listener::new(client, self.exchange, backlog, checkpoint).on_note(note)?;
-            self.operation.retry.restart_clock();
+            ask(listener.stream, held.ran_short(sent));
+            let before = held.bytes();
+            listener.on_note(outflow.wait("a checkpoint", listener.stream.note()).await)?;
+            if listener.backlog.as_ref().is_some_and(|backlog| backlog.bytes() < before) {
+                outflow.retry.progress();
+            }
+        }
+    }
+}
+
+/// Makes the request that would resume an upload.
+pub(super) type Resumption<'a> = &'a (dyn Fn(Option<IdempotencyKey>) -> request::Operation + Sync);
+
+/// Keeps a stream open for an upload that has lost its own in the middle of a read, which cannot be
+/// cancelled. Without one its key would expire (O-18), and its checkpoint too (O-29).
+async fn keep_key(upload: &Operation, resumption: Resumption<'_>) -> Infallible {
+    loop {
+        sleep(at_least(SETTLE_TIME)).await;
+        if let Ok(exchange) = upload.stand_in().open(resumption, Opening::default()).await {
+            exchange.stream.closed().await;
         }
     }
 }

@@ -3,6 +3,9 @@
 //!
 //! A thread first reuses the pages that it freed last. It has just encrypted them, so they are in
 //! its own core's cache, and it takes no lock.
+//!
+//! No client waits for the lock of the shared pages, but turns to the allocator. A process that was
+//! forked while another thread held that lock would wait for ever.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -54,7 +57,7 @@ impl Shared {
 
 pub(super) fn take() -> Box<[u8]> {
     let own = OWN.try_with(|own| own.borrow_mut().pop_back()).ok().flatten();
-    own.or_else(|| SHARED.lock().pop()).unwrap_or_else(|| vec![0; BLOCK_SIZE].into())
+    own.or_else(|| SHARED.try_lock()?.pop()).unwrap_or_else(|| vec![0; BLOCK_SIZE].into())
 }
 
 pub(super) fn give(page: Box<[u8]>) {
@@ -65,11 +68,11 @@ pub(super) fn give(page: Box<[u8]>) {
         let is_over = own.len() > MOST_OWN.min(capacity / OWN_DIVISOR);
         own.pop_front_if(|_| is_over)
     });
-    if let Ok(Some(page)) = coldest {
-        let mut shared = SHARED.lock();
-        if shared.pages.len() < capacity {
-            shared.pages.push(page);
-        }
+    if let Ok(Some(page)) = coldest
+        && let Some(mut shared) = SHARED.try_lock()
+        && shared.pages.len() < capacity
+    {
+        shared.pages.push(page);
     }
 }
 
@@ -103,9 +106,32 @@ pub(super) fn widen(budget: u64) {
 /// It has gone.
 pub(super) fn narrow(budget: u64) {
     let before = CAPACITY.fetch_sub(pages_for(budget), Relaxed);
-    SHARED.lock().pages.truncate(before - pages_for(budget));
+    if let Some(mut shared) = SHARED.try_lock() {
+        shared.pages.truncate(before - pages_for(budget));
+    }
 }
 
 fn pages_for(budget: u64) -> usize {
     (budget / SHARED_DIVISOR / PAGE_BYTES) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    /// That is how a child finds it, if it was forked while another thread held the lock.
+    #[test]
+    fn nothing_waits_for_a_lock_that_is_never_released() {
+        let (_held, (done, is_done)) = (SHARED.lock(), mpsc::channel());
+        thread::spawn(move || {
+            widen(1 << 30);
+            Vec::from_iter((0..2 * MOST_OWN).map(|_| take())).into_iter().for_each(give);
+            narrow(1 << 30);
+            done.send(())
+        });
+        is_done.recv_timeout(Duration::from_secs(60)).expect("it waits for the lock");
+    }
 }

@@ -27,7 +27,7 @@ pub(crate) struct Liveness {
     /// Since when an answer has been owed.
     waiting_since: Option<Instant>,
     /// The shortest round trip so far.
-    pub(super) round_trip: Option<Duration>,
+    pub(crate) round_trip: Option<Duration>,
     /// When the last answer came, and its round trip.
     latest: Option<(Instant, Duration)>,
 }

@@ -196,7 +196,7 @@ impl StreamState<'_> {
         }
     }
 
-    fn queued(&self) -> u32 {
+    pub(crate) fn queued(&self) -> u32 {
         self.wire.queued(self.id)
     }
 

@@ -131,6 +131,11 @@ impl Stream {
         self.with(|state| state.retract())
     }
 
+    /// How many blocks have yet to leave.
+    pub fn queued(&self) -> u32 {
+        self.with(|state| state.queued())
+    }
+
     /// Waits until every queued block has left.
     pub async fn flushed(&self) -> Result<(), Error> {
         poll_fn(|cx| self.with(|state| state.poll_flushed(cx))).await

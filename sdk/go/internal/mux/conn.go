@@ -95,7 +95,8 @@ type Conn struct {
 	unopened              []*Stream // waiting for slots, in order
 	lastOpened, lastAsked uint32
 	slots, reserved       slots
-	lastProcessed         uint32 // from GOAWAY, if goingAway
+	askedAt               time.Time // for slots; zero unless none has come since
+	lastProcessed         uint32    // from GOAWAY, if goingAway
 	goingAway             bool
 
 	dirty       []*Stream // these have control frames to send
@@ -139,24 +140,38 @@ type State struct {
 	Silent  bool // a ping is overdue, and nothing else has been heard
 	CutOff  bool // the gateway says that it cannot reach the cluster
 	Streams int
+	// Full means that the gateway has left a request for slots unanswered for longer than a tick.
+	Full bool
+	// HasReserved means that a small stream could be opened even so.
+	HasReserved bool
+	// BestRoundTrip is zero until a ping has been answered.
+	BestRoundTrip time.Duration
 }
 
 // State describes the connection as it is now.
 func (c *Conn) State() State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return State{c.err == nil && !c.retired, c.silentTicks >= silenceTicks, c.cutOff, c.load()}
+	return State{
+		Usable:        c.err == nil && !c.retired,
+		Silent:        c.silentTicks >= silenceTicks,
+		CutOff:        c.cutOff,
+		Streams:       c.load(),
+		Full:          !c.askedAt.IsZero() && time.Since(c.askedAt) > tick,
+		HasReserved:   c.reserved.hasSpare(),
+		BestRoundTrip: c.bestRoundTrip,
+	}
 }
 
-// Lag is how much longer than the best ever the latest ping has taken, or is taking. It is known
+// Lag is how much longer than best the latest ping has taken, or is taking. It is known
 // only if a ping is out, or was answered within this long ago.
-func (c *Conn) Lag(within time.Duration) (lag time.Duration, known bool) {
+func (c *Conn) Lag(best, within time.Duration) (lag time.Duration, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.pingedAt.IsZero() {
-		return c.roundTrip - c.bestRoundTrip, time.Since(c.pongedAt) <= within
+		return max(c.roundTrip-best, 0), time.Since(c.pongedAt) <= within
 	}
-	return max(c.roundTrip, time.Since(c.pingedAt)) - c.bestRoundTrip, !c.pongedAt.IsZero()
+	return max(c.roundTrip, time.Since(c.pingedAt), best) - best, !c.pongedAt.IsZero()
 }
 
 // Probe asks for one more ping as soon as a busy connection would have it, even if this one is idle.

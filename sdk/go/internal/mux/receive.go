@@ -78,6 +78,7 @@ func (c *Conn) onControl(f frame.Frame) error {
 	case frame.Pong:
 		return c.onPong(f.A)
 	case frame.Slots:
+		c.askedAt = time.Time{}
 		return c.onSlots(&c.slots, uint32(f.A))
 	case frame.ReservedSlots:
 		return c.onSlots(&c.reserved, uint32(f.A))

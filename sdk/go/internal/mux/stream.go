@@ -68,6 +68,7 @@ type Stream struct {
 	id            uint32 // 0 until OPEN is written
 	small         bool
 	reserved      bool // it was opened in a reserved slot
+	awaitsSlot    bool // there was none spare when it was made
 	ended         bool
 	err           error
 	dirty, queued bool // it is in the writer's lists
@@ -113,9 +114,44 @@ func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 		s.finish(&Closed{Code: codeDraining})
 	default:
 		c.unopened = append(c.unopened, s)
+		s.awaitsSlot = len(c.unopened) > int(c.slots.limit-c.slots.used)
 		signal(c.wake)
 	}
 	return s
+}
+
+// AwaitSlot returns false if the stream is still waiting for a slot after so long.
+func (s *Stream) AwaitSlot(limit time.Duration) bool {
+	if !s.awaitsSlot {
+		return true
+	}
+	timer := time.NewTimer(limit)
+	defer timer.Stop()
+	for s.isUnopened() {
+		select {
+		case <-s.changed:
+		case <-timer.C:
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Stream) isUnopened() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.id == 0 && !s.ended
+}
+
+// Withdraw ends the stream if it is still waiting for a slot, and reports whether it was.
+func (s *Stream) Withdraw() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.id != 0 || s.ended {
+		return false
+	}
+	s.finish(ErrNoSlot)
+	return true
 }
 
 // Send returns when the blocks have been copied for the socket. More is how many are ready to
@@ -149,6 +185,9 @@ func (s *Stream) SendNote(note []byte) {
 
 // Changed signals that Poll may have news.
 func (s *Stream) Changed() <-chan struct{} { return s.changed }
+
+// Done is closed when the stream has ended.
+func (s *Stream) Done() <-chan struct{} { return s.done }
 
 // Poll returns the gateway's latest note, if any, and an error if the stream has ended.
 func (s *Stream) Poll() (note []byte, err error) {

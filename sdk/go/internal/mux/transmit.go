@@ -3,6 +3,7 @@ package mux
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
@@ -130,6 +131,12 @@ func (c *Conn) addOpens(out *batch) {
 		c.lastOpened++
 		s.id, c.streams[c.lastOpened] = c.lastOpened, s
 		s.addOpen(out)
+		if s.awaitsSlot {
+			signal(s.changed)
+		}
+	}
+	if len(c.unopened) > 0 && !c.slots.hasSpare() && c.askedAt.IsZero() {
+		c.askedAt = time.Now()
 	}
 	wanted := uint32(min(uint64(c.slots.used)+uint64(len(c.unopened)), math.MaxUint32))
 	if wanted > c.slots.limit && wanted > c.lastAsked { // T-11

@@ -1,0 +1,69 @@
+//! One more connection, for retries, when all the others lead to a gateway that has refused them.
+//!
+//! A gateway may have lost one shard, or a few storage nodes, and serve everything else. It does not
+//! count as cut off for that (O-79), and nor is it left: if that part is down for all, the transfers
+//! that moved could not resume.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::{Link, Pool};
+use crate::retry::at_least;
+use crate::timing::{ANSWER_TIME, SETTLE_TIME};
+
+#[derive(Default)]
+pub(super) struct Detour {
+    link: Mutex<Option<Arc<Link>>>,
+    /// The subchannel whose gateway has last refused an attempt that had nowhere else to go.
+    wanted: watch::Sender<usize>,
+}
+
+impl Detour {
+    pub(super) fn link(&self) -> Option<Arc<Link>> {
+        self.link.lock().clone().filter(|link| link.connection.is_usable())
+    }
+}
+
+impl Pool {
+    /// `gateway` could not reach what an attempt needed. Unless its retry has another gateway to go
+    /// to, this asks for a connection to one, and gives that a moment to come.
+    pub(crate) async fn look_beyond(&self, gateway: &str) {
+        let changed = self.changed.notified();
+        let mut links = self.links().chain(self.detour.link()).peekable();
+        let Some(own) = links.peek().cloned() else { return };
+        let has_no_other = links.all(|link| *link.gateway == *gateway);
+        if has_no_other && self.directory.gateways.lock().any_but(&own.address).is_some() {
+            self.detour.wanted.send_replace(own.subchannel);
+            _ = timeout(ANSWER_TIME, changed).await;
+        }
+    }
+}
+
+pub(super) fn run(pool: Arc<Pool>) -> impl Future<Output = ()> {
+    let mut wanted = pool.detour.wanted.subscribe();
+    async move {
+        while wanted.changed().await.is_ok() {
+            let subchannel = *wanted.borrow_and_update();
+            let Some(own) = pool.link(subchannel) else { continue };
+            let Some(address) = pool.directory.gateways.lock().any_but(&own.address) else {
+                continue;
+            };
+            drop(own);
+            // It is kept for a limited time, so that the next may lead elsewhere.
+            match timeout(SETTLE_TIME, pool.directory.dial(subchannel, address)).await {
+                Ok(Ok(link)) if !link.was_cut_off => {
+                    *pool.detour.link.lock() = Some(link.clone());
+                    pool.changed.notify_waiters();
+                    _ = timeout(at_least(5 * SETTLE_TIME), link.connection.unusable()).await;
+                    *pool.detour.link.lock() = None;
+                    // The monitor watches over the streams that it still has.
+                    pool.subchannels[subchannel].retiring.lock().push(link);
+                }
+                _ => sleep(at_least(SETTLE_TIME)).await,
+            }
+        }
+    }
+}
