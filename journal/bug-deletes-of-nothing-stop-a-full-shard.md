@@ -9,6 +9,9 @@ and stopped for good.
 leaves a receipt, a fence or a note and removes nothing. Settings may not grow either. A repeat is
 still answered, and leaves no note for its chunks, which the sweep finds.
 
+At first the keeper still noted the chunks of each refused put. A full shard now takes no note of an
+orphan, so those stay on the storage nodes until it has room.
+
 **Test.** `p1_e_nothing_that_a_tenant_sends_makes_a_full_shard_fuller`, which without the fix
 printed "left: Ok(None)". The script passes.
 

@@ -11,6 +11,9 @@ the origin at which it was looked up, and a call that uses an id then refuses th
 routes of any other. The guards refuse routes from before the restore, so a request that is under
 way cannot cross it either.
 
+At first the delete of a bucket could still cross a restore, and close the restored bucket for good
+(`a_delete_of_a_bucket_that_slept_through_a_restore_closes_nothing`).
+
 **Test.** `p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it`, which without the
 fix printed "Ok(None)". The script passes.
 

@@ -9,6 +9,10 @@ died, no leader lasted.
 **Fix.** A member whose last two syncs each took over three quarters of `election_timeout` says so,
 and that is [a flaw](bug-healthy-while-two-members-cannot-meet.md) in the report.
 
+At first two members that were each just fast enough could still elect nobody, since the candidate's
+sync and the voter's had to fit in one timeout. A candidate's time now begins after its own sync
+(`p1_h_members_that_are_not_reported_as_slow_can_elect_a_leader`).
+
 **Test.** `p1_h_a_member_that_is_too_slow_to_vote_is_reported`, which without the fix printed "gave
 up waiting until member 0 has the flaw". The script says "the status is not healthy".
 

@@ -8,6 +8,8 @@ past the copy.
 **Fix.** The limit applies only to members that do not answer. For one that does, the log is kept
 until it is sixteen times as large as the store, or takes half of the free room.
 
+The limit applies again while another member that has caught up is full.
+
 **Test.** `p1_b_the_log_is_kept_for_a_member_that_is_copying_a_store`, which without the fix printed
 "left: 2". The script passes. The older test of a long absence now first waits until the member is
 missed.

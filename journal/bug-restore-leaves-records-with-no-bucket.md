@@ -9,6 +9,9 @@ records were in the file.
 **Fix.** The restore leaves out the records of a bucket that the backup does not have. They had been
 deleted before the backup ended.
 
+It also drops the documents and lifecycle rules of such a bucket, which the next of its name would
+have inherited (`a_bucket_that_a_backup_missed_leaves_no_policy_to_the_next_of_its_name`).
+
 **Test.** `a_bucket_that_came_and_went_during_a_backup_leaves_no_record`, which without the fix
 printed "left: (1, 1)". The script passes.
 

@@ -9,7 +9,8 @@ false, and the rule was in force.
 refused. The gateway has [its own half](bug-refused-settings-change-takes-effect.md).
 
 **Test.** `p2_e_a_change_of_settings_whose_answer_is_late_is_not_a_definite_failure`, which is the
-test of the patch, moved into the suite.
+test of the patch, moved into the suite. With changes sent as reads again, it printed "timed out:
+waiting for an answer, but it has [LifecycleRule ...]".
 
 **Attempt to break it.** Not yet made.
 

@@ -77,3 +77,16 @@ async fn p1_e_a_member_that_is_silent_does_not_count_as_having_room() {
     let catalog = shard.catalog();
     eventually("a put is refused", async || put(&catalog, "a").await == Err(Error::Full)).await;
 }
+
+/// An election takes the candidate's sync and then the voter's, which are together longer than its timeout.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_members_that_are_not_reported_as_slow_can_elect_a_leader() {
+    let mut shard = Shard::start(3, "election_timeout = '2s'").await;
+    shard.kill(&[0, 1, 2]);
+    let troubles = Vec::from_iter(shard.members.iter_mut().map(|it| it.invite_trouble()));
+    shard.bring_back(&[0, 1, 2]).await;
+    let leader = shard.wait_until_healthy().await;
+    troubles.iter().for_each(|it| std::fs::write(it, "slow sync 1400").unwrap());
+    shard.kill(&[leader]);
+    shard.wait_until_healthy().await;
+}

@@ -112,8 +112,11 @@ impl Buckets<'_> {
             };
         self.cache.0.write().remove(&name);
         let created_ms = receipt.answer(digest)?.modified_ms;
-        if let Ok(Some(record)) = self.record(&name, &mut self.router.retry()).await {
-            self.reopen_everywhere(record).await;
+        let retry = &mut self.router.retry();
+        if let Ok(origin) = self.origin(retry).await
+            && let Ok(Some(record)) = self.record(&name, retry).await
+        {
+            self.reopen_everywhere(record, origin).await;
         }
         Ok(BucketInfo { name: bucket.name.to_owned(), created_ms, feed: has_feed })
     }
@@ -122,6 +125,7 @@ impl Buckets<'_> {
     pub async fn delete(self, bucket: BucketName<'_>, key: WriteKey) -> Result<()> {
         let (name, retry) = (bucket.tuple(), &mut self.router.retry());
         let request = BucketRequest { name: name.clone(), key, has_feed: false };
+        let origin = self.origin(retry).await?;
         let mut begin = BeginBucketDelete { request, examined: None, was_empty: false };
         loop {
             let action = Action::BeginBucketDelete(begin.clone());
@@ -132,7 +136,7 @@ impl Buckets<'_> {
                 }
                 Reply::Bucket(marked) if marked.deleter.is_some() => {
                     retry.in_doubt = true;
-                    self.finish_delete(&name, marked).await
+                    self.finish_delete(&name, marked, origin).await
                 }
                 Reply::Bucket(Bucket { id, .. }) => {
                     let is_empty = self.is_empty(id).await;
@@ -193,8 +197,7 @@ impl Buckets<'_> {
 
     /// The same, but it also finds a bucket that has been deleted.
     async fn resolve_ever(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
-        // The origin is read first, so that it is never later than the record.
-        let (name, origin) = (bucket.tuple(), self.router.maps.routes(retry).await?.origin);
+        let (name, origin) = (bucket.tuple(), self.origin(retry).await?);
         retry.origin = Some(origin);
         let cached = self.cache.0.read().get(&name).copied().filter(|it| it.origin == origin);
         if let Some(Cached { id, has_feed, .. }) = cached {
@@ -268,8 +271,12 @@ impl Buckets<'_> {
         let record = self.current_record(known, &mut Retry::new(retry.attempt())).await;
         let record = record.map_err(|error| retry.failure(error))?;
         let helped = match record.deleter {
-            Some(_) => self.finish_delete(&Bytes::copy_from_slice(&known.name), record).await,
-            None => self.in_range(position.as_bytes(), Action::ReopenBucket(record)).await,
+            Some(_) => {
+                self.finish_delete(&Bytes::copy_from_slice(&known.name), record, known.origin).await
+            }
+            None => {
+                self.in_range(position.as_bytes(), Action::ReopenBucket(record), known.origin).await
+            }
         };
         // Doubts about this work are not doubts about the caller's write.
         helped.map_err(|error| {
@@ -285,24 +292,29 @@ impl Buckets<'_> {
         })
     }
 
+    /// The map's, under which a bucket's record that is read *afterwards* may be used.
+    async fn origin(self, retry: &mut Retry) -> Result<u64> {
+        Ok(self.router.maps.routes(retry).await?.origin)
+    }
+
     async fn record(self, name: &[u8], retry: &mut Retry) -> Result<Option<Bucket>> {
         self.router.maps.root.shard.get(Space::Bucket.key(name), retry).await
     }
 
     /// Decides the delete that marked `marked`. Any number of processes may do so at once.
-    async fn finish_delete(self, name: &Bytes, marked: Bucket) -> Result<()> {
-        self.close_everywhere(marked).await?;
+    async fn finish_delete(self, name: &Bytes, marked: Bucket, origin: u64) -> Result<()> {
+        self.close_everywhere(marked, origin).await?;
         let was_empty = self.is_empty(marked.id).await?;
         let decide = DecideBucketDelete { name: name.clone(), marked, was_empty };
         let (decide, retry) = (Action::DecideBucketDelete(decide), &mut self.router.retry());
         if let Reply::Bucket(record) = self.router.execute(Destination::Root, decide, retry).await?
         {
-            self.reopen_everywhere(record).await;
+            self.reopen_everywhere(record, origin).await;
         }
         Ok(())
     }
 
-    async fn close_everywhere(self, marked: Bucket) -> Result<()> {
+    async fn close_everywhere(self, marked: Bucket, origin: u64) -> Result<()> {
         let mut closed = Vec::new();
         // Closing may reveal a newer map, with other ranges.
         loop {
@@ -310,19 +322,22 @@ impl Buckets<'_> {
             if starts == closed {
                 return Ok(());
             }
-            let close = |start| self.in_range(start, Action::CloseBucket(marked));
+            let close = |start| self.in_range(start, Action::CloseBucket(marked), origin);
             try_join_all(starts.iter().map(|start| close(&start[..]))).await?;
             closed = starts;
         }
     }
 
     /// A closure that this misses is lifted by the first writer to meet it.
-    async fn reopen_everywhere(self, record: Bucket) {
+    async fn reopen_everywhere(self, record: Bucket, origin: u64) {
         if record.closings > 0
             && record.deleter.is_none()
             && let Ok(starts) = self.range_starts().await
         {
-            join_all(starts.iter().map(|it| self.in_range(it, Action::ReopenBucket(record)))).await;
+            join_all(
+                starts.iter().map(|it| self.in_range(it, Action::ReopenBucket(record), origin)),
+            )
+            .await;
         }
     }
 
@@ -331,8 +346,9 @@ impl Buckets<'_> {
         Ok(routes.ranges.iter().map(|range| range.start.clone()).collect())
     }
 
-    async fn in_range(self, position: &[u8], action: Action) -> Result<()> {
+    async fn in_range(self, position: &[u8], action: Action, origin: u64) -> Result<()> {
         let retry = &mut self.router.retry();
+        retry.origin = Some(origin);
         self.router.execute(Destination::At(position), action, retry).await?.is_done().map(drop)
     }
 

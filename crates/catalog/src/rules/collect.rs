@@ -35,7 +35,8 @@ pub(super) fn discard(view: &mut View<'_>, at: &NamePosition, note: Note, layout
 
 pub(super) fn suspect(view: &mut View<'_>, Suspect { position, chunk }: &Suspect) -> Reply {
     let key = position.garbage(Note::Suspect(chunk.id.unwrap_or_default()));
-    if !view.has(&key) {
+    // Each put that a full shard refuses leaves an orphan. A later sweep finds those again.
+    if !view.has(&key) && !view.context.is_full {
         let extents = vec![Extent { chunk: Some(*chunk), ..Extent::default() }];
         let (layout, stamp_ms) = (Layout { extents, ..Layout::default() }, view.stamp_ms());
         view.put(

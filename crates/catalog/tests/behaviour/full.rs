@@ -68,5 +68,8 @@ async fn p1_e_nothing_that_a_tenant_sends_makes_a_full_shard_fuller() {
     settings.documents.insert("policy".into(), b"public".into());
     assert_eq!(gateway.buckets().replace_settings(BUCKET, settings).await, Err(Error::Full));
     assert_eq!(gateway.put("saved", key("k"), "bytes").await, saved);
+    let orphan = gateway.upload("refused", new_key(), "bytes").await;
+    let (owner, chunk) = (orphan.write.owner(), orphan.layout.extents[0].chunk.unwrap());
+    gateway.collector().suspect(&owner, chunk).await.unwrap();
     assert_eq!(world.rows(0, 0..0x7f).await, before);
 }

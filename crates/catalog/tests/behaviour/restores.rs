@@ -7,6 +7,9 @@ use keelhaul_catalog::{BucketName, Error, WriteRequest};
 use crate::harness::{BUCKET, Gateway, World, new_key, request};
 
 const LATE: BucketName<'static> = BucketName { name: "late", ..BUCKET };
+/// The first letters of these kinds of key.
+const STATES: u8 = b'x';
+const SETTINGS: u8 = b'S';
 
 async fn put_late(gateway: &Gateway, name: &str) -> Result<(), Error> {
     let request = WriteRequest { bucket: LATE, ..request(name, new_key()) };
@@ -69,4 +72,44 @@ async fn a_bucket_that_came_and_went_during_a_backup_leaves_no_record() {
 
     let (objects, backup) = backup.await.unwrap();
     assert_eq!((objects, restore(&world, backup).await.1), (1, 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_delete_of_a_bucket_that_slept_through_a_restore_closes_nothing() {
+    let (world, mut backup) = (World::start().await, Vec::new());
+    let sleeper = world.gateway();
+    sleeper.back_up(&mut backup).await.unwrap();
+    // Its commits are two to mark the bucket, and then one to close each range.
+    let pauses = [sleeper.tap.pause_after(2), sleeper.tap.pause_after(0)];
+    let delete = tokio::spawn(async move { sleeper.buckets().delete(BUCKET, new_key()).await });
+    let [mut first, mut second] = pauses;
+    tokio::join!(first.reached(), second.reached());
+    let (fresh, _) = restore(&world, backup).await;
+    fresh.put("a", new_key(), "bytes").await.unwrap();
+    let before = world.rows(0, STATES..STATES + 1).await;
+    first.wake();
+    second.wake();
+    assert!(delete.await.unwrap().is_err());
+    assert_eq!(world.rows(0, STATES..STATES + 1).await, before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_that_a_backup_missed_leaves_no_policy_to_the_next_of_its_name() {
+    let world = World::start().await;
+    let (gateway, copier) = (world.gateway(), world.gateway());
+    let mut before_settings = copier.tap.pause_at_scan_of(SETTINGS);
+    let backup = tokio::spawn(async move {
+        let mut backup = Vec::new();
+        copier.back_up(&mut backup).await.map(|_| backup).unwrap()
+    });
+    before_settings.reached().await;
+    gateway.buckets().create(LATE, new_key()).await.unwrap();
+    let mut settings = gateway.buckets().settings(LATE).await.unwrap();
+    settings.documents.insert("policy".into(), b"public".into());
+    gateway.buckets().replace_settings(LATE, settings).await.unwrap();
+    before_settings.wake();
+
+    let (fresh, _) = restore(&world, backup.await.unwrap()).await;
+    fresh.buckets().create(LATE, new_key()).await.unwrap();
+    assert!(fresh.buckets().settings(LATE).await.unwrap().documents.is_empty());
 }

@@ -159,6 +159,11 @@ impl Health {
         self.peers.values().filter(is_beyond).count() + 1 == self.size
     }
 
+    /// Whether another member that has caught up is nearly out of room.
+    pub(super) fn is_any_full(&self) -> bool {
+        self.peers.values().any(|peer| peer.pong.is_full && peer.pong.commit_us.is_some())
+    }
+
     /// Whether a disk is full, and no majority is known to have room. One full disk is a fault that
     /// the shard outlives, but a member that is silent may be too full to answer.
     pub(super) fn is_shard_full(&self, is_full: bool) -> bool {

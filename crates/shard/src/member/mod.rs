@@ -203,7 +203,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             is_full: self.usage.is_full,
             is_dispensable: self.health.are_all_beyond(self.store.applied().position.index),
             unheard: unheard.map(|id| 1 << id.0).sum(),
-            // The rest of the timeout is for the candidate's own sync, and for the messages.
+            // The rest of the timeout is for the messages.
             is_slow: self.health.sync_time(Duration::ZERO) > self.election_timeout() * 3 / 4,
         }
     }
@@ -378,6 +378,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     fn index_to_trim(&mut self) -> u64 {
         let (raft, DiskUsage { log_limit, log_ceiling, .. }) =
             (&mut self.consensus.raft, self.usage);
+        // The ceiling is made for this member's disk, and another's may be smaller.
+        let log_ceiling = if self.health.is_any_full() { log_limit } else { log_ceiling };
         let answers = |id| id == self.settings.id || self.health.has_heard(id);
         let [too_old, far_too_old] = [log_limit, log_ceiling].map(|it| raft.log().index_within(it));
         raft.replicated_to(|_| true).max(too_old).min(raft.replicated_to(answers).max(far_too_old))

@@ -10,14 +10,14 @@
 //! A restore gives every object a new version, so it begins each feed with a put of each object.
 //! The old entries would name versions that no longer exist, and objects that were lost.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{Read, Seek};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::cluster::{ClusterMap, Shard};
-use keelhaul_model::object::{ChangeKind, ObjectInfo};
+use keelhaul_model::object::{BucketSettings, ChangeKind, ObjectInfo};
 use keelhaul_model::{BucketId, Epoch, ShardId, Stamp, Version, now_ms};
 
 use super::file::{Reader, Row};
@@ -140,9 +140,9 @@ async fn load(
     let loading = Guard { floor: Version(leap), ..Guard::default() };
     let (mut objects, mut bytes, mut writes) = (0, 0, Vec::new());
     let mut feeds = NewFeeds { buckets, leap, ends: HashMap::new() };
-    let mut target = &routes.ranges[0];
+    let (mut target, mut names) = (&routes.ranges[0], HashSet::new());
     // The map is the last row, and so ends the last batch.
-    while let Some(Row { key, value, age_ms }) = reader.next()? {
+    while let Some(Row { key, mut value, age_ms }) = reader.next()? {
         let is_object = key[0] == Space::Object as u8;
         if is_object {
             // Its bucket was made and deleted while the backup ran, so it was deleted too.
@@ -150,6 +150,13 @@ async fn load(
                 continue;
             }
             past.insert(format::decode::<Record>(&value)?.info.modified_ms, leap / 1000);
+        } else if key[0] == Space::Bucket as u8 {
+            names.insert(key.slice(1..));
+        } else if key[0] == Space::Settings as u8 && !names.contains(&key[1..]) {
+            // As when a bucket is deleted: a later one of this name is private and expires nothing.
+            let BucketSettings { revision, revoked_urls, .. } = format::decode(&value)?;
+            value =
+                format::encode(&BucketSettings { revision, revoked_urls, ..Default::default() });
         }
         // The first range is the root shard's, which has the buckets too.
         let range = if is_object { routes.range_at(&key[1..]) } else { &routes.ranges[0] };

@@ -70,15 +70,21 @@ impl<L: LogReader> Raft<L> {
         Term(self.node.raft.term)
     }
 
+    /// A candidate's time begins when its requests leave, which is after its own sync.
     pub(super) fn tick(&mut self) {
-        self.node.tick();
+        if self.node.raft.state != StateRole::Candidate || self.writes.oldest().is_none() {
+            self.node.tick();
+        }
     }
 
     /// How many of the next ticks would only be counted, if no message came.
     pub(super) fn quiet_ticks(&self) -> usize {
         let raft = &self.node.raft;
         let until_timeout = (ELECTION_TICKS - 1).saturating_sub(raft.election_elapsed);
-        if self.is_leader() {
+        if raft.state == StateRole::Candidate {
+            // Whether they count depends on when its sync ends.
+            0
+        } else if self.is_leader() {
             until_timeout.min((HEARTBEAT_TICKS - 1).saturating_sub(raft.heartbeat_elapsed()))
         } else {
             until_timeout
