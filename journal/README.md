@@ -384,6 +384,10 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [A client stayed with a gateway that had lost a shard](bug-client-stays-with-a-gateway-that-lost-a-shard.md)
 - [Running Go clients never used a gateway that had been added](bug-go-clients-never-use-a-new-gateway.md)
 - [No client left a gateway that was already slow when it was dialled](bug-clients-stay-on-a-gateway-that-was-slow-when-dialled.md)
+- [An earlier call's attempt can commit after its resend has failed for certain](bug-late-attempt-commits-after-a-definite-resend.md) (open)
+- [A Python writer saves after an exception that it cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) (open)
+- [An upload misses an edit that moves none of its file's times](bug-edit-that-moves-no-time-is-saved-torn.md) (open)
+- [A mapping from `fsspec.get_mapper` takes an outage for an absence](bug-fsspec-mapping-takes-an-outage-for-an-absence.md) (open)
 
 ### In the tests
 
