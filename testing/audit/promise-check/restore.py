@@ -39,6 +39,7 @@ class Restore:
         others = [it for it in farm.all() if it is not sleeper]
         for node in others:
             node.kill()
+            node.environment.pop("WALL_SHIFT_S", None)  # The runbook has the clocks checked first.
         for node in farm.all("catalog"):
             node.data.rename(node.earlier_life)
             shell(*node.command("--create"))
