@@ -21,7 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 import errands
 from clients import S3, Command, Native
 from libraries import Go, Python
-from wire import BLOCK, Error, Fixed, decode, fields, new_key
+from wire import BLOCK, Dates, Error, Fixed, decode, fields, new_key
 
 now = time.monotonic
 KIB, MIB = 1 << 10, 1 << 20
@@ -669,6 +669,9 @@ class Load:
         await asyncio.gather(*(worker() for _ in range(4 if self.by == "command" else 16)))
 
     async def prepare(self):
+        if self.scene["is_restored"]:
+            links = [await self.native.link({"via": it}) for it in self.scene["gateways"]]
+            Dates.ahead_ms = max(0, *(it.ahead_ms for it in links))  # O-16
         if self.number == 0:
             link, other = await self.native.link({}), await self.native.link({}, token="neighbour")
             for on, bucket in [

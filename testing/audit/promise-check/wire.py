@@ -160,8 +160,14 @@ def info(data):
     }
 
 
+class Dates:
+    """How far ahead of the true time keys are dated. After a restore the gateways may skip dates."""
+
+    ahead_ms = 0
+
+
 def new_key(dated=True):
-    return {1: os.urandom(16), 2: int(time.time() * 1000) if dated else None}
+    return {1: os.urandom(16), 2: int(time.time() * 1000) + Dates.ahead_ms if dated else None}
 
 
 class Error(Exception):
@@ -281,6 +287,7 @@ class Connection:
         if kind != WELCOME:
             self.close()
             raise Error(CODES.get(int.from_bytes(payload[4:6]), "NoDial"), definite=True)
+        self.ahead_ms = decode(payload).get(2, 0) - int(time.time() * 1000)
         self.task = asyncio.create_task(self.serve())
         return self
 
