@@ -16,6 +16,10 @@ second of being written, which costs one more read of it from the kernel's cache
 all are, at up to 32 MB or a table in each half second. Damage to its index before that is found by
 the next start.
 
+That first sum in turn failed each start of a member with an unreadable sector, so that it was never
+refilled, as `p4_f_a_member_with_an_unreadable_sector_is_refilled` showed. It now leaves such a
+sector to the scrub.
+
 **Test.** The `flipped` cases of `p1_h_a_running_member_notices_what_its_next_start_would`, which
 without the fix printed "gave up waiting until it notices". The script passes.
 

@@ -23,8 +23,7 @@
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
 
 static atomic_int calls;
-// Only the threads of the log's engine fail. RocksDB throws an exception that nothing can catch.
-static __thread int is_opening_log;
+static __thread int has_opened_log;
 
 static int is_kept(const char *store, const char *where) {
     char path[4096];
@@ -87,7 +86,7 @@ WRAP(stat, int, -1, at_path("stat", p), (const char *p, struct stat *s), (p, s))
 WRAP(statx, int, -1, at_path("stat", p),
      (int d, const char *p, int f, unsigned m, struct statx *s), (d, p, f, m, s))
 WRAP(opendir, DIR *, NULL, at_path("list", p), (const char *p), (p))
-WRAP(pthread_create, int, EAGAIN, is_opening_log && fails("thread", ""),
+WRAP(pthread_create, int, EAGAIN, has_opened_log && fails("thread", ""),
      (pthread_t *t, const pthread_attr_t *a, void *(*run)(void *), void *with), (t, a, run, with))
 
 int open(const char *path, int flags, ...) {
@@ -95,8 +94,7 @@ int open(const char *path, int flags, ...) {
     va_start(rest, flags);
     int mode = va_arg(rest, int);
     va_end(rest);
-    if (strstr(path, ".raftlog")) is_opening_log = 1;
-    if (strstr(path, "/store-")) is_opening_log = 0;
+    has_opened_log |= strstr(path, ".raftlog") != NULL;
     return at_path("open", path) ? -1 : syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
 

@@ -51,7 +51,12 @@ async fn p1_a_no_call_of_a_start_costs_a_write_by_failing(kind: &str) {
         .await;
         let was_reached = fs::remove_file(&trouble).is_err();
         assert!(!member.has_said(&["the data is damaged"]), "sound files count as damaged");
-        assert!(member.is_alive(), "it has not tried again");
+        if !member.is_alive() {
+            // RocksDB throws an exception if it cannot start a thread, and nothing can catch that.
+            assert!(kind == "thread" && member.has_said(&["foreign exception"]), "it has stopped");
+            member.wait_for_crash();
+            member.start();
+        }
         assert_eq!(ledger.reconnect(&shard).missing().await, 0);
         shard.kill(&[0]);
         shard.members[0].swap_disk(Disk::Old);

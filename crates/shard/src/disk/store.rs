@@ -406,6 +406,9 @@ fn options(cache: &Cache) -> Options {
     options.set_allow_concurrent_memtable_write(false);
     options.set_max_bytes_for_level_base(8 * MEMTABLE_BYTES as u64);
     options.set_max_background_jobs(4);
+    // More would open a large store sooner. But RocksDB starts them with a lock held, and then waits
+    // for that lock for ever if the first cannot be started.
+    options.set_max_file_opening_threads(1);
     // Dirty pages go to the disk a little at a time, so that no sync of the log waits behind many.
     options.set_bytes_per_sync(1 << 20);
     // Garbage notes and receipts are deleted in masses, and a scan must step over each deleted key.

@@ -53,8 +53,9 @@ impl StoreFiles {
                 return Err(removed(&table));
             }
             let is_new = budget > 0 && !self.sums.lock().contains_key(&table);
-            if let Some(file) = file.filter(|_| is_new) {
-                let sum = sum(file).map_err(|error| DiskError::unreadable(&table, &error))?;
+            // A sector that cannot be read is left to the scrub. Only a member that has served gives
+            // its files up for one, and failing here would keep it from ever serving.
+            if let Some(Ok(sum)) = file.filter(|_| is_new).map(sum) {
                 self.sums.lock().insert(table, sum);
                 budget = budget.saturating_sub(size);
             }
