@@ -5,13 +5,15 @@ the storage nodes. `apply` moved keys to that shard, reads failed, and the statu
 
 **Cause.** The report rested only on what one keeper could reach.
 
-**Fix.** For each report, the keeper has every gateway probe every shard and storage node. A gateway
-that cannot reach one which the keeper can is a problem. A new shard or storage node is given
-nothing while most gateways cannot reach it.
+**Fix.** For each report, the keeper has every gateway probe every shard, catalog member and storage
+node. A link that keeps failing counts, even if a bare connection is accepted. A path that loses
+only large packets therefore shows once a request has tried it, and not before. A gateway that
+cannot reach one which the keeper can is a problem. A new shard or storage node is given nothing
+while most gateways cannot reach it.
 
-A keeper has no token, so it asks with its hello, and the answer is in the refusal. A stranger can
-ask too. He learns only the numbers of unreachable nodes, and can cause at most 500 connections or
-reads a second.
+A keeper has no token, so it asks with its hello, and the answer is in the refusal. Anybody can ask
+that. A stranger learns only the numbers of unreachable nodes, and can cause at most 500 connections
+or reads a second.
 
 **Test.** `p1_h_it_is_not_healthy_while_a_gateway_cannot_reach_a_shard_or_a_storage_node` printed
 `gave up waiting until the gateway is named`, and
@@ -22,4 +24,4 @@ had moved. The script now exits with 0.
 
 **Cost.** A report dials each gateway two or more times, and takes some tens of milliseconds longer,
 or up to five seconds while links are cut. A gateway opens and closes a TCP connection to each
-storage node that it has no link to.
+catalog member, and each storage node that it has no link to.

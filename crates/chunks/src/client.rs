@@ -162,9 +162,9 @@ impl StorageClient {
         self.topology().reaches_most_nodes()
     }
 
-    /// Whether it has links to this node just now, and they work.
-    pub fn is_linked(&self, node: NodeId) -> bool {
-        self.topology().node(node).is_ok_and(|node| node.is_reachable() == Some(true))
+    /// Whether its links to this node work. `None` if it has none to go by.
+    pub fn reaches(&self, node: NodeId) -> Option<bool> {
+        self.topology().node(node).ok()?.is_reachable()
     }
 
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::timers::PEER_TIMEOUT;
 
-/// The rest after a probe, for each shard and storage node, so that whoever keeps asking causes
+/// The rest after a probe, for each thing that it tried, so that whoever keeps asking causes
 /// only 500 connections or reads a second.
 const REST_FOR_EACH: Duration = Duration::from_millis(2);
 const PARALLEL_CONNECTIONS: usize = 128;
@@ -42,11 +42,16 @@ impl Prober {
             // The keeper may be asking about a node that has only just been added.
             let _ = timeout(PEER_TIMEOUT / 3, catalog.refresh_map()).await;
             let map = catalog.map().await;
-            let (shards, storage_nodes) =
-                tokio::join!(unreached_shards(catalog, &map), unreached_nodes(storage, &map));
+            let (shards, storage_nodes, members) = tokio::join!(
+                unreached_shards(catalog, &map),
+                unreached_nodes(storage, &map),
+                unreached_members(&map),
+            );
             let probe = self.latest.lock().begun;
-            *self.latest.lock() = Unreached { probe, begun: probe, shards, storage_nodes };
-            sleep(REST_FOR_EACH * (map.shards.len() + map.storage_nodes.len()) as u32).await;
+            *self.latest.lock() = Unreached { probe, begun: probe, shards, storage_nodes, members };
+            let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
+            sleep(REST_FOR_EACH * (map.shards.len() + members + map.storage_nodes.len()) as u32)
+                .await;
         }
     }
 }
@@ -58,13 +63,34 @@ async fn unreached_shards(catalog: &Catalog, map: &ClusterMap) -> Vec<u32> {
     join_all(map.shards.iter().map(probe)).await.into_iter().flatten().take(MAX_LISTED).collect()
 }
 
+/// Any member may lead next. A single server's only one need not listen at all.
+async fn unreached_members(map: &ClusterMap) -> Vec<(u32, usize)> {
+    let shards = map.shards.iter().filter(|shard| shard.endpoints.len() > 1);
+    let members = shards.flat_map(|shard| (0..shard.endpoints.len()).map(move |at| (shard, at)));
+    let probe = async |(shard, at): (&Shard, usize)| {
+        (!reach::accepts(&shard.endpoints[at], PEER_TIMEOUT).await).then_some((shard.id.0, at))
+    };
+    first_found(Vec::from_iter(members).into_iter().map(probe).collect()).await
+}
+
 async fn unreached_nodes(storage: &StorageClient, map: &ClusterMap) -> Vec<u32> {
     let probe = async |node: &StorageNode| {
-        let is_reached =
-            storage.is_linked(node.id) || reach::accepts(&node.address, PEER_TIMEOUT).await;
+        // A link that is down keeps dialling, and can fail although a bare connection is accepted.
+        let until_not_down = async {
+            while storage.reaches(node.id) == Some(false) {
+                sleep(PEER_TIMEOUT / 100).await;
+            }
+        };
+        let is_reached = storage.reaches(node.id) == Some(true)
+            || reach::accepts(&node.address, PEER_TIMEOUT).await
+                && timeout(PEER_TIMEOUT, until_not_down).await.is_ok();
         (!is_reached).then_some(node.id.0)
     };
-    let probes = futures::stream::iter(Vec::from_iter(map.storage_nodes.iter().map(probe)));
+    first_found(map.storage_nodes.iter().map(probe).collect()).await
+}
+
+async fn first_found<T>(probes: Vec<impl Future<Output = Option<T>>>) -> Vec<T> {
+    let probes = futures::stream::iter(probes);
     let found: Vec<_> = probes.buffer_unordered(PARALLEL_CONNECTIONS).collect().await;
     found.into_iter().flatten().take(MAX_LISTED).collect()
 }

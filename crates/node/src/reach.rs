@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub const QUESTION: &[u8] = b"\0reach";
 
 /// Each list has at most this many entries, so that the answer fits in a refusal.
-pub const MAX_LISTED: usize = 128;
+pub const MAX_LISTED: usize = 64;
 
 /// The result of a gateway's last probe. Each question has it make another.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -25,6 +25,8 @@ pub struct Unreached {
     pub shards: Vec<u32>,
     /// Their ids.
     pub storage_nodes: Vec<u32>,
+    /// Catalog members: each one's shard, and its place among that shard's endpoints.
+    pub members: Vec<(u32, usize)>,
 }
 
 /// Whether anything accepts a connection at `address`. It costs no handshake and no buffer, and a

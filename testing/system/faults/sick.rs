@@ -149,11 +149,14 @@ fn p1_h_it_is_not_healthy_while_a_gateway_cannot_reach_a_shard_or_a_storage_node
     let builder = Cluster::builder().gateways(2).catalog_shards(2).storage(3);
     Lab::run(builder, |lab| {
         let shard = ["catalog-1-0", "catalog-1-1", "catalog-1-2"];
-        for (nodes, name) in [(&shard[..], "shard 1"), (&[SICK], SICK)] {
+        let member = format!("shard 0 at {}", lab.node("catalog-0-1").address);
+        for (nodes, name) in [(&shard[..], "shard 1"), (&[SICK], SICK), (&["catalog-0-1"], &member)]
+        {
             lab.wait_healthy();
             lab.network().partition(&["gateway-1"], nodes);
-            let problem = format!("gateway-1: it cannot reach {name}");
-            lab.wait_status("the gateway is named", |status| has_problem(status, &problem));
+            lab.wait_status("the gateway is named", |status| {
+                has_problem(status, "gateway-1: it cannot reach") && has_problem(status, name)
+            });
             lab.network().heal();
         }
         lab.wait_healthy();

@@ -57,7 +57,8 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     problems.extend(shard_problems(&shards, &members));
     let warnings = warnings::all(&survey, &members, &keeper.config);
     let gateways = map.gateways.iter().zip(reaches);
-    let gateways = gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards));
+    let gateways =
+        gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards, &members));
     let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
     problems.extend(audit_problems(&survey));
     let group_surveys = survey.group_surveys();
@@ -228,6 +229,7 @@ fn gateway_report(
     reach: Result<Unreached, String>,
     survey: &Survey,
     shards: &[ShardReport],
+    members: &[(ShardId, MemberStatus)],
 ) -> NodeReport {
     let report = NodeReport::new(name, Role::Gateway, address, reach.as_ref().err().cloned());
     let Ok(unreached) = reach else { return report };
@@ -235,8 +237,14 @@ fn gateway_report(
     let nodes = survey.map.storage_nodes.iter().filter(|node| {
         survey.status(node.id).is_some() && unreached.storage_nodes.contains(&node.id.0)
     });
-    let names =
-        shards.map(|it| format!("shard {}", it.shard)).chain(nodes.map(|it| it.name.clone()));
+    let members = unreached.members.iter().filter_map(|&(shard, at)| {
+        let address = survey.map.shards.get(shard as usize)?.endpoints.get(at)?;
+        let (shard, _) =
+            members.iter().find(|(_, it)| it.address == *address && it.state.is_ok())?;
+        Some(member_name(*shard, address))
+    });
+    let names = shards.map(|it| format!("shard {}", it.shard)).chain(members);
+    let names = names.chain(nodes.map(|it| it.name.clone()));
     let names = Vec::from_iter(names).join(", ");
     NodeReport {
         problem: (!names.is_empty()).then(|| format!("it cannot reach {names}")),
