@@ -21,6 +21,9 @@ through `asyncio.to_thread`. Their tests, `test_p2_c_an_earlier_exception_that_i
 and `test_p2_c_a_close_that_a_failing_task_sends_to_a_thread_aborts`, each found the old object
 replaced.
 
+At first that also aborted a writer which the thread itself had opened, so now only the task that opened
+a writer counts. `test_a_tasks_exception_does_not_abort_a_writer_that_its_thread_has_opened` printed `KeyError`.
+
 **Cost.** Opening and closing a writer each walk the call stack. A `close()` that the application hands
 to a thread in any other way commits: nothing ties it to the job, and any thread's exception would abort
 uploads that are whole.

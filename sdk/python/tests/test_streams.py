@@ -8,6 +8,7 @@ import itertools
 import signal
 import subprocess
 import sys
+import threading
 
 import fsspec
 import keelhaul
@@ -116,6 +117,27 @@ def test_p2_c_a_close_that_a_failing_task_sends_to_a_thread_aborts(client, old):
             asyncio.run(job)
     asyncio.run(plain("whole", 1))
     assert client.head(old[0], "whole").size == 1
+
+
+def test_a_tasks_exception_does_not_abort_a_writer_that_its_thread_has_opened(client, bucket):
+    def job(is_open, is_handling):
+        with client.writer(bucket, "job"):
+            is_open.set()
+            is_handling.wait()
+
+    async def main():
+        client.writer(bucket, "own").close()
+        is_open, is_handling = threading.Event(), threading.Event()
+        other = asyncio.create_task(asyncio.to_thread(job, is_open, is_handling))
+        await asyncio.to_thread(is_open.wait)
+        try:
+            raise KeyError
+        except KeyError:
+            is_handling.set()
+            await other
+
+    asyncio.run(main())
+    assert [it.name for it in client.list(bucket)] == ["job", "own"]
 
 
 def test_a_stack_can_still_save(client, bucket):

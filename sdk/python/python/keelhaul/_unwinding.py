@@ -28,12 +28,17 @@ class Lookout:
     """Made when a file is opened. What is under way by then is no failure of its writer's."""
 
     def __init__(self) -> None:
-        if task := _running_task():
-            _task.set(weakref.ref(task))
+        task = _running_task()
+        self._opener = weakref.ref(task) if task else None
+        if self._opener:
+            _task.set(self._opener)
         self._earlier = list(_sightings())
 
     def failure(self) -> BaseException | None:
-        for error, place in _sightings():
+        sightings = list(_sightings())
+        if self._opener and _task.get(None) == self._opener and not _running_task():
+            sightings += _in_waiting_task(self._opener())
+        for error, place in sightings:
             if not any(error is it and place == at for it, at in self._earlier):
                 return error
         return None
@@ -50,8 +55,6 @@ def _sightings() -> Iterator[Sighting]:
         if handled is not None and frame.f_code.co_code[frame.f_lasti] == _ENDING_A_FAILED_BLOCK:
             yield handled, id(frame)
         frame = frame.f_back
-    if (task := _task.get(None)) and not _running_task():
-        yield from _in_waiting_task(task())
 
 
 def _given_to_exit(frame: FrameType) -> Iterator[Sighting]:
