@@ -345,6 +345,7 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 - [A full gateway ended uploads that were under way](bug-full-gateway-ends-long-uploads.md)
 - [Links that were dialled late took the pages of admitted streams](bug-links-take-the-pages-of-admitted-streams.md)
 - [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
+- [Sockets that are never read starve their own tenant's other connections](bug-unread-sockets-starve-their-own-tenant.md) (open)
 ### In the clients and commands
 
 - [A delete that was reported as a definite failure took effect later](bug-delete-reported-as-failed-takes-effect.md)

@@ -1,0 +1,58 @@
+"""Connections that are never read keep pages that their tenant's other connections need.
+
+Forty connections ask for large downloads, read nothing, and send pings so that they stay open. A
+download of the same tenant, on a connection that is read well, then gets no page. The control is
+that download before they ask.
+"""
+
+import contextlib
+import sys
+import threading
+import time
+
+sys.dont_write_bytecode = True
+from scene import MIB, Cluster, Connection, Crowd, NoScene, main, note, raw
+
+LARGE = {1: "video", 2: "large"}
+
+
+def download(connection):
+    answer = connection.open("get", LARGE | {3: {3: MIB}}, credit=128)
+    connection.serve_until(lambda: answer.code is not None, 15)
+    note(f"a download of 1 MiB: {len(answer.body)} bytes, answer: {answer}")
+    return answer.code == raw.OK
+
+
+def scene(cleanup):
+    farm = Cluster(cleanup, "--gateways=1", "--storage=3", "--gateway-memory=64MiB")
+    address, token = farm.nodes["gateway-0"]["address"], farm.token("farm", "all:*")
+    config = farm.config_for(token, "farm")
+    farm.must("mb", "kh://video", config=config)
+    farm.must("cp", "-", "kh://video/large", config=config, stdin=bytes(8 * MIB))
+    sound = Crowd(cleanup).add(Connection(address, token))
+    if sound.want_slots(2) < 2 or not download(sound):
+        raise NoScene("the control fails")
+
+    unread, done = [], threading.Event()
+    cleanup.callback(done.set)
+
+    def ping():
+        while not done.wait(0.5):
+            for connection in unread:
+                with contextlib.suppress(OSError):
+                    connection.send(raw.PING, 0, bytes(8))
+
+    threading.Thread(target=ping, daemon=True).start()
+    for _ in range(40):
+        connection = Connection(address, token)
+        connection.want_slots(100, within=0.3)
+        unread.append(connection)
+    for connection in unread:
+        while connection.opened < connection.slots:
+            connection.open("get", LARGE, credit=600)
+    time.sleep(4)
+    note(f"% in pages, % in overhead, waiters: {farm.budget()}")
+    return [] if download(sound) else ["a download on a connection that is read gets no page"]
+
+
+main(scene)
