@@ -13,7 +13,9 @@ lost everything.
 **Test.** `a_client_with_one_connection_retries_on_another_gateway_too` printed `left: TimedOut`. Both
 scripts exit with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Both scripts are right on the release program. With the whole catalog
+paused, where no other gateway can help, calls still gave up in time. The pool's new code was
+otherwise only read.
 
 **Cost.** A call for that shard still loses 8 s to its first attempt. While a part of the cluster is
 down for all, a client whose connections are all to one gateway dials another every few seconds at most.

@@ -10,7 +10,8 @@ connection for good.
 **Test.** `a_gateway_that_was_slow_when_it_was_dialled_is_left_too` printed `gave up waiting until both
 connections are to the prompt one`, and its twin in Go the like. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script is right on the release program. The rest was only read. A
+client with one connection has nothing to compare it with, and so still stays.
 
 **Cost.** A gateway that is only further away than the others, by over 50 ms, now loses small
 operations, and by over 150 ms its connections.

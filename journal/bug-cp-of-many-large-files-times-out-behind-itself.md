@@ -11,6 +11,7 @@ fault, and has the same fix.
 **Test.** `p5_j_many_parallel_puts_do_not_take_the_slots_from_each_other` printed `timed out while every
 stream slot was taken`, and so did its twin in Go. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script is right on the release program. The rest was only read: a put
+whose extra turns are all held by stalled puts still has its own.
 
 **Cost.** With more than nine parallel puts at once, each has fewer parts under way.

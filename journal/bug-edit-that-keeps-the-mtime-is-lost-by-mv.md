@@ -13,7 +13,11 @@ compares its checksum with the copy's. The Go client has the first check too, on
 `Result::unwrap_err()` on an `Ok` value``. `a_move_takes_all_the_names_of_one_file` guards the exception
 for links. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A file was edited during a slow upload: with its time put back, with a new
+link as well, and through a mapping whose pages were dirty already. The mapping moved no time, so
+`mv` saved a mix and removed the file. That was mended, and `mv` now keeps the file in all three
+cases. `cp` still misses the edit that comes with a new link, which is [an open
+bug](bug-edit-that-moves-no-time-is-saved-torn.md).
 
 **Since then.** A store through a mapping moves no time while its page is dirty. So `mv` now always
 compares the checksum, which reads each file twice. And in Rust and Go, a file that was modified in the

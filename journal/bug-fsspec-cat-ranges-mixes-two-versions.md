@@ -11,6 +11,7 @@ does](bug-get-ranges-mixes-two-versions.md).
 **Test.** `test_p4_e_all_the_ranges_of_one_call_are_of_one_version`, in Python, printed `[b'ol', b'ne']
 == [b'ol', b'ol']`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The search that found it was run again: 200 calls of 40 ranges, beside a
+thread that kept replacing the object. None mixed versions, where 35 had.
 
 **Cost.** One more round trip for such a call.

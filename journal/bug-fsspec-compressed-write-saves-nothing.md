@@ -12,7 +12,10 @@ and then commits. An exception, or dropping it, aborts both.
 **Test.** `test_p2_c_a_compressed_write_is_saved_if_it_ends_well` printed `Right contains one more item:
 'bucket-0/plain'`, and failed for each of four codecs. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Compressed writes were made with `infer`, with `lzma`, by `write_text`,
+through `DirFileSystem` and `simplecache::`, and in a transaction. All were saved. `fsspec.open(url,
+compression=...).open()` still saved nothing, and `pipe_file` ignored `compression`. Both were
+mended, and tried again.
 
 **Since then.** `fsspec.open(url, compression=...).open()` wraps the codec itself, and still saved
 nothing. So the two are now joined in fsspec's table of codecs, which both ways use, and `open` is no

@@ -10,6 +10,8 @@ and `du` with a depth, and every verb with a pattern, are built on it.
 **Test.** `test_p4_a_a_folder_that_cannot_be_listed_is_not_an_empty_one` printed `DID NOT RAISE
 Unavailable` for `glob`, `du` and `walk`. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** With the catalog paused, `walk`, `du` with a depth, `exists`, `lexists` and
+a mapping's lookups all raised, and none gave a short answer. The script is right on the release
+program.
 
 **Cost.** A walk that meets a folder which the token may not list now raises.

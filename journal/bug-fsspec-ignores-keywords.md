@@ -15,6 +15,7 @@ the method does not name. An unknown mode is refused. `touch` makes a conditiona
 `test_a_key_and_a_version_are_honoured` and `test_touch_does_not_empty_what_is_written_meanwhile` failed
 too.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The search that found it was run again. Each condition, key, version and
+mode was honoured or refused, and `touch` emptied none of 200 puts that raced it.
 
 **Cost.** None.

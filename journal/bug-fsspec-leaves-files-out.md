@@ -14,6 +14,8 @@ the README says so.
 **Test.** `test_no_file_is_left_out_of_a_transfer_in_silence` printed `DID NOT RAISE ValueError`, and
 `test_a_mapping_does_not_take_an_outage_for_an_absence` printed `DID NOT RAISE Unavailable`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The search that found it was run again. Two sources with one name, lists of
+two lengths and a link to a folder are refused, and a mapping from `fs.get_mapper` raises in an
+outage. A local folder that cannot be read was not tried.
 
 **Cost.** A list of sources is expanded twice, and a recursive `put` walks its folder twice.

@@ -14,7 +14,10 @@ upload does the same with the layout that it finds.
 **Test.** `p5_g_long_uploads_go_on_and_resume_on_a_full_gateway` printed `the upload failed: Closed {
 code: 0x0101, ... there is no memory for this request }` without the fix.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An upload of 160 chunks was resumed twice on a full gateway of 32 MiB. It
+read back right: whole, in ranges, as a copy, after collection, and with two storage nodes killed.
+While the gateway was full, a read of that object was refused as busy and that of a small one was
+not, since a manifest is charged for 64 extents. The script is right on the release program.
 
 **Cost.** An object that is written wholly on a full gateway has more manifests, about one for each
 chunk, and they are deeper: ten levels for 8 GB in chunks of 32 MiB. A read of it needs more small

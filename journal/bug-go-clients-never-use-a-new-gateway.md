@@ -11,6 +11,6 @@ Rust.
 **Test.** `TestP6cAGatewayThatIsAddedIsAssignedItsShare` printed `map[a:6000 b:6000 c:0 d:0]`. The
 script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script is right on the release program. The rest was only read.
 
 **Cost.** None.

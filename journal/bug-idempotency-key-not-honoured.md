@@ -22,7 +22,10 @@ key](bug-condition-on-multipart-upload-ignored.md): a change of settings, a writ
 only because a 412 left no receipt. Each now has its own key. The script that first showed it,
 `idempotency-key-not-honoured.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 27 kinds of keyed write, begun with and without their objects, were each
+repeated at another front: at once, after later writes, after deletes, with the bucket deleted, and
+with it made again. None of the 270 repeats changed anything. The script is right on the release
+program.
 
 **Cost.** A new field, `Copy.purpose`. A change of tags with a key copies the object even if they
 are the same. The copy of a part no longer takes a key.

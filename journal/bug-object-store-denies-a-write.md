@@ -14,6 +14,7 @@ not found: no such multipart upload`.
 `o_14_a_rename_that_has_made_its_copy_is_not_said_to_have_had_no_effect` printed `The operation lacked
 the necessary privileges`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only read. The doubt is raised before the completion is awaited, so it also
+stays if that is cancelled, and a later definite failure does not clear an earlier doubt.
 
 **Cost.** None.

@@ -18,7 +18,10 @@ Connections], a list got no answer`, `p5_i_o_4_blocks_that_come_with_a_get_are_n
 was given credit for a body`, and in
 `s_7_an_operator_is_served_though_their_own_tenant_has_filled_the_gateway`, `admin revoke` exited with 1.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A tenant filled a gateway of 64 MiB in six other ways, with sockets that it
+never read and with endless lists and reads of settings. Another tenant's list, `admin revoke` and
+`admin policy` were always answered. But `admin status` timed out while unread sockets held the
+pages, since the keeper's report needed one. The script is right on the release program.
 
 **Cost.** `Hello` has a new field, which an older gateway ignores. A gateway sets aside 5% of 1 GiB, or
 12% of 32 MiB, which streams could use before. Each request takes its connection's lock once more.

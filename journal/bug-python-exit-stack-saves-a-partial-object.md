@@ -13,7 +13,11 @@ the protocol of context managers, and not a detail of `ExitStack`.
 **Test.** `test_p2_c_an_exception_from_another_exit_in_a_stack_aborts` printed `assert 7 == 1`, for the
 object's version. `test_a_stack_can_still_save` is its control. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Stacks that were nested or popped, and that closed the writer by a callback
+or a generator, all aborted, with and without a codec. A `close` by `asyncio.to_thread`, and a block
+that raised again the exception being handled, both saved half. Their mending made a task's own
+exception abort a sound upload on another thread. That was mended too, and all these cases were
+tried again; [some others are open](bug-python-saves-after-an-exception-it-cannot-see.md).
 
 **Since then.** Two more ways were found, and `_unwinding.py` now sees both: a block that raises again
 the exception that was being handled when its writer was opened, and a `close` that a failing task sends

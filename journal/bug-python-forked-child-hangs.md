@@ -11,7 +11,8 @@ the only lock of the whole process in our own crates.
 **Test.** `nothing_waits_for_a_lock_that_is_never_released` printed `it waits for the lock: Timeout`.
 The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script is right on the release program. The rest was only read. Taking,
+giving and narrowing no longer wait for the lock.
 
 **Cost.** Threads that meet at the lock allocate or free a page instead, on servers too. `parking_lot`
 and PyO3 each have a lock of the whole process as well. Neither has been seen to hang a child, and this

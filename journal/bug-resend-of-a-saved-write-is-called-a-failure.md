@@ -20,7 +20,11 @@ and expect the same. `TestO30AnUploadGoesOnFromItsCheckpoint` expects the source
 object exists.
 Two tests of a resend whose key has expired now find `KeyExpired` as the cause.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** From Python, a saved put, large file, writer, copy and delete were each
+sent again with the catalog, the storage nodes and the gateways paused in turn. Each got its result
+or was unknown. But a definite `BucketNotFound` did not stop an earlier call's attempt that waited
+in a paused gateway, which is [an open bug](bug-late-attempt-commits-after-a-definite-resend.md).
+The script is right on the release program.
 
 **Cost.** The first use of a chosen key cannot be told from a resend. So its failure for lack of a
 gateway, a right, or a sound source now reads "the outcome is unknown", followed by the cause. Through

@@ -17,7 +17,10 @@ copy`. The script exits with 0. The unit test
 `sending_the_same_bytes_again_does_not_outlast_the_timeout` uses the clock's new methods, with its
 limits unchanged.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** From Python, with a timeout of 5 s, five kinds of upload, a copy and a get
+were made with the storage nodes paused, and then with the catalog paused. All gave up within 9 s,
+but for the copy with the catalog paused, whose one attempt took 16 s. The script is right on the
+release program.
 
 **Cost.** Writes now give up during an outage that is longer than `timeout`, which they used to outlast
 by accident. Each wait of an upload looks at its stream's queue.

@@ -18,7 +18,10 @@ another request`, and Rust has `p3_d_a_pipe_that_differs_from_a_checkpoint_leave
 which was run only with the fix. The script that first showed it,
 `retry-after-bad-digest-refused.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Bodies of 70 MiB were damaged as a part, under a SHA-256, twice in a row,
+and before a cut. The true body was then saved at its first retry, or after a cut at its second,
+which followed a 503. The damaged body was refused from then on. The script is right on the release
+program.
 
 **Cost.** Such a failure takes one more round trip. If a sound attempt with the same key is under
 way, it may have to be sent again.

@@ -16,7 +16,10 @@ other, and the command will not revoke it in any other.
 token, `test_it_works_only_in_the_tenant_in_which_it_would_be_revoked`: `AssertionError not raised`.
 The script that first showed it, `revoke-succeeds-and-url-lives.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A revoked URL stayed refused after its bucket had been deleted and made
+again. But for a key with no token, at a front of another tenant, `--revoke` still exited with 0 and
+the URL worked. That was mended, and the same attempt now gets 403. The script is right on the
+release program.
 
 **Cost.** Revoking needs the `--keys` that made the URL. A URL is 12 characters longer, and making
 one with a key that has no token needs a config.

@@ -14,7 +14,10 @@ heads are gone.
 `(204, b'') != (412, ...)`. The script that first showed it, `s3-repeat-gets-another-answer.py`, now
 exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In [270 repeats](bug-idempotency-key-not-honoured.md), the status, ETag and
+body were always those of the first answer. One thing differs: once its upload has ended, the repeat
+of a part lacks the header with a checksum that only the upload's beginning had asked for. The
+script is right on the release program.
 
 **Cost.** The receipt of a replaced or deleted version grows by its tag, which is some 50 bytes for
 an object from a front. Receipts, `Failure` and those two answers have new fields, which older

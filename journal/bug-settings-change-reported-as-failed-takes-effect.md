@@ -12,6 +12,8 @@ refused. The gateway has [its own half](bug-refused-settings-change-takes-effect
 test of the patch, moved into the suite. With changes sent as reads again, it printed "timed out:
 waiting for an answer, but it has [LifecycleRule ...]".
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** `admin limit`, `admin revoke` and `admin expire` were run with the catalog
+paused. Each took effect afterwards, and each had said that its outcome was unknown. The path for a
+bucket's settings was only read.
 
 **Cost.** None.

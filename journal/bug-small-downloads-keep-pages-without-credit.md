@@ -14,7 +14,10 @@ from that reserve if it holds few pages, however many slots it has.
 **Test.** `p5_i_small_downloads_whose_credit_is_taken_back_hold_no_pages` printed `gave up waiting until
 the pages are free` without the fix.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Forty connections asked for small downloads, large ones and lists, and
+never read their sockets, with and without a gateway full of slots. Another tenant was always
+served. But that tenant's own large download, on a good connection, got no page, which is [an open
+bug](bug-unread-sockets-starve-their-own-tenant.md). The script is right on the release program.
 
 **Cost.** A small download whose client took its credit back is asked for again. To make room for the
 reserve, every ceiling for bulk, slots and connections is 2% of the budget lower, in every process.

@@ -13,6 +13,8 @@ counts as progress, in both libraries.
 lost: closed on this side`, and its twin in Go `timed out: connection lost: EOF`. The script exits with
 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script is right on the release program. A writer that paused between
+its writes still gave up within 8 s when the cluster was paused, so the new kind of progress does
+not make an outage endless.
 
 **Cost.** None.

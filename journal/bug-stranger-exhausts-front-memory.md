@@ -16,7 +16,10 @@ may have 16 KiB and 100 parameters, and a preflight may name 100 headers.
 `test_s_8_a_query_may_not_have_thousands_of_parameters`: `403 != 400`. The script that first showed
 it, `stranger-exhausts-front-memory.py`, now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Strangers stalled 300 forms at a time, with the most fields, the longest
+query and the longest boundary that fit. They cost up to 400 KiB each, which is more than the
+guide's 256. The limits were lowered, and the same requests now cost under 50 KiB, or are refused.
+The script is right on the release program.
 
 **Cost.** A form is copied once more. A form or XML of any size ends with `RequestTimeout` if it
 stops for 20 s, or is slower than 16 KiB a second for long.

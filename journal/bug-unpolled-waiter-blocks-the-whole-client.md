@@ -13,6 +13,9 @@ each connection.
 **Test.** `p5_d_a_future_that_is_no_longer_polled_holds_back_no_other` printed `timed out while every
 stream slot was taken`. The patch's four tests pass.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The new way of waiting for a slot carried [6,000
+writers](bug-small-writer-misses-the-reserved-slots.md) through full slots and kills with no
+failure. Futures that are not polled were only reasoned about: the task owns the place in the queue,
+and is aborted with its operation.
 
 **Cost.** A task for each attempt that has to wait, and two small allocations for every attempt.

@@ -13,6 +13,8 @@ commit waited for a manifest's page, and a list for its own pages, each in memor
 **Test.** `p5_g_uploads_that_end_while_their_checkpoints_are_recorded_get_their_answers` printed `an
 upload got no answer` without the fix.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script is right on the release program. On a full gateway, 1,536 ranged
+reads at once of an object with deep manifests all ended within seconds, a sixth of them as busy.
+The waits of a commit were only read.
 
 **Cost.** A 256th of the budget is set aside for manifests, from 128 KiB to 4 MiB.

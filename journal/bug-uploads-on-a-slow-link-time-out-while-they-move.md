@@ -10,6 +10,7 @@ with blocks queued, it looks twice a second whether any has left (`upload/outflo
 **Test.** `p5_j_uploads_that_share_a_slow_link_do_not_time_out_while_they_move` printed `waiting for
 credit`. The script exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script is right on the release program. With the storage nodes paused,
+large uploads whose blocks had stopped leaving still gave up after their timeout of 5 s.
 
 **Cost.** A timer for each upload that waits with blocks queued.

@@ -46,3 +46,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | `p6_writes_take_effect_once_while_connections_keep_dropping` goes on, after its eight drops and twelve rounds, until a drop has left a write in doubt | It used to fail if none of the eight happened to. It still cannot pass without one, and every write is checked as before. |
 | Helpers that search a running node's files pass over one that has gone meanwhile | They still fail if the bytes are in no file. |
 | The fault suite and the simulator fail if a keeper logs a loss, and every test that the guarantees or `SECURITY.md` cite must exist | These only add checks. |
+| [A test of a copy onto itself](bug-idempotency-key-not-honoured.md) gives each of two different requests its own key | It passed with one key only because a refusal left no receipt, which was the bug. It expects the same answers. |
+| [The transport's tests of the budget](bug-small-downloads-keep-pages-without-credit.md) put the ceiling for first pages at 89%, not 91% | They follow the ceiling, and still fill the budget to one point below it. |
+| [The unit test of sending the same bytes again](bug-retries-outlast-the-timeout.md) uses the clock's new methods | Its limits are the same, and its attempts now take time too. |
+| The audit's judge compares only sizes, where a copy onto itself follows a version whose bytes nobody was told | There it could only raise a false alarm. Bytes that no write had are still reported by a check of their own. |

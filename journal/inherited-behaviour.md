@@ -6,8 +6,9 @@ a header that `s3s` parses and nobody reads. So we listed all such methods and f
 cluster. Do so again when one of these libraries is upgraded.
 
 **Status:** done at `0924388`, with fsspec 2026.9.0, `object_store` 0.14.3, the CDK 0.51.0 and `s3s`
-0.14.1. The tables say what was found then, beyond the bugs that were known already. What is still
-open is among [the known issues](../README.md#known-issues).
+0.14.1. The tables say what was found then, beyond the bugs that were known already. Most of it has
+been mended since, and tried again. What is still open is among [the known
+issues](../README.md#known-issues), but for `BufReader` and the CDK's `Open`, which no adapter can reach.
 
 *Heeded* below stands for the rule that a condition, key, checksum or rule is honoured or refused.
 
