@@ -18,6 +18,10 @@ At first a second `--create` drew another mark, so that a new shard never formed
 (`a_member_that_has_met_another_and_never_served_may_be_created_again`). A member that has never
 served now keeps its own.
 
+That in turn let a shard that was created beside its old `marks/` pass for the old one. The mark is
+now kept only beside a log that `--create` made
+(`p1_b_a_shard_that_is_created_beside_its_old_marks_is_another_creation`).
+
 **Test.** `p1_b_a_disk_from_an_earlier_creation_gives_way`, which without the fix printed "of 20
 saved writes, left: 20", and the other tests in `testing/system/shard/creation.rs`. Both scripts say
 "the old disk cost nothing".

@@ -28,7 +28,7 @@ use tokio::sync::watch;
 pub use self::config::{Config, MemberConfig};
 use self::disk::DiskLog;
 pub use self::disk::RocksStore;
-use self::engine::{Engine, Log};
+use self::engine::{Engine, Log, Marks};
 pub use self::error::Error;
 use self::member::{DiskError, Store};
 use self::server::{CLOSED_POLL, Server, Threads, open_folder, start_threads};
@@ -53,7 +53,12 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
         return Err(Error::NotEmpty);
     }
     let own = config.settings()?.id;
-    let renew_marks = || folder.replace_marks(&folder.marks()?.for_creating(own));
+    // Only this function makes a log intact before it has served. Marks outlast a log that is lost.
+    let is_repeat = log.owner().is_some() && log.stored()?.state.is_intact;
+    let renew_marks = || {
+        let earlier = if is_repeat { folder.marks()? } else { Marks::default() };
+        folder.replace_marks(&earlier.for_creating(own))
+    };
     renew_marks().map_err(DiskError::from)?;
     log.claim(&config.identity(), true)?;
     Ok(store)

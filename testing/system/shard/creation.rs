@@ -98,3 +98,25 @@ async fn a_member_that_has_met_another_and_never_served_may_be_created_again() {
     shard.members[0].create();
     shard.bring_back(&[0, 2]).await;
 }
+
+/// That is how a folder is left when its files have been set aside as damaged.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_a_shard_that_is_created_beside_its_old_marks_is_another_creation() {
+    let (mut shard, old) = with_a_past(3).await;
+    shard.kill(&[0, 1, 2]);
+    for member in &shard.members {
+        member.keep_old_disk();
+        for file in [member.files_named("tally"), member.files_named("complete")].concat() {
+            std::fs::remove_dir_all(file.parent().unwrap()).unwrap();
+        }
+        member.create();
+    }
+    shard.bring_back(&[0, 1, 2]).await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    shard.wait_until_healthy().await;
+    shard.kill(&[0, 1, 2]);
+    shard.members[old].swap_disk(Disk::Old);
+    shard.bring_back(&[0, 1, 2]).await;
+    ledger.verify(&shard).await;
+}
