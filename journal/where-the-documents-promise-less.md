@@ -1,0 +1,61 @@
+# Each place where the documents promised less was judged
+
+[The list of promises](../testing/audit/promise-check/promise-list.md) ends with 29 places, X1 to X29,
+where the documents promised less than the requirements. Two are closed, and six are narrower than
+they were. Seventeen break no promise, or cannot be otherwise. **Four stay, though a fix may be
+possible and none was tried.**
+
+**Status:** in force. It was written by reading the documents and the entries that it links to, by
+someone who wrote none of the fixes. Only X3, X13 and X14 were also tried by
+[the check](../docs/testing/audit.md#the-list-of-promises).
+
+## Closed
+
+| | |
+|---|---|
+| X8 | `keelhaul serve` [no longer takes damage for a torn write](bug-serve-loses-the-end-of-its-log.md). |
+| X14 | A change of settings or of the policy [is unknown once it may have been committed](bug-refused-settings-change-takes-effect.md), in [the libraries](bug-settings-change-reported-as-failed-takes-effect.md) too. It still has no key, and promise 3 is about keys. |
+
+## Narrower
+
+| | Closed | What is left, and why |
+|---|---|---|
+| X1 | [One fast clock](bug-fast-leader-forgets-receipts.md) takes about two seconds off a wait at most. | Fast clocks on most members, or on a single server. Wall clocks may be wrong too, so nothing is then known to measure time. |
+| X2 | [A slow clock on the machine that restores](bug-restore-with-a-slow-clock.md) is refused. | A restore undoes later writes because it is told to. If all the clocks that it asks are slow, or a gateway dated a key ahead after the backup, only the lost catalog knew of that key. |
+| X3 | [A crowded machine](bug-one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bug-two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
+| X13 | A write [honours its key or refuses it](bug-idempotency-key-not-honoured.md), and the copy of a part refuses it. | With no key, a repeat is byte for byte a new request, and promise 3 is about keys. |
+| X22 | A shard of three rides out [a clean restart or a failed sync](bug-three-down-after-one-restart.md) beside a dead member. | After a crash it waits, since that disk may be an old copy. To serve then would break promise 10. |
+| X26 | A node is given up [only by `--give-up`](bug-power-cut-gives-up-live-nodes.md). | The operator then asks for the loss, and has been told which objects it costs. |
+
+## No promise is broken, or nothing else is possible
+
+| | |
+|---|---|
+| X4 | The writes that were only on the two lost disks no longer exist. The shard gives no wrong answer: it waits until an operator accepts the loss. |
+| X6 | Any number of copies can be lost faster than they are made again. A second bad disk before health is one of X3, X4 and X7. |
+| X7 | Promise 1 is about any single crash, and two copies survive one. To wait for three would stop a cluster of three from writing with one node down, against promise 85. |
+| X9 | No checksum that is shorter than its data catches every change. The requirements name crashes, pauses, cuts and old or empty disks, and no node that lies. |
+| X10 | A key with no date could be told from a new one only by keeping every key for ever. Promise 42 gives the time, and `retention` sets it. The libraries' own keys are dated, and are never applied twice. |
+| X11 | The same, but the late retry is refused and not applied. A client that has an attempt in doubt reports that as unknown (O-14). |
+| X12 | It is promise 40. Otherwise one client's key could swallow another's write. |
+| X15 | Promise 6 lets a read fail, and this one gives no wrong byte. The stream is ended for its version's being gone. To keep every version that a stalled reader holds would let one reader fill the disks, against promises 29 and 80. |
+| X16 | An interrupted upload that cannot be resumed starts again or fails, and leaves the old object. Promise 29 needs some limit. But the 24 hours do bound promise 70, for a dated key must some day be forgotten. |
+| X17 | That is a stalled connection, and not a stalled stream. It comes with TCP, which [was chosen knowingly](why-not-http2-or-quic.md). |
+| X18 | A stream that has a slot is held back by no other. Promise 77 says what happens to those that have none. |
+| X19 | Those bytes are set aside from the same budget before they are read, and are counted as granted, which promise 72 checks. If promise 8 meant only the credit that a peer was sent, no gateway could read ahead at all. |
+| X21 | To promise a newcomer more, a stalled stream would have to be ended, against promise 70. The reserve keeps promise 80, which is that nobody is shut out. |
+| X23 | Promise 5 is about one read of one name. Each name of a list keeps it. |
+| X27 | A gateway that is cut off from the root shard cannot tell whether anything has been revoked. It can keep promise 87, and serve the other shards, or promise 125, and stop. It keeps the first, so **promise 125 does not hold there.** An upload past its end mark had been allowed in full. |
+| X28 | Promise 1 counts an upload as saved when its success arrives, and ffmpeg reads no answers. No server can change its exit code. |
+| X29 | The object is whole, so promise 2 holds. No protocol can make a commit and the arrival of its answer one event, and the client is told that the outcome is unknown. |
+
+## Not mended, and not shown to be impossible
+
+None of these has been reproduced.
+
+| | Against | |
+|---|---|---|
+| X5 | 10 | A machine that is restored with its memory does not know that it has started, so it votes with an old log. Its peers might notice that it has gone back. |
+| X20 | 12, 73 | A storage node's index and a member's cache are outside the budget. Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". |
+| X24 | 94 | Damage that nothing has read cannot be known. But the loss of every copy of an upload that is under way escapes one pass of the audit, and need not. |
+| X25 | 100 | The keeper may miss a shard that has gone back by a second or two. It takes two old disks, as in X3. |
