@@ -23,5 +23,8 @@ never read and with endless lists and reads of settings. Another tenant's list, 
 `admin policy` were always answered. But `admin status` timed out while unread sockets held the
 pages, since the keeper's report needed one. The script is right on the release program.
 
+That is mended: the links to keepers now have a budget of their own, and take turns, two at a time
+(`s_7_a_keeper_is_asked_though_unread_downloads_hold_every_page`).
+
 **Cost.** `Hello` has a new field, which an older gateway ignores. A gateway sets aside 5% of 1 GiB, or
-12% of 32 MiB, which streams could use before. Each request takes its connection's lock once more.
+13% of 32 MiB, which streams could use before. Each request takes its connection's lock once more.

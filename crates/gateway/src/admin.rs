@@ -7,9 +7,9 @@ use keelhaul_model::cluster::{Keeper, PolicyChange};
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::object::{AdminApply, AdminPolicy, AdminView};
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::{Credit, Open};
+use keelhaul_mux::{Credit, Dialer, Open};
+use keelhaul_node::Role;
 use keelhaul_node::document::{self, stream_error};
-use keelhaul_node::{Node, Role};
 use prost::Message;
 use tokio::time::timeout;
 
@@ -91,9 +91,12 @@ fn check_token(call: Call<'_>) -> Result<(), Error> {
 }
 
 async fn ask_any_keeper(call: Call<'_>, roster: &[u8]) -> Result<Vec<u8>, Error> {
+    let (budget, _turn) = call.gateway.memory.for_a_keeper().await;
+    let dialer = call.gateway.node.dialer(keelhaul_mux::Config::default());
+    let dialer = Dialer { budget: budget.clone(), ..dialer };
     let map = call.gateway.maps.borrow().clone();
     for keeper in &map.keepers {
-        match timeout(KEEPER_TIMEOUT, ask(&call.gateway.node, keeper, roster)).await {
+        match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, roster)).await {
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
             Ok(Err(error)) => tracing::debug!(keeper = keeper.name, %error, "no answer"),
@@ -105,8 +108,7 @@ async fn ask_any_keeper(call: Call<'_>, roster: &[u8]) -> Result<Vec<u8>, Error>
 }
 
 /// A keeper applies the roster that it is sent. If there is none, it answers with its report.
-async fn ask(node: &Node, keeper: &Keeper, roster: &[u8]) -> Result<Vec<u8>, Error> {
-    let dialer = node.dialer(keelhaul_mux::Config::default());
+async fn ask(dialer: &Dialer, keeper: &Keeper, roster: &[u8]) -> Result<Vec<u8>, Error> {
     let server_name = Role::Keeper.node_dns_name(&keeper.name);
     let dial = timeout(PEER_TIMEOUT, dialer.dial(&keeper.address, &server_name, Bytes::new()));
     let (connection, _) = dial.await.map_err(|_| ErrorKind::TimedOut)?.map_err(stream_error)?;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use keelhaul_chunks::{StorageClient, most_links};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_mux::{Budget, Charge, LinkMemory};
-use tokio::sync::watch;
+use keelhaul_mux::{Budget, CONNECTION_BYTES, Charge, LinkMemory};
+use tokio::sync::{Semaphore, watch};
 
 use crate::memory::WorkingMemory;
 use crate::timers::CHECK_EVERY;
@@ -20,6 +20,8 @@ const MIB: u64 = 1 << 20;
 const LINKS_PER_STORAGE_NODE: usize = 2;
 /// A keeper is dialled for each report, and few reports are made at once.
 const LINKS_TO_KEEPERS: usize = 2;
+/// Those links, and pages for them. A link that is still closing cannot take the pages of the next.
+const FOR_KEEPERS: u64 = (LINKS_TO_KEEPERS as u64 + 1) * CONNECTION_BYTES - 16 * KIB;
 
 pub(crate) struct OwnMemory {
     /// For lists of objects, and pages of feeds.
@@ -32,13 +34,16 @@ pub(crate) struct OwnMemory {
     pub(crate) manifests: Budget,
     /// For operators' connections, and the streams on them.
     operators: Budget,
+    /// For the links to keepers, and the pages of reports and rosters on them.
+    keepers: Budget,
+    keeper_turns: Semaphore,
     links: LinkMemory,
     most_links: usize,
     _charge: Charge,
 }
 
 impl OwnMemory {
-    /// Takes all but the links' share from `budget`. That is 5% of 1 GiB, and 12% of 32 MiB.
+    /// Takes from `budget` all that does not depend on the map: 5% of 1 GiB, and 13% of 32 MiB.
     pub(crate) fn set_aside(budget: &Budget) -> Option<Self> {
         let limit = budget.usage().limit;
         let lists = limit / 32;
@@ -49,14 +54,16 @@ impl OwnMemory {
         // From the four connections of one command, to two dozen.
         let operators = (limit / 64).clamp((limit / 16).min(1536 * KIB), 8 * MIB);
         Some(Self {
-            _charge: budget.set_aside(lists + 2 * reports + manifests + operators)?,
+            _charge: budget.set_aside(lists + 2 * reports + manifests + operators + FOR_KEEPERS)?,
             lists: WorkingMemory::new(lists),
             status: WorkingMemory::new(reports),
             admin: WorkingMemory::new(reports),
             manifests: Budget::new(manifests),
             operators: Budget::new(operators),
+            keepers: Budget::new(FOR_KEEPERS),
+            keeper_turns: Semaphore::new(LINKS_TO_KEEPERS),
             links: LinkMemory::new(budget),
-            most_links: most_links(budget),
+            most_links: most_links(budget).saturating_sub(LINKS_TO_KEEPERS + 1),
         })
     }
 
@@ -66,13 +73,17 @@ impl OwnMemory {
         (usage.overhead < usage.limit / 2).then_some(&self.operators)
     }
 
-    /// Pays for a link to each node of `map` as far as there is room, and returns how many of those
-    /// may be to storage nodes. What is paid for stays so, even if the cluster shrinks.
+    /// Waits for a turn, and returns the budget for one link to a keeper while the turn is kept.
+    pub(crate) async fn for_a_keeper(&self) -> (&Budget, impl Sized) {
+        (&self.keepers, self.keeper_turns.acquire().await)
+    }
+
+    /// Pays for the links to the shards and storage nodes of `map` as far as there is room, and returns
+    /// how many may be to storage nodes. What is paid for stays so, even if the cluster shrinks.
     pub(crate) fn pay_for_links(&self, map: &ClusterMap) -> usize {
         let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
-        let others = members + LINKS_TO_KEEPERS;
-        let wanted = others + LINKS_PER_STORAGE_NODE * map.storage_nodes.len();
-        self.links.grow_to(wanted.min(self.most_links)).saturating_sub(others)
+        let wanted = members + LINKS_PER_STORAGE_NODE * map.storage_nodes.len();
+        self.links.grow_to(wanted.min(self.most_links)).saturating_sub(members)
     }
 
     /// Pays for the links to nodes that are added. On a full gateway that has to wait, and the links

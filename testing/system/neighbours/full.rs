@@ -91,7 +91,7 @@ impl Scene {
                 let open = || Open { body: body(), ..request(waiting(), Credit::None) };
                 Box::new(self.take_slots(8, async |on| on.open(open()).await.ok()).await)
             }
-            Way::Pages => Box::new(join_all((0..8).map(|_| self.leave_unread(false))).await),
+            Way::Pages => Box::new(join_all((0..8).map(|_| self.leave_unread(SMALL, false))).await),
             Way::Work => self.overtake_uploads().await,
             Way::Slots => {
                 let open = || request(Operation::Get(get(LARGE)), Credit::None);
@@ -132,9 +132,9 @@ impl Scene {
         (streams, dialled)
     }
 
-    /// Asks for small objects on every slot of a connection whose socket is not read. The client's
+    /// Asks for `name` on every slot of a connection whose socket is not read. The client's
     /// credit is then idle, and if it `takes_credit_back`, it soon does.
-    async fn leave_unread(&self, takes_credit_back: bool) -> Option<Unread> {
+    async fn leave_unread(&self, name: &str, takes_credit_back: bool) -> Option<Unread> {
         let (connection, valve) = self.owner.dial_with_valve().await?;
         let waiting = || request(Operation::Get(get(LARGE)), Credit::None);
         let opens =
@@ -156,7 +156,7 @@ impl Scene {
                 true => Credit::Window,
                 false => Credit::Exactly(connection.account().try_lease(SMALL_BLOCKS as u32)?),
             };
-            streams.push(connection.open(request(Operation::Get(get(SMALL)), credit)).await.ok()?);
+            streams.push(connection.open(request(Operation::Get(get(name)), credit)).await.ok()?);
         }
         let mut heartbeat = JoinSet::new();
         heartbeat.spawn(async move {
@@ -279,6 +279,25 @@ async fn s_7_an_operator_is_served_though_their_own_tenant_has_filled_the_gatewa
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn s_7_a_keeper_is_asked_though_unread_downloads_hold_every_page() {
+    let scene = Scene::new(3).await;
+    let mut held = Vec::new();
+    eventually("no page is left", async || {
+        held.extend(join_all((0..24).map(|_| scene.leave_unread(LARGE, false))).await);
+        // Their lookups fill the budget too, but only for a moment.
+        sleep(Duration::from_secs(2)).await;
+        let used = scene.metric("memory_granted_bytes") + scene.metric("memory_overhead_bytes");
+        used > BUDGET / 100 * 87
+    })
+    .await;
+    let unread = scene.metric("open_requests");
+    scene.farm.cluster.wait_healthy();
+    scene.farm.admin(&["apply", scene.farm.dir()]);
+    let left = scene.metric("open_requests");
+    assert!(left > unread / 2, "the answers came only after the unread connections were closed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p5_i_o_4_blocks_that_come_with_a_get_are_not_kept() {
     let scene = Scene::new(3).await;
     let connection = scene.owner.dial().await.unwrap();
@@ -297,7 +316,7 @@ async fn p5_i_o_4_blocks_that_come_with_a_get_are_not_kept() {
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_i_small_downloads_whose_credit_is_taken_back_hold_no_pages() {
     let scene = Scene::new(3).await;
-    let unread = scene.leave_unread(true).await.unwrap();
+    let unread = scene.leave_unread(SMALL, true).await.unwrap();
     let held = || scene.metric("memory_held_bytes");
     // The last write to the socket is still under way.
     let is_free = async || scene.metric("open_requests") > 0 && held() <= MIB;
