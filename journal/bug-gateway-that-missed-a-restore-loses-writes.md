@@ -17,7 +17,8 @@ At first the delete of a bucket could still cross a restore, and close the resto
 **Test.** `p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it`, which without the
 fix printed "Ok(None)". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A second reading looked for every use of a bucket's id. It found the delete
+that is described above. The script is right on the release program.
 
 **Cost.** A request that meets the restore gets `Unavailable`, and is retried. Each request copies
 its bucket's name once more.

@@ -16,6 +16,7 @@ own, and is unknown otherwise.
 `p2_e_a_change_of_settings_whose_answer_was_lost_is_not_told_that_it_failed`, which without the fix
 printed "Err(Unavailable)" and "left: Err(ConditionFailed)". Both scripts pass.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** None.
