@@ -12,6 +12,7 @@ in two runs counts as a bad sector, as one of the store did.
 **Test.** `p2_f_a_member_that_keeps_restarting_does_not_stop_the_clock`, which without the fix
 printed "gave up waiting until the clock ticks". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** A member may come back up to five seconds after its disk does.

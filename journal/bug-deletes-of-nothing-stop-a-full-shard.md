@@ -15,7 +15,9 @@ orphan, so those stay on the storage nodes until it has room.
 **Test.** `p1_e_nothing_that_a_tenant_sends_makes_a_full_shard_fuller`, which without the fix
 printed "left: Ok(None)". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 50,280 refused puts took a full store from 2.9 MB to 65 MB, through the
+keeper's notes. After the mending above, 33,240 left it at 2.9 MB. The script is right on the release
+program.
 
 **Cost.** On a full shard, a delete of nothing and a failed condition get `Unavailable`. So does a
 change that makes a bucket's settings larger, such as revoking a URL, while the root shard is full.

@@ -12,6 +12,7 @@ covers every wait at once. A member that is alone has no other clock to ask.
 **Test.** `p3_b_a_leader_whose_clock_is_fast_does_not_hurry_the_shards`, which without the fix
 printed "18s have passed". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** The shard's clock runs no faster than a majority's.

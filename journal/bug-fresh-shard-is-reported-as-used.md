@@ -13,6 +13,7 @@ it read it. A command sees all of every earlier one.
 printed "from reads alone, it says Err(Invalid(...))". It loads the rows by hand, since nothing can
 pause the store there. The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** None.

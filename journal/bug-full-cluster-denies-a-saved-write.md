@@ -11,6 +11,7 @@ word on the key (O-14).
 **Test.** `o_17_a_full_cluster_gives_the_repeat_of_a_saved_put_its_result`, which without the fix
 printed "left: Err(StorageFull)". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** One command to the catalog for each put that finds no room.

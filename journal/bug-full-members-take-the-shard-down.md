@@ -13,6 +13,7 @@ printed "gave up waiting until a put is refused". The script passes. The simulat
 most disks had been full before a shard was. It now requires that one had, and that most members had
 been full or did not answer the leader.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** A shard of three with one member down and another nearly full takes no new objects.

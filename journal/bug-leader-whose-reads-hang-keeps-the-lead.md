@@ -11,6 +11,7 @@ over, and the report says that its disk is too slow.
 **Test.** `p1_f_a_leader_whose_reads_hang_hands_over`, which without the fix printed "gave up
 waiting until the key is read". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** A lock for each read from the disk, and for each step of a member.

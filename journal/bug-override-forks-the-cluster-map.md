@@ -14,7 +14,8 @@ without end.
 **Test.** `a_map_that_the_root_has_lost_neither_hides_nor_replaces_a_later_change`, which without
 the fix printed "the change is erased". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** Nine bytes in each poll of the map. A node of an earlier version cannot change a map that
 has a stamp.

@@ -11,6 +11,7 @@ it has, the member gives its files up as it would damaged ones.
 **Test.** `p1_b_a_member_with_no_room_for_two_stores_gives_up_its_old_one`, which without the fix
 printed "the members' statuses, after it had waited a minute for health". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** Two copies fail before the third has room.

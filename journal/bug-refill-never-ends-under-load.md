@@ -14,6 +14,7 @@ The limit applies again while another member that has caught up is full.
 "left: 2". The script passes. The older test of a long absence now first waits until the member is
 missed.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A second reading found that only the leader's own room limited the log, which
+led to the rule about a full member. The script is right on the release program.
 
 **Cost.** The logs can grow further during a refill.

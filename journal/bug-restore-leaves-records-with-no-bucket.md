@@ -15,6 +15,7 @@ have inherited (`a_bucket_that_a_backup_missed_leaves_no_policy_to_the_next_of_i
 **Test.** `a_bucket_that_came_and_went_during_a_backup_leaves_no_record`, which without the fix
 printed "left: (1, 1)". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A second reading looked at each kind of row in a backup. It found the settings
+that are described above. The script is right on the release program.
 
 **Cost.** None.

@@ -12,6 +12,7 @@ those machines are slow together, a key that was issued after the backup is stil
 **Test.** `p3_a_a_machine_whose_clock_is_behind_the_members_restores_nothing`, which without the fix
 printed "Ok(0)". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
+on the release program.
 
 **Cost.** A member whose clock is far ahead stops a restore until it is put right.

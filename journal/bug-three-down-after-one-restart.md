@@ -17,7 +17,9 @@ it would be had the later writes gone to the dead member.
 waiting until a write is saved", and
 `p1_f_three_with_one_dead_take_a_clean_restart_but_not_the_same_disk_twice`. The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In 14 rounds, members came back from old copies of their disks, while the
+member with the newest writes was paused, dead or restarted. No write was lost, and the old pair never
+took one. The script is right on the release program.
 
 **Cost.** A clean stop and the next start each make one request of another member, and wait a second
 for one that hangs.
