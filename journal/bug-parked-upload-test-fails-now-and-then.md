@@ -12,7 +12,9 @@ whose ending is now boxed; the catalog's attempt, which had its upload's id twic
 no capacity. The test still reads resident memory from outside, against the same limit. It now measures three times as many streams,
 and turns the allocator's caches off, which raises the figure a little.
 
-**Test.** The same one. Before, it printed `it takes 4124, and is charged 4096`. Six runs on a busy machine now gave 3,852 to 3,886.
+**Test.** The same one. Before, it printed `it takes 4124, and is charged 4096`. Six runs on a busy machine now gave 3,852 to 3,886. The script
+prints `OK: 0 of 16 runs failed`, with 3,939 to 4,001: another fix had by then left a result alive in the upload's future. Without
+that it is 3,868 again.
 
 **Attempt to break it.** Four more runs, with the machine's load above 100, gave 3,827 to 3,872
 bytes. The limit, and what is measured, are as they were.

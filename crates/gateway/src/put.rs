@@ -45,10 +45,12 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
     let metadata = put.metadata.take().map(Box::new);
     drop(put);
     let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
-    let forwarded = intake.forward(&mut writer, &mut checkpoints).await;
-    let work = match forwarded {
-        Ok(()) => driving(&mut writer, checkpoints.beside(call.charge_work())).await,
-        Err(error) => Err(error),
+    // A result that was matched on would live across the next wait, and so be in every parked upload.
+    let work = 'work: {
+        if let Err(error) = intake.forward(&mut writer, &mut checkpoints).await {
+            break 'work Err(error);
+        }
+        driving(&mut writer, checkpoints.beside(call.charge_work())).await
     };
     Box::pin(async {
         let stored = async {
