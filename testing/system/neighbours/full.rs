@@ -294,7 +294,7 @@ async fn s_7_a_keeper_is_asked_though_unread_downloads_hold_every_page() {
     scene.farm.cluster.wait_healthy();
     scene.farm.admin(&["apply", scene.farm.dir()]);
     let left = scene.metric("open_requests");
-    assert!(left > unread / 2, "the answers came only after the unread connections were closed");
+    assert!(left >= unread, "the answers came only after an unread connection was closed");
 }
 
 #[tokio::test(flavor = "multi_thread")]
