@@ -105,7 +105,8 @@ impl StorageClient {
         maps: watch::Receiver<Arc<ClusterMap>>,
         config: Config,
     ) -> Self {
-        let link_limit = LinkLimit::new(config.links.unwrap_or_else(|| most_links(&budget)));
+        let link_limit =
+            LinkLimit::new(config.links.unwrap_or_else(|| most_links(budget.usage().limit)));
         let stripes = StripePool::new(&budget);
         let dialer = Dialer { tls, budget, config: mux_config() };
         let linker = Arc::new(Linker { dialer, link_limit, close_after: config.link_idle });

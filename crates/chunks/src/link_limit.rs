@@ -6,7 +6,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keelhaul_mux::{Budget, CONNECTION_BYTES};
+use keelhaul_mux::CONNECTION_BYTES;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -22,9 +22,9 @@ pub(crate) struct LinkLimit {
     wanted: Notify,
 }
 
-/// The most links that a process with `budget` has open at once.
-pub fn most_links(budget: &Budget) -> usize {
-    (budget.usage().limit / 2 / CONNECTION_BYTES).min(u32::MAX.into()) as usize
+/// The most links that a process with so many `bytes` to spend has open at once.
+pub fn most_links(bytes: u64) -> usize {
+    (bytes / 2 / CONNECTION_BYTES).min(u32::MAX.into()) as usize
 }
 
 impl LinkLimit {

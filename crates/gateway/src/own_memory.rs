@@ -53,8 +53,9 @@ impl OwnMemory {
         let manifests = (limit / 256).clamp(128 * KIB, 4 * MIB);
         // From the four connections of one command, to two dozen.
         let operators = (limit / 64).clamp((limit / 16).min(1536 * KIB), 8 * MIB);
+        let fixed = lists + 2 * reports + manifests + operators + FOR_KEEPERS;
         Some(Self {
-            _charge: budget.set_aside(lists + 2 * reports + manifests + operators + FOR_KEEPERS)?,
+            _charge: budget.set_aside(fixed)?,
             lists: WorkingMemory::new(lists),
             status: WorkingMemory::new(reports),
             admin: WorkingMemory::new(reports),
@@ -63,7 +64,8 @@ impl OwnMemory {
             keepers: Budget::new(FOR_KEEPERS),
             keeper_turns: Semaphore::new(LINKS_TO_KEEPERS),
             links: LinkMemory::new(budget),
-            most_links: most_links(budget).saturating_sub(LINKS_TO_KEEPERS + 1),
+            // Half of the rest, or a small gateway in a large cluster would have no room for clients.
+            most_links: most_links(limit.saturating_sub(fixed)),
         })
     }
 
