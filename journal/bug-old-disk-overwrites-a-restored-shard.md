@@ -22,6 +22,9 @@ That in turn let a shard that was created beside its old `marks/` pass for the o
 now kept only beside a log that `--create` made
 (`p1_b_a_shard_that_is_created_beside_its_old_marks_is_another_creation`).
 
+An old disk whose marks had been removed, as empty files may be, was a stranger to nobody. With
+entries and no marks it now counts as older than marks (the case `without_its_empty_files`).
+
 **Test.** `p1_b_a_disk_from_an_earlier_creation_gives_way`, which without the fix printed "of 20
 saved writes, left: 20", and the other tests in `testing/system/shard/creation.rs`. Both scripts say
 "the old disk cost nothing".

@@ -29,7 +29,7 @@ fn create_again(shard: &mut Shard, indexes: &[usize]) {
     }
 }
 
-async fn p1_b_a_disk_from_an_earlier_creation_gives_way(size: usize) {
+async fn p1_b_a_disk_from_an_earlier_creation_gives_way(size: usize, keeps_marks: bool) {
     let ((mut shard, old), all) = (with_a_past(size).await, Vec::from_iter(0..size));
     create_again(&mut shard, &all);
     shard.bring_back(&all).await;
@@ -38,11 +38,14 @@ async fn p1_b_a_disk_from_an_earlier_creation_gives_way(size: usize) {
     shard.wait_until_healthy().await;
     shard.kill(&all);
     shard.members[old].swap_disk(Disk::Old);
+    let marks = files_under(&shard.members[old].data_dir.join("marks"));
+    marks.iter().filter(|_| !keeps_marks).for_each(|mark| std::fs::remove_file(mark).unwrap());
     shard.bring_back(&all).await;
     ledger.verify(&shard).await;
     assert!(!files_under(&shard.members[old].data_dir.join("kept")).is_empty());
 }
-cases!(p1_b_a_disk_from_an_earlier_creation_gives_way: three(3), five(5));
+cases!(p1_b_a_disk_from_an_earlier_creation_gives_way:
+    three(3, true), five(5, true), without_its_empty_files(3, false));
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_b_a_leader_that_slept_through_a_new_creation_gives_way() {

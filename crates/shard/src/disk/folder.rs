@@ -158,7 +158,11 @@ impl Folder {
         }
         match log.owner() {
             Some(owner) if owner == config.identity() => {
-                if !self.path.join(MARKS).try_exists().map_err(DiskError::from)? {
+                // Nobody gets an entry before its sender's marks, so these have been removed, or
+                // are from before there were any. With none, it would be a stranger to nobody.
+                let has_none = self.marks().map_err(DiskError::from)? == Marks::default();
+                let is_older = !self.path.join(MARKS).try_exists().map_err(DiskError::from)?;
+                if is_older || has_none && log.stored()?.last_index > 0 {
                     let marks = Marks::original(config.members.len());
                     self.replace_marks(&marks).map_err(DiskError::from)?;
                 }
