@@ -168,3 +168,12 @@ In the 150 seeds before those, one failure was the simulator's own: an ending ha
 The million was then run again without those allowances, at commit `3e6508a`.
 `make sim SEEDS=2000 SEED=30000` had **1,007,943 faults and no violation**, in 47.7 simulated hours.
 It took 13 minutes on 28 threads, beside other work.
+
+After [the bugs of the review](README.md#bugs) had begun to be mended, and with objects [read back by name](bug-simulator-misses-lost-records.md), 1,000 new seeds had
+**519,644 faults and no violation**. They were spread over three commits. Only the last 300 ran with the keeper's fixes for sick disks, and without the operator who restarts a node.
+
+| Commit | First seed | Histories of a cluster | Histories of a shard |
+|---|---|---|---|
+| `586d0c2` | 73000000 | 350 | 6,000 |
+| `fd754c5` | 74000000 | 350 | 6,000 |
+| `2088ebb` | 75000000 | 300 | 4,000 |
