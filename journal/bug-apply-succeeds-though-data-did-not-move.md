@@ -16,7 +16,12 @@ that only when it saw an address change, so a second `apply` succeeded;
 **Test.** `p1_b_a_storage_node_gets_another_address_only_with_its_disk` printed ``called
 `Result::unwrap_err()` on an `Ok` value``, since the command succeeded. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, but `apply` still exited with 0
+and objects lost in four ways: when repeated after a move to stale copies, after a power cut in that
+move, when removed nodes started on unmounted disks, and after a change of `data_dir`. And disks
+that were really carried to new machines were refused for good, because the old machines started
+their nodes on empty folders. All five were mended and tried again: the first four now fail with
+"keep every disk", and the last succeeds.
 
 **Cost.** A node that gets both a new address and an empty disk needs a new name, or `--give-up`.
 `apply` takes one urgent audit longer. The cluster map has two new fields.

@@ -23,7 +23,10 @@ sector to the scrub.
 **Test.** The `flipped` cases of `p1_h_a_running_member_notices_what_its_next_start_would`, which
 without the fix printed "gave up waiting until it notices". The script passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, but a flipped bit in a new
+table's footer went unnoticed until the next start, because the table's first sum came after it. New
+tables are now summed at once, and that flip is found unless it comes within the first half second.
+No member called sound files damaged while 36 files of log were written and recycled.
 
 **Cost.** The scrub may take 2% of a core in place of 1%, and reads each table twice. We depend on
 two file formats, which the tests would show to have changed.

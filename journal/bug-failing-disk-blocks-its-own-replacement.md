@@ -12,6 +12,8 @@ copied from.
 **Test.** `p1_c_a_failing_disk_is_replaced_in_groups_that_are_moving` printed `gave up waiting until
 it is replaced`. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. A disk that had failed, recovered
+and been given groups again was then made to fail a second time, while a node was added. It was
+replaced again, every chunk became whole, and every object read back.
 
 **Cost.** All of a broken node's groups move at once, within `repair_rate`.

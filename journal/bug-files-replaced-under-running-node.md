@@ -14,7 +14,10 @@ it is damage like any other, which a read or the scrubber finds.
 **Test.** `p1_h_a_storage_node_stops_when_its_files_are_replaced_while_it_runs` printed `gave up
 waiting until the node has stopped`. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, but `cp -a` of an old folder,
+`cp` of only the data files, and `truncate` all went unnoticed, since they keep the inodes and the
+superblock's time. After the check of the latest entries was added, each stopped the node within
+seconds, as do `tar` and symbolic links. `chmod`, `chown` and a backup by hard links do not stop it.
 
 **Cost.** One `stat` for each file at the start, and each second one more and up to 16 small reads.
 Touching a running node's superblock stops the node.

@@ -15,7 +15,10 @@ for a sick member does not count against the allowance.
 **Test.** `p1_c_a_dead_nodes_groups_do_not_stay_with_a_node_that_has_no_room_for_them` printed `gave
 up waiting until the new nodes have taken over`. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. No other full cluster was tried.
+The same code ran with every storage node stalled at once, by cut links, and the cluster was whole
+three seconds after they were mended. By reading, a stalled member stays a leaver, so replacing it
+loses nothing.
 
 **Cost.** A new field in the cluster map. A disk that is too small for an equal share of groups is
 tried again every ten times `dead_after`.

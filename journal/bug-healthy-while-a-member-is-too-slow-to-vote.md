@@ -16,6 +16,9 @@ sync and the voter's had to fit in one timeout. A candidate's time now begins af
 **Test.** `p1_h_a_member_that_is_too_slow_to_vote_is_reported`, which without the fix printed "gave
 up waiting until member 0 has the flaw". The script says "the status is not healthy".
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. But with both followers' syncs at
+290 or 340 ms the status was healthy, and no leader was elected after the first one died. That was
+mended: with syncs of 230, 290 and 340 ms, reads now succeed within two seconds of the leader's
+death, and at 450 ms the report names the member.
 
 **Cost.** None.

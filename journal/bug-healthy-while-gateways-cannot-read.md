@@ -20,7 +20,10 @@ or reads a second.
 `p1_h_nothing_moves_to_a_shard_or_a_storage_node_that_the_gateways_cannot_reach` failed because keys
 had moved. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, but the cluster was still healthy
+in two cases: when large packets from storage were lost, so that every read failed, and when the
+gateway reached only its shard's leader. Both were mended, and the report now names what the gateway
+lacks. The first shows only once a request has tried that path.
 
 **Cost.** A report dials each gateway two or more times, and takes some tens of milliseconds longer,
 or up to five seconds while links are cut. A gateway opens and closes a TCP connection to each

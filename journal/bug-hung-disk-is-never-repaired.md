@@ -17,7 +17,11 @@ dropped when its group gets other members.
 replaced`. `p1_h_a_seal_whose_sync_hangs_shows_in_the_status` guards the first half. Both scripts
 now exit with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Both scripts passed on the release program. A node was then held in every
+call on its folder, in its reads alone, and in its syncs while it had the last copies. Each time it
+was named and its chunks were copied, and in the first two it was removed with no flag. With two
+hung disks in one group every chunk became whole, but `apply` went on waiting. The runbook now says
+what to do then.
 
 **Cost.** Two short locks for each write, sync and uncached read. A disk that takes ten seconds over
 one call makes the cluster unhealthy meanwhile.

@@ -12,7 +12,9 @@ a term.
 **Test.** `p1_c_a_keeper_that_reaches_no_storage_node_gives_up_the_lead` printed `gave up waiting
 until it is repaired`. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. The leader was then cut off from
+two storage nodes, and the standby from a third. The lead settled, and did not change hands in the
+last 15 s of 40. The cluster was healthy again once the links were mended.
 
 **Cost.** While a node is down, each keeper asks every storage node for its status once more each
 second. A report from the keeper that is cut off still says that those nodes do not answer.

@@ -27,7 +27,11 @@ One of them allowed fewer than 50 objects to be lost with three nodes, and met 5
 where gateways favour the quicker nodes. It now requires exactly those that the other nodes did not
 have. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. Three removed nodes were then
+kept down while they had the only copies, and two dead ones beside a third whose disk hung. Both
+times `apply` failed, and named the nodes and objects. The changed tests were read: they only add
+the flag, or require an exact count in place of a bound. With `--give-up`, `apply` accepts any loss,
+and not only what the named nodes held.
 
 **Cost.** Removing a dead node takes one urgent audit longer. A removal that loses objects, or is
 made while some are lost already, needs the flag. The cluster map has a new field.

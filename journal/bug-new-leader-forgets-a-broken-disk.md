@@ -10,6 +10,7 @@ chunks back, and the warning went.
 **Test.** `p1_c_a_disk_that_has_recovered_gets_only_the_groups_that_no_other_can_take` printed `the
 new leader has forgotten`. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. Both keepers were then killed at
+once, after the disk had recovered, and the warning was still there when one of them led again.
 
 **Cost.** A new field in the cluster map.

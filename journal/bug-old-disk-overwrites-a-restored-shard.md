@@ -29,7 +29,12 @@ entries and no marks it now counts as older than marks (the case `without_its_em
 saved writes, left: 20", and the other tests in `testing/system/shard/creation.rs`. Both scripts say
 "the old disk cost nothing".
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Both scripts passed on the release program. Nothing was lost with two old
+disks of five, one beside an empty disk, one copied over the new files, or kills while it gave way.
+But a repeated `--create` kept a new shard from forming, and a second copy of one disk could not be
+moved to `kept/`. And all 100 new objects were still lost in two ways: when the shard was created
+again in folders that had kept their marks, and when the old disk's marks had been removed. All four
+were mended, and the same steps now pass, the last on a debug build.
 
 **Cost.** A new message between members, and nine bytes in each response. Old folders still open,
 and count as one creation. If most members are created again by mistake, the last one no longer

@@ -17,7 +17,7 @@ as damaged". The script says "a read that failed once cost nothing".
 
 **Attempt to break it.** The audit's search for failed calls found the `stat` of a log's file and
 the `open` of `CURRENT` before the fix, each of which cost a whole shard. With the fix, the script
-passed on the release program. The search then failed 282 calls of a member's start in turn, on all
-three members at once, and 218 of a single server's, and lost nothing.
+passed on the release program. The search then failed some 1,000 calls of a member's start,
+reopening and refill in turn, and some 210 of a single server's start, and lost nothing.
 
 **Cost.** One more open file for each file of the log.

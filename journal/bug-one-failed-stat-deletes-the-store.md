@@ -13,7 +13,8 @@ halfway no longer deletes the store at its second attempt.
 "sound files count as damaged". The script says "a lookup that failed once cost nothing".
 
 **Attempt to break it.** The script passed on the release program. The audit's search then failed
-282 calls of a member's start in turn, on all three members at once, and 218 of a single server's.
-Before the fix it had found this bug. Now it lost nothing, and no sound file counted as damaged.
+some 260 calls of a member's start in turn, on all three members at once, and some 210 of a single
+server's. Before the fix it had found this bug. Now it lost nothing, and no sound file counted as
+damaged.
 
 **Cost.** None.

@@ -15,7 +15,11 @@ the mark away.
 **Test.** The same test as for the other bug, which also restarts the cluster in the middle of the
 change and after it. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. The audit's search (`power_cuts`)
+killed every node after each step of each procedure. Before the fix it had also found that a
+draining shard was not started again, and that `cluster up` lost objects as `machine up` did. With
+the fix, all its 105 scenarios held. Removed nodes that start on empty folders [did break the first
+fix](bug-apply-succeeds-though-data-did-not-move.md), and no longer do.
 
 **Cost.** A removed node that is only killed, and not stopped with `--removed`, starts again with
 its machine, and idles.

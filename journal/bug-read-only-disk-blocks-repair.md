@@ -13,7 +13,10 @@ if it then cannot delete the folder.
 **Test.** `p1_c_a_disk_that_has_turned_read_only_can_be_listed_and_read` printed `Disk(Os { code:
 30, kind: ReadOnlyFilesystem, ... })`. Both scripts now exit with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Both scripts passed on the release program. A node whose every call failed
+with `EIO` was then named, replaced and removed, with nothing lost. Two disks of one group that
+refused all writes had their chunks copied, but their move did not end, [as with two that
+hang](bug-hung-disk-is-never-repaired.md).
 
 **Cost.** None. A node still does not start on a disk that is read-only, since it cannot make sure
 that what it finds is durable.

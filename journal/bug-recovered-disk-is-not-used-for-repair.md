@@ -13,6 +13,9 @@ operator no longer restarts such nodes, so the simulator is stricter. Its mutant
 this case. Without the fixes it fails earlier, at [the other
 bug](bug-new-leader-forgets-a-broken-disk.md) that it covers. The script now exits with 0.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program. A recovered disk then made up a
+dead node's copies after both keepers had restarted, failed again, and was replaced by a new node,
+with nothing lost. The change to the simulated operator was read, and only takes help away from the
+cluster.
 
 **Cost.** None.

@@ -16,6 +16,9 @@ begins a new log.
 `p1_a_a_lone_member_replaces_a_log_that_is_harmed_while_it_runs`. Without the fix each case printed
 "gave up waiting until it notices". Both scripts pass.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Both scripts passed on the release program, but a manifest that was cut
+short in place went unnoticed until the next start. That was mended, and it is now found at once, as
+are a table and a log that are cut short. A single server's log was then removed, cut or flipped
+nine times under load, with a kill after each renewal, and none of 90,480 saved objects was missing.
 
 **Cost.** A `stat` of each file twice a second.

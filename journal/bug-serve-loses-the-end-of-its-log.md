@@ -20,7 +20,11 @@ carries a secret of its log (`p1_a_what_a_tenant_stores_never_passes_for_a_later
 printed "it serves without the end of its log". The script says "the server kept the objects, or
 refused to serve without them".
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, but the fix had caused a worse
+bug. 28 bytes of any tenant's metadata passed for a later write in the stale end of a recycled file,
+and a restart then made all three members set their sound files aside. A write must now carry the
+log's secret, and that attack no longer works. With a bit flipped at three places in the very last
+write, or that write cut off, the server refused to start.
 
 **Cost.** Two syncs in place of one for each write to the log, in `keelhaul serve` and in shards of
 five.

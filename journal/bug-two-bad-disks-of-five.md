@@ -21,7 +21,11 @@ Two older tests now expect "2 more" members where a shard of five has an empty d
 ending in which one member stays down brings that member back if another's disk is empty and the
 shard waits, and then requires recovery as before.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The script passed on the release program, but an old disk beside an empty
+one still lost 20 of 20 objects, if the only member with the writes answered the old one and then
+died: its reply was counted, and then dropped as stale. That was mended, and the same steps now lose
+nothing. The changed tests were read. The two still require silence and change only its reason, and
+the simulator's ending gives way only where the documents now say that the shard waits.
 
 **Cost.** A shard of five with one member down and one empty disk cannot take a restart of a third
 until the empty one has caught up.

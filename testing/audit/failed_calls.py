@@ -21,7 +21,8 @@ from harness import SCENARIOS, Cluster, cleanup, expect, note, run, until
 from interceptor import Call, Interceptor
 from saved import Saved
 
-PATIENCE_S = 30
+# A storage node calls its disk failing for 30 s after one failed write.
+PATIENCE_S = 45
 # More than a member keeps in memory, so that its store has tables, and its log has been trimmed.
 BALLAST = 5000
 # A copy that is refused as damaged is simply made again, so only a node's own files count.
