@@ -20,5 +20,5 @@ While the gateway was full, a read of that object was refused as busy and that o
 not, since a manifest is charged for 64 extents. The script is right on the release program.
 
 **Cost.** An object that is written wholly on a full gateway has more manifests, about one for each
-chunk, and they are deeper: ten levels for 8 GB in chunks of 32 MiB. A read of it needs more small
+chunk, and they are deeper: eleven levels for 8 GB in chunks of 32 MiB. A read of it needs more small
 reads to find each chunk. The stored format is the same.

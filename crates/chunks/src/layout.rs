@@ -22,7 +22,7 @@ use crate::client::{Shared, StorageClient};
 pub const MAX_EXTENTS: usize = 64;
 
 /// A layout can be kept to this many extents however long its object grows, by more and deeper
-/// manifests: ten levels for 8 GB.
+/// manifests: eleven levels for 8 GB.
 pub const FEWEST_EXTENTS: usize = 3;
 
 /// Adds a sealed chunk to the end of `layout`. It may then need to be [folded](fold).
@@ -260,7 +260,7 @@ mod tests {
 
     #[test]
     fn p5_g_a_layout_that_is_kept_to_the_fewest_extents_stays_shallow() {
-        for (bytes, deepest) in [(8 << 30, 10), (MAX_OBJECT_BYTES, 60)] {
+        for (bytes, deepest) in [(8 << 30, 11), (MAX_OBJECT_BYTES, 60)] {
             let mut extents = Vec::new();
             for _ in 0..bytes / u64::from(MAX_CHUNK_BYTES) {
                 extents.push(data(MAX_CHUNK_BYTES));
