@@ -259,7 +259,8 @@ than the times.
 ## Bugs
 
 Each of these says how one bug showed, what caused it, how it was fixed, which test guards it, and what
-the fix cost. The bugs that are still open are in [the README](../README.md#known-issues).
+the fix cost. [What they cost together](cost-of-the-fixes.md) was timed once for all of them.
+The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### In the catalog
 
@@ -321,6 +322,7 @@ the fix cost. The bugs that are still open are in [the README](../README.md#know
 
 ### In gateways and the S3 front
 
+- [A queue of status calls took over a minute](bug-queued-status-calls-take-minutes.md)
 - [A stranger at a metrics port could take all of a node's memory](bug-abandoned-scrapes-fill-memory.md)
 - [Puts that stalled inside a block stopped every other request](bug-stalled-puts-stop-the-front.md)
 - [A condition on a multipart upload was ignored](bug-condition-on-multipart-upload-ignored.md)

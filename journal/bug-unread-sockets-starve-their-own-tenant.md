@@ -13,6 +13,9 @@ The reserve above that is only for a tenant that holds few pages.
 
 **Fix.** None has been tried. While others wait for pages, the gateway could close a connection whose
 socket has taken no byte for some seconds. That must not end a connection on a link that is only slow.
+Better, it could treat such a socket as having no credit: its downloads would drop their queued blocks, as
+they do after a take-back, and read them again when it drains. `s_7_a_keeper_is_asked_…` would then need
+another way to hold every page. Today each such connection is closed after 40 s, but a client can dial again.
 
 **Test.** `testing/known-bugs/transport/unread-sockets-starve-their-own-tenant.py`, which is expected to
 fail.

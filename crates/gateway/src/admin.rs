@@ -1,5 +1,6 @@
 //! Operators' requests. A gateway answers those about itself, and relays the rest to a keeper.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,9 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Credit, Dialer, Open};
 use keelhaul_node::Role;
 use keelhaul_node::document::{self, stream_error};
+use parking_lot::Mutex;
 use prost::Message;
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::call::{Answer, Call, gone};
@@ -26,13 +29,39 @@ const VIEW_WORKING_BYTES: u64 = 512 << 10;
 const NO_KEEPER: &str =
     r#"{"healthy":false,"under_replicated_chunks":0,"problems":["no keeper answers"]}"#;
 
+/// The report that has not been begun yet. All who ask before it begins can share it, since it is
+/// as new as one of their own would be. A queue of requests thus costs a keeper few reports.
+#[derive(Default)]
+pub(crate) struct NextReport(Mutex<Weak<OnceCell<Vec<u8>>>>);
+
+impl NextReport {
+    fn join(&self) -> Arc<OnceCell<Vec<u8>>> {
+        let mut next = self.0.lock();
+        let report = next.upgrade().unwrap_or_default();
+        *next = Arc::downgrade(&report);
+        report
+    }
+
+    /// Whoever asks from now on waits for another.
+    fn begin(&self) {
+        *self.0.lock() = Weak::new();
+    }
+}
+
 pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;
-    body::send_report(call, (&call.gateway.memory.status, MAX_REPORT_BYTES as u64), async {
+    // First, so that a client which gives no credit does not keep a shared report in memory.
+    call.stream.room(0).await.map_err(gone)?;
+    let shared = call.gateway.next_report.join();
+    let make = move || async move {
+        call.gateway.next_report.begin();
+        ask_any_keeper(call, &[]).await.unwrap_or_else(|_| NO_KEEPER.into())
+    };
+    body::send_report(call, (&call.gateway.memory.status, MAX_REPORT_BYTES as u64), async move {
         // A keeper makes few reports at a time. If it made those that nobody waits for, callers
         // that time out and ask again would keep it from ever answering in time.
         tokio::select! {
-            report = ask_any_keeper(call, &[]) => Ok(report.unwrap_or_else(|_| NO_KEEPER.into())),
+            report = shared.get_or_init(make) => Ok(report.clone()),
             error = call.stream.closed() => Err(gone(error)),
         }
     })

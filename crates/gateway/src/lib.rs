@@ -51,6 +51,7 @@ use tokio::task::JoinSet;
 pub use config::Config;
 
 use access::Access;
+use admin::NextReport;
 use clock::Welcomes;
 use connections::Observer;
 use cpu_queue::CpuQueue;
@@ -120,6 +121,7 @@ pub async fn run(
         prober: Prober::default(),
         welcomes: Welcomes::default(),
         memory,
+        next_report: NextReport::default(),
         lifecycle_changes: FairQueue::new([1]),
         observer,
         access,

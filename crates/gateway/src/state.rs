@@ -11,6 +11,7 @@ use keelhaul_queue::FairQueue;
 use tokio::sync::watch;
 
 use crate::access::Access;
+use crate::admin::NextReport;
 use crate::clock::Welcomes;
 use crate::connections::Observer;
 use crate::cpu_queue::CpuQueue;
@@ -27,6 +28,7 @@ pub(crate) struct Gateway {
     pub(crate) prober: Prober,
     pub(crate) welcomes: Welcomes,
     pub(crate) memory: OwnMemory,
+    pub(crate) next_report: NextReport,
     pub(crate) lifecycle_changes: FairQueue,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,

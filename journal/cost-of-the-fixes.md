@@ -1,0 +1,33 @@
+# The fixes to the known bugs cost no speed that could be measured
+
+Several [fixes](README.md#bugs) touch the path of every request, so they were timed together. The
+ranges before and after overlap in every row. The farm still fits in the same memory.
+
+**Status:** measured at `3bff815`, against `0924388`.
+
+Each build ran three times, in turn, on one machine of 32 cores that had other tenants. The cluster had
+one gateway, three storage nodes and a shard of three, with its disks in memory. Each cell is the median,
+and then the range.
+
+| Workload | | Before | After |
+|---|---|---|---|
+| `small-get` | thousand calls in 8 s | 229 (194 to 259) | 250 (201 to 286) |
+| `small-put` | thousand calls in 8 s | 150 (148 to 189) | 150 (148 to 181) |
+| `bulk-put` | calls in 5 s | 939 (663 to 969) | 952 (943 to 972) |
+| `farm-mix`, in 256 MiB | failed calls | 0 | 0 |
+| | small put's p99, ms | 6.8 (6.7 to 7.0) | 6.8 (6.7 to 6.8) |
+| `farm-full`, in 4 GiB | failed calls | 0 | 0 |
+| | most streams open | 293,739 (293,461 to 294,546) | 293,704 (293,508 to 294,549) |
+| | small get's p99, ms | 38 (34 to 48) | 41 (33 to 58) |
+| All five | seconds of CPU | 1,216 (1,211 to 1,261) | 1,257 (1,234 to 1,264) |
+
+The noise would hide a loss of a tenth or so. An earlier series on a quieter machine, before the last
+fixes to the clients, found the same, with 1.7% more CPU.
+
+These costs are real, and this does not show them:
+
+- `keelhaul serve` and shards of five [sync twice for each commit](bug-serve-loses-the-end-of-its-log.md).
+- A file that was written in the last two minutes [is synced before its upload](bug-edit-that-keeps-the-mtime-is-lost-by-mv.md),
+  and `mv` reads each file twice.
+- A gateway [sets memory aside](bug-one-tenant-stops-lists-and-revocation.md), so one that is filled to its
+  ceiling admits fewer streams. By arithmetic, that is a tenth fewer in 1 GiB. `farm-full` does not reach it.
