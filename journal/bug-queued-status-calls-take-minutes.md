@@ -12,6 +12,10 @@ took 88 ms in place of 72 in a debug build. The test's wait had also gone back f
 **Test.** That test, unchanged. It printed `gave up waiting until the gateway takes no more requests, and
 makes no more answers`. Whether it fails without the fix depends on the machine's speed.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Twelve callers at once were all answered, and so was one beside downloads
+that held every page. With the first keeper paused, four callers at once were each told that the
+cluster was not healthy, in half the time that it took before. By reading, a report cannot be older
+than a call that shares it, even if its first maker is cancelled, since nobody can join once it has
+been begun.
 
 **Cost.** A shared report is kept until the last of its callers has copied it.

@@ -50,3 +50,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The transport's tests of the budget](bug-small-downloads-keep-pages-without-credit.md) put the ceiling for first pages at 89%, not 91% | They follow the ceiling, and still fill the budget to one point below it. |
 | [The unit test of sending the same bytes again](bug-retries-outlast-the-timeout.md) uses the clock's new methods | Its limits are the same, and its attempts now take time too. |
 | The audit's judge compares only sizes, where a copy onto itself follows a version whose bytes nobody was told | There it could only raise a false alarm. Bytes that no write had are still reported by a check of their own. |
+| [The test of the narrowest layout](bug-full-gateway-ends-long-uploads.md) allows eleven levels for 8 GB, not ten | The test was new, and its figure was wrong. The folding did not change, no promise names that depth, and the bound for the largest object is the same. |
