@@ -51,3 +51,6 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The unit test of sending the same bytes again](bug-retries-outlast-the-timeout.md) uses the clock's new methods | Its limits are the same, and its attempts now take time too. |
 | The audit's judge compares only sizes, where a copy onto itself follows a version whose bytes nobody was told | There it could only raise a false alarm. Bytes that no write had are still reported by a check of their own. |
 | [The test of the narrowest layout](bug-full-gateway-ends-long-uploads.md) allows eleven levels for 8 GB, not ten | The test was new, and its figure was wrong. The folding did not change, no promise names that depth, and the bound for the largest object is the same. |
+| [The simulator's check of a full shard](bug-full-members-take-the-shard-down.md) counts members that the leader has not heard from, beside those that were full | The old check required the bug, since it forbade refusing writes with one member full and one silent. The new one allows only that more, and still needs a disk that was full. It takes the leader's word for whom it has heard. |
+| [The test of a member that was away for long](bug-refill-never-ends-under-load.md) first waits until the others miss it | Logs are now kept longer for a member that answers, so this only sets the scene that the test always meant. Its load, limits and checks are the same. |
+| Five mutants follow their rewritten source: `evaluates-at-once`, `tick-at-election`, `one-full-disk`, `no-leader-in-full-shard` and `full-disk-is-final` | By reading, each still plants the defect that its `meaning` names, and none has more seeds. The reader did not run them. |
