@@ -240,7 +240,7 @@ than the times.
 | [The code is also read against each promise](reading-against-promises.md) | That found two ways to break one. |
 | [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md) | Three audits that only broke machines had missed twelve faults. |
 | [Three limits were judged against the promises, and stay](three-limits-that-stay.md) | A cursor counts, a deleted bucket leaves rows, and a damaged record keeps its blocks. |
-| [Each place where the documents promised less was judged](where-the-documents-promise-less.md) | Of 29, two are closed, six are narrower, and four stay with no fix tried. |
+| [Each place where the documents promised less was judged](where-the-documents-promise-less.md) | Of 29, two are closed, six are narrower, three are open bugs, and two could not be reproduced. |
 | [What we inherit from other libraries was listed and tried](inherited-behaviour.md) | Their defaults dropped conditions and skipped XML. |
 | [A test that fails now and then is a bug until its cause is known](flaky-tests.md) | Three of the first such failures were bugs in the system. |
 | [The tests run side by side, apart from the fault suite](test-time.md) | Most of them wait, and the fault suite computes. |
@@ -349,6 +349,9 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Links that were dialled late took the pages of admitted streams](bug-links-take-the-pages-of-admitted-streams.md)
 - [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
 - [Sockets that are never read starve their own tenant's other connections](bug-unread-sockets-starve-their-own-tenant.md) (open)
+- [A shard that has gone back in time can go unnoticed](bug-old-shard-goes-unnoticed.md) (open)
+- [A revoked token still works at a gateway that is cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md) (open)
+- [A catalog member holds more than its budget and its cache](bug-member-outgrows-its-budget.md) (open)
 ### In the clients and commands
 
 - [A delete that was reported as a definite failure took effect later](bug-delete-reported-as-failed-takes-effect.md)

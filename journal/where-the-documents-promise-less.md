@@ -2,11 +2,11 @@
 
 [The list of promises](../testing/audit/promise-check/promise-list.md) ends with 29 places, X1 to X29,
 where the documents promised less than the requirements. Two are closed, and six are narrower than
-they were. Seventeen break no promise, or cannot be otherwise. **Four stay, though a fix may be
-possible and none was tried.**
+they were. Sixteen break no promise, or cannot be otherwise. **Five stay, with no fix tried: three are
+open bugs with tests, and two were not reproduced.**
 
 **Status:** in force. It was written by reading the documents and the entries that it links to, by
-someone who wrote none of the fixes. Only X3, X13 and X14 were also tried by
+someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 [the check](../docs/testing/audit.md#the-list-of-promises).
 
 ## Closed
@@ -45,17 +45,15 @@ someone who wrote none of the fixes. Only X3, X13 and X14 were also tried by
 | X19 | Those bytes are set aside from the same budget before they are read, and are counted as granted, which promise 72 checks. If promise 8 meant only the credit that a peer was sent, no gateway could read ahead at all. |
 | X21 | To promise a newcomer more, a stalled stream would have to be ended, against promise 70. The reserve keeps promise 80, which is that nobody is shut out. |
 | X23 | Promise 5 is about one read of one name. Each name of a list keeps it. |
-| X27 | A gateway that is cut off from the root shard cannot tell whether anything has been revoked. It can keep promise 87, and serve the other shards, or promise 125, and stop. It keeps the first, so **promise 125 does not hold there.** An upload past its end mark had been allowed in full. |
 | X28 | Promise 1 counts an upload as saved when its success arrives, and ffmpeg reads no answers. No server can change its exit code. |
 | X29 | The object is whole, so promise 2 holds. No protocol can make a commit and the arrival of its answer one event, and the client is told that the outcome is unknown. |
 
 ## Not mended, and not shown to be impossible
 
-None of these has been reproduced.
-
 | | Against | |
 |---|---|---|
-| X5 | 10 | A machine that is restored with its memory does not know that it has started, so it votes with an old log. Its peers might notice that it has gone back. |
-| X20 | 12, 73 | A storage node's index and a member's cache are outside the budget. Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". |
-| X24 | 94 | Damage that nothing has read cannot be known. But the loss of every copy of an upload that is under way escapes one pass of the audit, and need not. |
-| X25 | 100 | The keeper may miss a shard that has gone back by a second or two. It takes two old disks, as in X3. |
+| X5 | 10 | A machine that is restored with its memory does not know that it has started, so it votes with an old log. Its peers might notice that it has gone back. **Not reproduced:** that takes a snapshot of a running process, and no attempt was made. |
+| X20 | 12, 73 | A storage node's index and a member's cache are outside the budget. Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". It is [an open bug](bug-member-outgrows-its-budget.md). |
+| X24 | 94 | Damage that nothing has read cannot be known. But the loss of every copy of an upload that is under way escapes one pass of the audit, and need not. **Not reproduced:** in the one scene that was tried, which paused a gateway before its commit and emptied every disk, the put did not commit. |
+| X25 | 100 | The keeper may miss a shard that has gone back by a second or two. It takes two old disks, as in X3. It is [an open bug](bug-old-shard-goes-unnoticed.md), and wider than the documents say. |
+| X27 | 125 | A gateway that is cut off from the root shard cannot learn of a revocation, but the command need not report success. It is [an open bug](bug-revoked-token-works-at-a-cut-off-gateway.md). |
