@@ -1,18 +1,17 @@
 # `mv` of a source that changed had two exit codes
 
 **How it showed.** It exited with 1 if the change came during the upload, and with 4 if it came later.
-The guide said 4.
+The guide says 4.
 
-**Cause.** The removal's condition failed, and that passed for a condition of the caller's.
+**Cause.** To the library, a file that changes is a source that has failed, like any other.
 
-**Fix.** Every path exits with 1, and the guide says so. The code 4 means that DEST exists already,
-which a script may take for harmless.
+**Fix.** If the source of a move fails, and the file has changed since the move began, that is a failed
+condition. A first fix made every path exit with 1, and changed the guide. It was undone, since a promise
+is mended by the code.
 
-**Test.** `a_move_keeps_a_source_that_was_replaced_meanwhile` had expected 4, and now expects 1. It
-printed `left: Some(4)`. The script exits with 0.
+**Test.** `a_move_of_a_file_that_changes_during_its_upload_exits_with_4` printed `left: Some(1)`.
 
-**Attempt to break it.** A file was edited during its upload, once with a new link as well, so that
-only the last check could see it. Both moves exited with 1 and kept the file. The guide now names
-another code than it did, but one that holds on every path.
+**Attempt to break it.** Not yet made.
 
-**Cost.** A script that looked for 4 here must look for 1.
+**Cost.** One more `stat` for each file that is moved. A script cannot tell this from `--if-absent`
+finding DEST by the exit code alone, and must read the message.

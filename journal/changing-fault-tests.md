@@ -40,7 +40,6 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The checker's reference](bug-checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |
 | [Harnesses fail on a panic or a crash](bug-tests-pass-though-a-node-panics.md). Three tests say that their node is to stop, and five start their front through the lab | These only add checks. No assertion or limit changed. |
 | [Tests that expected a definite failure](bug-resend-of-a-saved-write-is-called-a-failure.md) under a chosen key use a key that is known to be new, or none | They were wrong: a chosen key may have been sent before. Faults, limits and expected errors are the same. The Go test that keeps its key now also checks that no object exists. |
-| [A move whose source was replaced](bug-mv-of-a-changing-file-exits-with-1.md) is expected to exit with 1, not 4 | It still wants one exact code, and that the newer source stays. |
 | [The pair of S3 keys from before a rotation](bug-stolen-token-outlives-revocation-through-s3.md) must be refused | The old test required the bug. Its other checks now run with the new pair. |
 | The waits of `neighbours/`, `client/bursts.rs` and `security/tokens.rs` are 60 s again, and a loop in `a_gateway_that_stays_slow_is_left_though_*` has that limit | Stricter. `923a363` had doubled them, and the loop had none. |
 | `p6_writes_take_effect_once_while_connections_keep_dropping` goes on, after its eight drops and twelve rounds, until a drop has left a write in doubt | It used to fail if none of the eight happened to. It still cannot pass without one, and every write is checked as before. |

@@ -157,8 +157,26 @@ fn a_move_keeps_a_source_that_was_replaced_meanwhile() {
     pipe.read_exact(&mut [0; 1]).unwrap();
     shell.ok("cp new kh://farm/clip");
     assert_eq!(std::io::copy(&mut pipe, &mut std::io::sink()).unwrap(), MIB as u64 - 1);
-    assert_eq!(moving.wait().unwrap().code(), Some(1), "4 would mean that DEST exists");
+    assert_eq!(moving.wait().unwrap().code(), Some(4));
     assert_eq!(shell.ok("cat kh://farm/clip"), "newer");
+}
+
+#[test]
+fn a_move_of_a_file_that_changes_during_its_upload_exits_with_4() {
+    let shell = Shell::new();
+    shell.write("live", random_bytes(7, 8 * MIB));
+    shell.cluster.pause("serve");
+    let mut moving = shell.spawn("mv live kh://farm/live");
+    let is_live =
+        |file: fs::DirEntry| fs::read_link(file.path()).is_ok_and(|it| it.ends_with("live"));
+    let open_files = || fs::read_dir(format!("/proc/{}/fd", moving.id())).unwrap().flatten();
+    wait_until("the file is open", || open_files().any(is_live));
+    // If the edit comes before the upload has looked at the file, the removal is what notices.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    shell.write("live", random_bytes(8, 9 * MIB));
+    shell.cluster.resume("serve");
+    assert_eq!(moving.wait().unwrap().code(), Some(4));
+    assert!(shell.path("live").exists());
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::remote::{Location, Url};
 /// A source as it was before its copy began.
 pub(super) enum Original<'a> {
     Object { url: &'a Url, version: u64 },
-    File { path: &'a Path, stamp: Stamp },
+    File { path: &'a Path, stamp: Stamp, touched: (i64, i64) },
 }
 
 /// A file's inode, size and time of modification.
@@ -29,32 +29,45 @@ impl<'a> Original<'a> {
                 Self::Object { url, version }
             }
             Location::Local(path) if fs::metadata(path)?.is_file() => {
-                Self::File { path, stamp: Stamp::of(path)? }
+                Self::File { path, stamp: Stamp::of(path)?, touched: last_touched(path)? }
             }
             _ => bail!("only a regular file can be moved"),
         })
     }
 
+    /// Makes the failure of its copy a failed condition, if the cause is that it has changed.
+    pub(super) fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        let Self::File { path, stamp, touched } = self else { return error };
+        let kind = error.downcast_ref().map(keelhaul_client::Error::kind);
+        let has_changed = Stamp::of(path).is_ok_and(|now| now != *stamp)
+            || last_touched(path).is_ok_and(|now| now != *touched);
+        if kind == Some(ErrorKind::Cancelled) && has_changed { changed().into() } else { error }
+    }
+
     /// Removes it, if its `copy` is of what it holds now.
     pub(super) async fn remove(self, client: &Client, copy: &ObjectInfo) -> anyhow::Result<()> {
-        // That is no failed condition of the caller's, whose exit code says that DEST exists.
-        const CHANGED: &str = "it has changed";
         match self {
             Self::Object { url, version } => {
                 let condition = Some(Condition::Version(version));
                 let options = DeleteOptions { condition, ..DeleteOptions::default() };
-                match client.delete(&url.bucket, &url.name, options).await {
-                    Err(error) if error.kind() == ErrorKind::ConditionFailed => bail!(CHANGED),
-                    deleted => _ = deleted?,
-                }
+                client.delete(&url.bucket, &url.name, options).await?;
             }
-            Self::File { path, stamp } => {
-                ensure!(block_in_place(|| stamp.holds(path, copy))?, CHANGED);
+            Self::File { path, stamp, .. } => {
+                ensure!(block_in_place(|| stamp.holds(path, copy))?, changed());
                 fs::remove_file(path)?;
             }
         }
         Ok(())
     }
+}
+
+fn changed() -> keelhaul_model::Error {
+    keelhaul_model::Error::new(ErrorKind::ConditionFailed, "it has changed")
+}
+
+/// The time of a file's last change of any kind, which nobody can set back.
+fn last_touched(path: &Path) -> io::Result<(i64, i64)> {
+    fs::metadata(path).map(|file| (file.ctime(), file.ctime_nsec()))
 }
 
 impl Stamp {

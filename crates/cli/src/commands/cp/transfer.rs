@@ -71,6 +71,10 @@ impl Copier {
             (_, Remote(url)) => (url, self.upload(&source, url).await),
             _ => bail!("one of SOURCE and DEST must be kh://BUCKET/NAME"),
         };
+        let object = object.map_err(|error| match &original {
+            Some(original) => original.explain(error),
+            None => error,
+        });
         let object = object.with_context(|| format!("copying {source} to {dest}"))?;
         if let Some(original) = original {
             let removed = original.remove(&self.client, &object).await;
