@@ -264,6 +264,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### In the catalog
 
+- [One thread that cannot start can end a node (open)](bug-one-failed-thread-ends-a-node.md)
 - [One failed read made a member cut off its log](bug-one-failed-read-cuts-the-log.md)
 - [One failed lookup made a member delete its store](bug-one-failed-stat-deletes-the-store.md)
 - [A thread that could not start counted as damage](bug-no-thread-counts-as-damage.md)
@@ -322,6 +323,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### In gateways and the S3 front
 
+- [The repeat of an S3 part can lack its checksum (open)](bug-repeated-part-lacks-its-checksum.md)
 - [A queue of status calls took over a minute](bug-queued-status-calls-take-minutes.md)
 - [A stranger at a metrics port could take all of a node's memory](bug-abandoned-scrapes-fill-memory.md)
 - [Puts that stalled inside a block stopped every other request](bug-stalled-puts-stop-the-front.md)
