@@ -53,4 +53,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The simulator's check of a full shard](bug-full-members-take-the-shard-down.md) counts members that the leader has not heard from, beside those that were full | The old check required the bug, since it forbade refusing writes with one member full and one silent. The new one allows only that more, and still needs a disk that was full. It takes the leader's word for whom it has heard. |
 | [The test of a member that was away for long](bug-refill-never-ends-under-load.md) first waits until the others miss it | Logs are now kept longer for a member that answers, so this only sets the scene that the test always meant. Its load, limits and checks are the same. |
 | Five mutants follow their rewritten source: `evaluates-at-once`, `tick-at-election`, `one-full-disk`, `no-leader-in-full-shard` and `full-disk-is-final` | By reading, each still plants the defect that its `meaning` names, and none has more seeds. The reader did not run them. |
-| The audit's restore scene puts clocks right first (`313c73c`), and afterwards its native client dates keys as the gateways say (`72ebe04`) | Both were only read, and no assertion changed. **The first is too lax, and is not yet mended.** Only a catalog member whose clock is over a minute ahead stops a restore, but it resets every node but the sleeping gateway. So the restore and the load after it no longer meet a wrong keeper, a slow member or another wrong gateway. The second follows O-16, and leaves the key from before the restore with its date. It takes the latest time of all gateways, so only the other clients would show one gateway that tells too early a time. |
+| The audit's restore scene puts clocks right first (`313c73c`), and afterwards its native client dates keys as the gateways say (`72ebe04`) | Both were only read, and no assertion changed. **The first was too lax.** Only a catalog member whose clock is over a minute ahead stops a restore, but it reset every node but the sleeping gateway. So the restore and the load after it no longer met a wrong keeper, a slow member or another wrong gateway. It now resets only those members, as the review asked. The second follows O-16, and leaves the key from before the restore with its date. It takes the latest time of all gateways, so only the other clients would show one gateway that tells too early a time. |

@@ -39,8 +39,10 @@ class Restore:
         others = [it for it in farm.all() if it is not sleeper]
         for node in others:
             node.kill()
-            node.environment.pop("WALL_SHIFT_S", None)  # The runbook has the clocks checked first.
         for node in farm.all("catalog"):
+            # A restore refuses a member whose clock is over a minute ahead. Other clocks stay wrong.
+            if int(node.environment.get("WALL_SHIFT_S", 0)) >= 60:
+                del node.environment["WALL_SHIFT_S"]
             node.data.rename(node.earlier_life)
             shell(*node.command("--create"))
             node.start()
