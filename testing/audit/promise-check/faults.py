@@ -526,9 +526,18 @@ class Nemesis:
 
     def remove_files(self, role, *suffixes):
         self.may_stop.add(node := self.pick(role))
+        logged = node.log.stat().st_size
         for path in [it for it in node.data.rglob("*") if it.suffix in suffixes]:
             path.unlink(missing_ok=True)
-        is_noticed = until(lambda: not node.runs or not self.farm.report()["healthy"], 15)
+
+        def is_refilled():
+            """A member can set its files aside and be refilled between two reports."""
+            since = node.log.read_bytes()[logged:].partition(b"set the damaged files aside")[2]
+            return b"ready name=" in since and any(node.data.glob("log-*/*.raftlog"))
+
+        is_noticed = until(
+            lambda: not node.runs or not self.farm.report()["healthy"] or is_refilled(), 15
+        )
         self.claim([94, 99], is_noticed, f"a {role} runs without its files, and it is healthy")
         node.kill()
         node.wipe()
