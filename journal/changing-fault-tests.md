@@ -54,3 +54,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The test of a member that was away for long](bug-refill-never-ends-under-load.md) first waits until the others miss it | Logs are now kept longer for a member that answers, so this only sets the scene that the test always meant. Its load, limits and checks are the same. |
 | Five mutants follow their rewritten source: `evaluates-at-once`, `tick-at-election`, `one-full-disk`, `no-leader-in-full-shard` and `full-disk-is-final` | By reading, each still plants the defect that its `meaning` names, and none has more seeds. The reader did not run them. |
 | The audit's restore scene puts clocks right first (`313c73c`), and afterwards its native client dates keys as the gateways say (`72ebe04`) | Both were only read, and no assertion changed. **The first was too lax.** Only a catalog member whose clock is over a minute ahead stops a restore, but it reset every node but the sleeping gateway. So the restore and the load after it no longer met a wrong keeper, a slow member or another wrong gateway. It now resets only those members, as the review asked. The second follows O-16, and leaves the key from before the restore with its date. It takes the latest time of all gateways, so only the other clients would show one gateway that tells too early a time. |
+| The audit's claim that [a removed log](bug-removed-log-file-stays-healthy.md) is noticed also accepts a member that has been refilled | The old claim was wrong: the member stopped serving, set its files aside and was ready again in 0.7 s, which a poll of the report can miss. The new one needs both events in the member's output after the removal, and a new log file, so a member that notices nothing still fails. A storage node never prints that line, so its claim is the same. It takes the member's word, and neither claim shows that the report was unhealthy during so short a refill. **As first written it could not run,** since it read `node.log`, which does not exist. The review mended that, and tried the function on the recorded output and five cases that must fail, but not on a cluster. |

@@ -526,13 +526,14 @@ class Nemesis:
 
     def remove_files(self, role, *suffixes):
         self.may_stop.add(node := self.pick(role))
-        logged = node.log.stat().st_size
+        log = self.farm.logs / f"{node.name}.log"
+        logged = log.stat().st_size
         for path in [it for it in node.data.rglob("*") if it.suffix in suffixes]:
             path.unlink(missing_ok=True)
 
         def is_refilled():
             """A member can set its files aside and be refilled between two reports."""
-            since = node.log.read_bytes()[logged:].partition(b"set the damaged files aside")[2]
+            since = log.read_bytes()[logged:].partition(b"set the damaged files aside")[2]
             return b"ready name=" in since and any(node.data.glob("log-*/*.raftlog"))
 
         is_noticed = until(
