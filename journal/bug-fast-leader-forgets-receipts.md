@@ -12,7 +12,9 @@ covers every wait at once. A member that is alone has no other clock to ask.
 **Test.** `p3_b_a_leader_whose_clock_is_fast_does_not_hurry_the_shards`, which without the fix
 printed "18s have passed". The script passes.
 
-**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
-on the release program.
+**Attempt to break it.** With receipts of 30 s, two members of five ran twice as fast, and one of
+them led. So did one of three, through 112 terms. The receipt went after 29.8 and 32 s. With clocks
+three and ten times as fast, beside restarts and pauses, the fast member soon lost the lead, and the
+receipt lasted over 31 s.
 
 **Cost.** The shard's clock runs no faster than a majority's.

@@ -11,7 +11,9 @@ word on the key (O-14).
 **Test.** `o_17_a_full_cluster_gives_the_repeat_of_a_saved_put_its_result`, which without the fix
 printed "left: Err(StorageFull)". The script passes.
 
-**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
-on the release program.
+**Attempt to break it.** Twenty saved puts and copies of up to 100 MiB, half of them since
+overwritten, were repeated from the command line: with full disks, after collection, with a machine
+dead, with the catalog full too, and with only the catalog full. Each got its first answer, and none
+undid a later write. Other bytes under the same key were refused.
 
 **Cost.** One command to the catalog for each put that finds no room.

@@ -13,7 +13,9 @@ printed "gave up waiting until a put is refused". The script passes. The simulat
 most disks had been full before a shard was. It now requires that one had, and that most members had
 been full or did not answer the leader.
 
-**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
-on the release program.
+**Attempt to break it.** Another program filled one member's disk at a stroke, and puts then went
+on, through restarts of the leader, until a second member was short of room. Puts were refused
+before that disk was full, and a delete worked. Once the first member had room, puts were taken
+again. A tenth of the 33,075 saved names were looked up, and all were there.
 
 **Cost.** A shard of three with one member down and another nearly full takes no new objects.

@@ -17,8 +17,11 @@ At first the delete of a bucket could still cross a restore, and close the resto
 **Test.** `p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it`, which without the
 fix printed "Ok(None)". The script passes.
 
-**Attempt to break it.** A second reading looked for every use of a bucket's id. It found the delete
-that is described above. The script is right on the release program.
+**Attempt to break it.** A second reading found the delete that is described above. A gateway with
+uploads and a waiting get under way then slept through two restores, beside a keeper and a storage
+node, and through a return to the old folders. It confirmed nothing that was lost, and took no old
+version or upload. But the same cached id outlived the override, which changes no `origin`: the lost
+bucket's id was issued again, and the gateway read and overwrote another tenant's object.
 
 **Cost.** A request that meets the restore gets `Unavailable`, and is retried. Each request copies
 its bucket's name once more.

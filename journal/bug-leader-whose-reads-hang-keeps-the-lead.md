@@ -11,7 +11,8 @@ over, and the report says that its disk is too slow.
 **Test.** `p1_f_a_leader_whose_reads_hang_hands_over`, which without the fix printed "gave up
 waiting until the key is read". The script passes.
 
-**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
-on the release program.
+**Attempt to break it.** In a shard of five, the reads of two leaders in a row were made to hang,
+twice over. Each was named, and three times reads worked again within 3 s. The fourth took 23 s:
+that member had handed over once already, and waited out the 30 s between hand-overs.
 
 **Cost.** A lock for each read from the disk, and for each step of a member.

@@ -14,8 +14,10 @@ without end.
 **Test.** `a_map_that_the_root_has_lost_neither_hides_nor_replaces_a_later_change`, which without
 the fix printed "the change is erased". The script passes.
 
-**Attempt to break it.** Only a second reading of the change, which found no hole. The script is right
-on the release program.
+**Attempt to break it.** The override lost three changes of the map that every node had seen. The
+report said that the shard had gone back in time, and a revocation held at both gateways, also after
+the next change. But the override [lets a bucket's id come round
+again](bug-gateway-that-missed-a-restore-loses-writes.md).
 
 **Cost.** Nine bytes in each poll of the map. A node of an earlier version cannot change a map that
 has a stamp.

@@ -14,7 +14,9 @@ The limit applies again while another member that has caught up is full.
 "left: 2". The script passes. The older test of a long absence now first waits until the member is
 missed.
 
-**Attempt to break it.** A second reading found that only the leader's own room limited the log, which
-led to the rule about a full member. The script is right on the release program.
+**Attempt to break it.** A second reading found that only the leader's own room limited the log,
+which led to the rule about a full member. Two members of five were then emptied at once under load,
+and one of them and the leader were each paused for 2.5 s during the copies. Both caught up with one
+copy, in 26 s, and nothing was missing.
 
 **Cost.** The logs can grow further during a refill.

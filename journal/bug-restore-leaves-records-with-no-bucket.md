@@ -15,7 +15,8 @@ have inherited (`a_bucket_that_a_backup_missed_leaves_no_policy_to_the_next_of_i
 **Test.** `a_bucket_that_came_and_went_during_a_backup_leaves_no_record`, which without the fix
 printed "left: (1, 1)". The script passes.
 
-**Attempt to break it.** A second reading looked at each kind of row in a backup. It found the settings
-that are described above. The script is right on the release program.
+**Attempt to break it.** A second reading found the settings that are described above. A backup of
+three shards was then paused again and again, while eight clients made, filled, emptied and deleted
+buckets. After each of two restores of it the cluster was healthy, and listed no lost object.
 
 **Cost.** None.
