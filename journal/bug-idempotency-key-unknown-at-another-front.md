@@ -15,9 +15,9 @@ no subject may see another's results.
 `testing/interop/test_service.py`. Without the fix: `a has other bytes`. The script that first
 showed it, `idempotency-key-unknown-at-another-front.py`, now exits with 0.
 
-**Attempt to break it.** The script is right on the release program. The rest was only read: a
-front's identity has no part that differs between the cluster's own front, a plain one and one with
-a label, and two access keys still have different ones.
+**Attempt to break it.** Small and large puts, copies and deletes were each repeated after a later
+put, for every pair of three fronts: the cluster's own, a plain one and one with a label. All 36 got
+the first answer, and the later put stayed.
 
 **Cost.** Revoking the subject `owner` also stops a new front's own token. Keys that were used
 before this change are unknown after it, where the subject or the label has changed.

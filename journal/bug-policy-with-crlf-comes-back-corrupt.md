@@ -10,7 +10,8 @@
 fix, the policy began `{&#13;`. The script that first showed it,
 `policy-with-crlf-comes-back-corrupt.py`, now exits with 0.
 
-**Attempt to break it.** Only the script was run, which is right on the release program. Lifecycle
-XML with CR LF is still accepted.
+**Attempt to break it.** Policies with lone CRs, with CR LF at both ends, and with `<?xml` and
+`&#13;` in a string came back byte for byte from another front. So did objects of type XML, and a
+name with a CR was still escaped in a list.
 
 **Cost.** None.

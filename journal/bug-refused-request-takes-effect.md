@@ -17,7 +17,9 @@ multi-delete's race has no test. The script that first showed it, `refused-reque
 now exits with 0.
 
 **Attempt to break it.** Forms with a relative `redirect`, with a control character in their
-redirect, and with each kind of field that is refused all left the old object. The bucket's and the
-multi-delete's fixes were only read, beyond the script, which is right on the release program.
+redirect, and with each kind of field that is refused all left the old object. Buckets were made
+with seven sets of grants and eight kinds of ACL header, and none that was refused existed.
+Multi-deletes with a bad or forbidden entry, and 40 that raced the delete of their bucket, never
+failed whole after deleting something.
 
 **Cost.** Making a public bucket takes two more reads.

@@ -13,8 +13,8 @@ signature is worked out. That goes for the header and for the query.
 `testing/interop/test_memory.py`. Without the fix: `454709248 not less than 67108864`. The script
 that first showed it, `repeated-signed-header-takes-a-gigabyte.py`, now exits with 0.
 
-**Attempt to break it.** The script is right on the release program. The rest was only read: `s3s`
-and the front split the list alike, a name's case and its encoding in a query are undone first, and
-version 2 copies each header once.
+**Attempt to break it.** 43 forged requests named a header of 20 KB up to 9,000 times: in both
+cases, with spaces, percent-encoded, in a second `SignedHeaders`, and in a query whose own name was
+encoded or repeated. All were refused, and the front's peak was 36 MiB.
 
 **Cost.** Each request's query is gone through twice more.

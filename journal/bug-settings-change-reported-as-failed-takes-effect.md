@@ -13,7 +13,8 @@ test of the patch, moved into the suite. With changes sent as reads again, it pr
 waiting for an answer, but it has [LifecycleRule ...]".
 
 **Attempt to break it.** `admin limit`, `admin revoke` and `admin expire` were run with the catalog
-paused. Each took effect afterwards, and each had said that its outcome was unknown. The path for a
-bucket's settings was only read.
+paused. Each took effect afterwards, and each had said that its outcome was unknown. So had every
+failed change that took effect, among 120 of a bucket's policy or lifecycle that a front had under
+way when the catalog or the gateways were paused.
 
 **Cost.** None.

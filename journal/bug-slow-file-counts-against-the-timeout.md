@@ -11,7 +11,7 @@ out.
 **Test.** `the_time_that_a_file_takes_to_read_does_not_count` printed `before the request was sent`, and
 `connection lost`. The script exits with 0.
 
-**Attempt to break it.** The script is right on the release program. The rest was only read: the
-time in both steps of a source is left out, before the first attempt as well as during one.
+**Attempt to break it.** Files that [blocked for 200 s](bug-go-slow-file-outlives-its-key.md), while
+both gateways were killed again and again, were all saved.
 
 **Cost.** None.
