@@ -364,6 +364,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One call of `get_ranges` gave bytes of two versions](bug-get-ranges-mixes-two-versions.md)
 - [`sync --delete --include` deleted a folder that it could not list](bug-sync-delete-empties-a-folder-it-cannot-read.md)
 - [An edit that kept a file's time was saved torn, and `mv` removed the file](bug-edit-that-keeps-the-mtime-is-lost-by-mv.md)
+- [An upload missed an edit that moved none of its file's times](bug-edit-that-moves-no-time-is-saved-torn.md)
 - [Python's `put_file` saved a file in `/proc` as empty](bug-python-put-file-saves-a-proc-file-as-empty.md)
 - [`mv` of two objects kept only one, if one name in DEST was a link to the other](bug-mv-lands-two-objects-on-one-file.md)
 - [`mv -r` followed a link among its sources](bug-mv-removes-files-through-a-link.md)
@@ -395,7 +396,6 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [No client left a gateway that was already slow when it was dialled](bug-clients-stay-on-a-gateway-that-was-slow-when-dialled.md)
 - [An earlier call's attempt can commit after its resend has failed for certain](bug-late-attempt-commits-after-a-definite-resend.md) (open)
 - [A Python writer saves after an exception that it cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) (open)
-- [An upload misses an edit that moves none of its file's times](bug-edit-that-moves-no-time-is-saved-torn.md) (open)
 - [A mapping from `fsspec.get_mapper` takes an outage for an absence](bug-fsspec-mapping-takes-an-outage-for-an-absence.md) (open)
 
 ### In the tests

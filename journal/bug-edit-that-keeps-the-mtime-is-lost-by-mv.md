@@ -16,8 +16,8 @@ for links. The script exits with 0.
 **Attempt to break it.** A file was edited during a slow upload: with its time put back, with a new
 link as well, and through a mapping whose pages were dirty already. The mapping moved no time, so
 `mv` saved a mix and removed the file. That was mended, and `mv` now keeps the file in all three
-cases. `cp` still misses the edit that comes with a new link, which is [an open
-bug](bug-edit-that-moves-no-time-is-saved-torn.md).
+cases. `cp` still missed the edit that comes with a new link, which was [mended
+later](bug-edit-that-moves-no-time-is-saved-torn.md).
 
 **Since then.** A store through a mapping moves no time while its page is dirty. So `mv` now always
 compares the checksum, which reads each file twice. And in Rust and Go, a file that was modified in the
@@ -26,5 +26,5 @@ upload of a file that has just been written by the time of its writeback. On a f
 only `mv` can tell. `test_p2_c_a_file_that_is_edited_through_a_mapping_is_not_lost` printed `assert 323
 <= 1`, and `TestP2cAFileThatIsEditedThroughAMappingIsNotSaved` printed `got <nil>`.
 
-**Cost.** A file that is renamed, or given a new mode or owner, during its upload now fails it. `cp`
-still misses an edit that keeps the size and time if the file also gains or loses a link meanwhile.
+**Cost.** A file that is renamed, or given a new mode or owner, during its upload now fails it. The sync
+has since given way to [a second reading](bug-edit-that-moves-no-time-is-saved-torn.md).

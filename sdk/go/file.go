@@ -1,10 +1,12 @@
 package keelhaul
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
-	"time"
+
+	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
 )
 
 type statter interface{ Stat() (fs.FileInfo, error) }
@@ -29,23 +31,16 @@ func watchFile(body any) watchedFile {
 	case statter:
 		// A source that cannot be described is still held to its length.
 		if before, err := body.Stat(); err == nil && before.Mode().IsRegular() {
-			exposeMappedWrites(body, before)
 			return watchedFile{body, before}
 		}
 	}
 	return watchedFile{}
 }
 
-// exposeMappedWrites makes the next store through a mapping move the file's times. Only the first
-// to each page does, until that page is written back, which takes the kernel about half a minute.
-func exposeMappedWrites(file any, now fs.FileInfo) {
-	if file, ok := file.(interface{ Sync() error }); ok && time.Since(now.ModTime()) < 2*time.Minute {
-		_ = file.Sync() // some file systems cannot, and those have nothing to write back
-	}
-}
-
 // expectUnchanged is for the last moment at which a mix of two states of the file can be kept out.
-func (w watchedFile) expectUnchanged() error {
+// No time of a file proves that it is unchanged, so what was sent is compared with the body, read
+// again. If the two agree, they show the file as it was at the moment between them.
+func (w watchedFile) expectUnchanged(ctx context.Context, sent checksum.Prefix, again io.Reader) error {
 	if w.file == nil {
 		return nil
 	}
@@ -54,6 +49,23 @@ func (w watchedFile) expectUnchanged() error {
 		return fmt.Errorf("reading the source: %w", err)
 	}
 	if now.Size() != w.before.Size() || !now.ModTime().Equal(w.before.ModTime()) || wasTouched(w.before, now) {
+		return ErrFileChanged
+	}
+	if now.Size() == 0 { // so says what is in /proc, which is made anew for each reader
+		return nil
+	}
+	var found checksum.Prefix
+	for block := make([]byte, min(sent.Size+1, blockSize)); err != io.EOF; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		var n int
+		if n, err = again.Read(block); err != nil && err != io.EOF {
+			return fmt.Errorf("reading the source: %w", err)
+		}
+		found = found.Add(block[:n])
+	}
+	if found != sent {
 		return ErrFileChanged
 	}
 	return nil

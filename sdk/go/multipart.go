@@ -141,7 +141,7 @@ func (m *Multipart) complete(ctx context.Context, parts []Part, options *Complet
 	if options.Metadata != nil {
 		complete.Metadata = options.Metadata.wire()
 	}
-	whole, previous := checksum.Prefix{}, 0
+	whole, previous := sumOf(parts), 0
 	for _, part := range parts {
 		if err := m.checkNumber(verb, part.Number, previous+1); err != nil {
 			return ObjectInfo{}, err
@@ -149,7 +149,6 @@ func (m *Multipart) complete(ctx context.Context, parts []Part, options *Complet
 		previous = part.Number
 		complete.Parts = append(complete.Parts, make([]byte, part.Number/8+1-len(complete.Parts))...)
 		complete.Parts[part.Number/8] |= 1 << (part.Number % 8)
-		whole = whole.Then(checksum.Prefix{Size: uint64(part.Size), Sum: part.Checksum}) // O-65
 	}
 	complete.Whole = &pb.Progress{Size: whole.Size, Checksum: whole.Sum}
 
@@ -207,4 +206,12 @@ func (c *Client) Multiparts(ctx context.Context, bucket, prefix string) iter.Seq
 			}
 		}
 	}
+}
+
+// sumOf describes the body that parts make (O-65).
+func sumOf(parts []Part) (whole checksum.Prefix) {
+	for _, part := range parts {
+		whole = whole.Then(checksum.Prefix{Size: uint64(part.Size), Sum: part.Checksum})
+	}
+	return whole
 }

@@ -73,7 +73,7 @@ func (c *Client) putInParts(ctx context.Context, bucket, name string, body secti
 	}
 	parts, err := upload.sendParts(ctx, body, *options.Size, keyIsOld)
 	if err == nil {
-		err = body.watched.expectUnchanged()
+		err = body.watched.expectUnchanged(ctx, sumOf(parts), io.NewSectionReader(body, 0, body.Size()))
 	}
 	if err != nil {
 		return failed(err)

@@ -1,6 +1,7 @@
 package keelhaul
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -102,7 +103,7 @@ func (s *seekable) fill(u *upload, most int) (piece, error) {
 		}
 	}
 	if s.atEnd {
-		if err := s.expectWhole(); err != nil {
+		if err := s.expectWhole(u.ctx); err != nil {
 			return piece{}, err
 		}
 	}
@@ -112,16 +113,26 @@ func (s *seekable) fill(u *upload, most int) (piece, error) {
 }
 
 // expectWhole fails unless the end of the file, which has been reached, is the end of the body.
-func (s *seekable) expectWhole() error {
+func (s *seekable) expectWhole(ctx context.Context) error {
 	if s.read.Size < s.length {
 		return fmt.Errorf("%w: the source ended after %d of %d bytes", ErrSizeMismatch, s.read.Size, s.length)
 	}
-	return s.watched.expectUnchanged()
+	if s.watched.file == nil {
+		return nil
+	}
+	if err := s.seekOrigin(); err != nil {
+		return err
+	}
+	return s.watched.expectUnchanged(ctx, s.read, s.file)
 }
 
 func (s *seekable) rewind() error {
 	s.release()
 	s.read, s.atEnd = checksum.Prefix{}, false
+	return s.seekOrigin()
+}
+
+func (s *seekable) seekOrigin() error {
 	if _, err := s.file.Seek(s.origin, io.SeekStart); err != nil {
 		return fmt.Errorf("rewinding the source: %w", err)
 	}

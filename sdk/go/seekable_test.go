@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -66,4 +67,44 @@ func TestP2cAFileThatChangesIsNotSaved(t *testing.T) {
 		}
 	}
 	s.expect("a", []byte("old"))
+}
+
+// timeless is edited once its first byte has been read, and no description of it shows that.
+type timeless struct {
+	*os.File
+	first fs.FileInfo
+	edit  func()
+}
+
+func (f timeless) Stat() (fs.FileInfo, error) { return f.first, nil }
+
+func (f timeless) Read(p []byte) (int, error) { defer f.edit(); return f.File.Read(p) }
+
+func (f timeless) ReadAt(p []byte, at int64) (int, error) {
+	if at == 0 {
+		defer f.edit()
+	}
+	return f.File.ReadAt(p, at)
+}
+
+func TestP2cAnEditThatMovesNoTimeIsNotSaved(t *testing.T) {
+	s, path := newStore(t), filepath.Join(t.TempDir(), "film")
+	for _, size := range []int64{100, 4 * part} {
+		for _, put := range []func(timeless) error{
+			func(f timeless) error { return errorOf(s.Put(t.Context(), s.bucket, "a", f, nil)) },
+			func(f timeless) error { return errorOf(s.PutParallel(t.Context(), s.bucket, "a", f, size, nil)) },
+		} {
+			file := must(os.Create(path))
+			must(0, file.Truncate(size))
+			edit := sync.OnceFunc(func() { must(file.WriteAt([]byte{1}, 0)) })
+			if err := put(timeless{file, must(file.Stat()), edit}); !errors.Is(err, keelhaul.ErrFileChanged) {
+				t.Errorf("a file of %d bytes: %v", size, err)
+			}
+			must(file.Seek(0, io.SeekStart))
+			if err := put(timeless{file, must(file.Stat()), edit}); err != nil {
+				t.Errorf("the same file, left alone: %v", err)
+			}
+			file.Close()
+		}
+	}
 }

@@ -82,6 +82,6 @@ pub use options::{
     Range,
 };
 pub use settings::{BucketSettings, LifecycleRule, RevokedUrl};
-pub use source::{FileSource, Pages, ReaderSource, Source};
+pub use source::{FileChanged, FileSource, Pages, ReaderSource, Source};
 pub use upload::Upload;
 pub use watch::{Watch, WatchFrom};

@@ -1,14 +1,15 @@
 //! Where an upload's bytes come from.
 
+use std::fmt;
 use std::fs::{File, Metadata};
-use std::io;
+use std::io::{self, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::checksum::BodySum;
 use keelhaul_model::object::Tag;
 use keelhaul_mux::Page;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -41,6 +42,14 @@ pub trait Source: Send {
     /// Fills all of `pages` with the bytes from `offset` on, which `ready` has said are there.
     fn fill(&mut self, offset: u64, pages: Pages)
     -> impl Future<Output = io::Result<Pages>> + Send;
+
+    /// Fails unless the body is still the one that was read, which has this CRC-64/NVME. It is asked
+    /// once the body has ended, and before anything is committed.
+    ///
+    /// Only a source that can change while it is read needs this. One that wraps another must pass it on.
+    fn confirm(&mut self, _checksum: u64) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
 
     /// What to store about the body, such as an ETag. It is asked for once the body has ended.
     fn tag(&self) -> Option<Tag> {
@@ -120,16 +129,32 @@ impl Source for Bytes {
     }
 }
 
-/// A regular file. If it changes during the upload, the upload fails.
+/// A regular file. If it changes during the upload, the upload fails with [`FileChanged`].
 ///
-/// A program can set a file's time of modification back, so any change of its inode counts, such as
-/// a new mode or a renaming. Only gaining or losing a link does not.
+/// No time of a file proves that it is unchanged, so it is read a second time before the commit. A
+/// change of its inode fails the upload too, such as a new mode or a renaming, but not a new link.
 #[derive(Clone)]
 pub struct FileSource {
     file: Arc<File>,
     before: Arc<Metadata>,
-    first_read: Arc<Once>,
+    /// Where the body begins in the file.
+    origin: u64,
 }
+
+/// The cause inside the error of a [`FileSource`] whose file has changed.
+#[derive(Debug)]
+pub struct FileChanged;
+
+impl fmt::Display for FileChanged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the file changed while it was being read")
+    }
+}
+
+impl std::error::Error for FileChanged {}
+
+/// How much one blocking call reads of a file that is being confirmed. It cannot be cancelled.
+const CONFIRM_STEP_BYTES: u64 = 8 << 20;
 
 impl FileSource {
     /// Opens the file at `path`.
@@ -144,20 +169,44 @@ impl FileSource {
         if !metadata.is_file() {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file"));
         }
-        Ok(Self {
-            file: Arc::new(file),
-            before: Arc::new(metadata),
-            first_read: Arc::new(Once::new()),
+        Ok(Self { file: Arc::new(file), before: Arc::new(metadata), origin: 0 })
+    }
+
+    /// An open file from its cursor on. The cursor is not moved.
+    pub fn rest_of(mut file: File) -> io::Result<Self> {
+        Ok(Self { origin: file.stream_position()?, ..Self::new(file)? })
+    }
+
+    fn len(&self) -> u64 {
+        self.before.len().saturating_sub(self.origin)
+    }
+
+    fn read(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(into, self.origin + offset).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => io::Error::other(FileChanged),
+            _ => error,
         })
     }
 
-    /// The last moment at which a part of the file, or a mix of two of its states, can be kept out.
+    /// Extends `sum` by one step.
+    fn sum_more(&self, mut sum: BodySum) -> io::Result<BodySum> {
+        let end = self.len().min(sum.size + CONFIRM_STEP_BYTES);
+        let mut block = vec![0; BLOCK_SIZE.min((end - sum.size) as usize)];
+        while sum.size < end {
+            block.truncate((end - sum.size) as usize);
+            self.read(&mut block, sum.size)?;
+            sum.update(&block);
+        }
+        Ok(sum)
+    }
+
+    /// This finds most changes with no reading, and those that have yet to be finished.
     fn expect_whole(&self) -> io::Result<()> {
         let (before, now) = (&self.before, self.file.metadata()?);
         let changed_at = |it: &Metadata| (it.ctime(), it.ctime_nsec());
         let was_touched = changed_at(before) != changed_at(&now) && before.nlink() == now.nlink();
         if was_touched || (before.len(), before.modified()?) != (now.len(), now.modified()?) {
-            return Err(io::Error::other("the file changed while it was being read"));
+            return Err(io::Error::other(FileChanged));
         }
         // What is in /proc says that it is empty.
         match self.file.read_at(&mut [0], before.len())? {
@@ -167,19 +216,9 @@ impl FileSource {
     }
 }
 
-/// Makes the next store through a mapping move the file's times. Only the first to each page does,
-/// until that page is written back, which takes the kernel about half a minute.
-fn expose_mapped_writes(file: &File, now: &Metadata) {
-    let age = now.modified().ok().and_then(|at| at.elapsed().ok());
-    if age.is_none_or(|age| age < Duration::from_secs(120)) {
-        // Some file systems cannot, and those have nothing to write back.
-        _ = file.sync_data();
-    }
-}
-
 impl Source for FileSource {
     fn size(&self) -> Option<u64> {
-        Some(self.before.len())
+        Some(self.len())
     }
 
     fn is_replayable(&self) -> bool {
@@ -187,7 +226,7 @@ impl Source for FileSource {
     }
 
     async fn ready(&mut self, offset: u64) -> io::Result<u64> {
-        let left = self.before.len().saturating_sub(offset);
+        let left = self.len().saturating_sub(offset);
         if left == 0 {
             self.expect_whole()?;
         }
@@ -195,16 +234,25 @@ impl Source for FileSource {
     }
 
     async fn fill(&mut self, mut offset: u64, mut pages: Pages) -> io::Result<Pages> {
-        let Self { file, before, first_read } = self.clone();
+        let source = self.clone();
         let read = move || {
-            first_read.call_once(|| expose_mapped_writes(&file, &before));
             for slice in pages.slices() {
-                file.read_exact_at(slice, offset)?;
+                source.read(slice, offset)?;
                 offset += slice.len() as u64;
             }
             Ok(pages)
         };
         spawn_blocking(read).await?
+    }
+
+    /// If two passes agree, they show the file as it was at the moment between them.
+    async fn confirm(&mut self, checksum: u64) -> io::Result<()> {
+        let mut sum = BodySum::default();
+        while sum.size < self.len() {
+            let source = self.clone();
+            sum = spawn_blocking(move || source.sum_more(sum)).await??;
+        }
+        if sum.checksum == checksum { Ok(()) } else { Err(io::Error::other(FileChanged)) }
     }
 }
 

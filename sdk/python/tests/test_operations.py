@@ -218,3 +218,34 @@ def test_p2_c_a_file_that_is_edited_through_a_mapping_is_not_lost(client, bucket
             saved = client.get(bucket, "a")
             assert abs(int.from_bytes(saved[:8]) - int.from_bytes(saved[-8:])) <= 1
         assert done.returncode == 0 or path.exists()
+
+
+@pytest.mark.parametrize("how", ["cp", "mv", "the rest of stdin", "put_file", "put"])
+def test_p2_c_an_edit_that_moves_no_time_is_not_saved_torn(client, bucket, how):
+    def upload(file):
+        if how.startswith("put"):
+            return getattr(client, how)(bucket, "a", file if how == "put" else path)
+        words = [how, path] if how in ("cp", "mv") else ["cp", "-"]
+        command = ["keelhaul", *words, f"kh://{bucket}/a"]
+        done = subprocess.run(
+            command, stdin=file, capture_output=True, timeout=TIMEOUT_S, check=False
+        )
+        if done.returncode:
+            assert done.returncode == (4 if how == "mv" else 1)
+            raise OSError(done.stderr)
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        with edited_through_a_mapping(path := Path(folder, "a")), path.open("rb") as file:
+            file.seek(skipped := int(how in ("put", "the rest of stdin")))
+            try:
+                upload(file)
+            except OSError as error:
+                assert "changed" in str(error)
+        # It may have been left alone for long enough.
+        for saved in [client.get(bucket, it.name) for it in client.list(bucket)]:
+            assert abs(int.from_bytes(saved[: 8 - skipped]) - int.from_bytes(saved[-8:])) <= 1
+        path.write_bytes(body := noise(9 * MIB))
+        with path.open("rb") as file:
+            file.seek(skipped)
+            upload(file)
+        assert client.get(bucket, "a") == body[skipped:]

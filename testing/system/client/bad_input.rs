@@ -1,9 +1,13 @@
 //! Bad input gets a clear error, and changes nothing.
 
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
 use bytes::Bytes;
 use keelhaul_client::{
     BLOCK_SIZE, Budget, Client, Config, DeleteOptions, ErrorKind, FileSource, GetOptions, Key,
-    ListOptions, Metadata, PutOptions, Range, ReaderSource,
+    ListOptions, Metadata, Pages, PutOptions, Range, ReaderSource, Source,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect, keyed};
 use keelhaul_lab::{KIB, MIB, random_bytes};
@@ -100,6 +104,57 @@ async fn p2_c_a_file_that_is_edited_and_keeps_its_time_is_not_saved() {
     tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     drop(file);
     farm.client.put(BUCKET, "clip", source, PutOptions::default()).await.unwrap();
+}
+
+/// A file whose first byte is edited once it has been read. Its time is then put back, and a new link
+/// accounts for the change of its inode.
+#[derive(Clone)]
+struct SlylyEdited<'a>(FileSource, &'a Path);
+
+impl Source for SlylyEdited<'_> {
+    fn size(&self) -> Option<u64> {
+        self.0.size()
+    }
+
+    fn is_replayable(&self) -> bool {
+        self.0.is_replayable()
+    }
+
+    async fn ready(&mut self, offset: u64) -> io::Result<u64> {
+        self.0.ready(offset).await
+    }
+
+    async fn fill(&mut self, offset: u64, pages: Pages) -> io::Result<Pages> {
+        let pages = self.0.fill(offset, pages).await?;
+        if offset == 0 && std::fs::hard_link(self.1, self.1.with_extension("link")).is_ok() {
+            let file = std::fs::File::options().write(true).open(self.1)?;
+            let modified = file.metadata()?.modified()?;
+            file.write_all_at(b"new", 0)?;
+            file.set_modified(modified)?;
+        }
+        Ok(pages)
+    }
+
+    async fn confirm(&mut self, checksum: u64) -> io::Result<()> {
+        self.0.confirm(checksum).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_c_an_edit_that_no_time_shows_is_not_saved() {
+    let (farm, folder) = (farm_with_old_object().await, tempfile::tempdir().unwrap());
+    // One leaves with its request, one in a stream, and one in parts.
+    for size in [100, 2 * MIB, 128 * MIB] {
+        let path = folder.path().join(size.to_string());
+        std::fs::File::create(&path).unwrap().set_len(size as u64).unwrap();
+        let source = SlylyEdited(FileSource::open(&path).await.unwrap(), &path);
+        let put = farm.client.put_parallel(BUCKET, "clip", source, PutOptions::default());
+        let error = put.await.unwrap_err();
+        assert!(!error.is_outcome_unknown());
+        let cause = std::error::Error::source(&error).unwrap();
+        assert_eq!(cause.to_string(), "the file changed while it was being read");
+    }
+    farm.assert_holds("clip", OLD).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -126,9 +126,11 @@ impl Multipart {
         });
         let in_flight = PARTS_PER_CONNECTION * self.client.connections();
         let mut parts: Vec<_> = sends.buffer_unordered(in_flight).try_collect().await?;
+        parts.sort_unstable_by_key(|part| part.number);
         // This is where a file says that it has changed.
         expect_end(source.clone(), size).await?;
-        parts.sort_unstable_by_key(|part| part.number);
+        let whole = BodySum::of_parts(&parts);
+        source.clone().confirm(whole.checksum).await.map_err(Error::source_failed)?;
         Ok(parts)
     }
 

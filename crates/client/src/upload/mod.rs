@@ -381,6 +381,9 @@ impl<S: Source> Body<S> {
             }
             blocks.push(block);
         }
+        if ready == 0 {
+            self.reader.confirm(self.sums.finish()?.checksum).await?;
+        }
         Ok(blocks)
     }
 

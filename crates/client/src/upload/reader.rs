@@ -13,11 +13,12 @@ pub(super) struct Reader<S> {
     /// because no checkpoint could free it, and sources that stall would come to have all the pages.
     partial: Vec<u8>,
     has_ended: bool,
+    is_confirmed: bool,
 }
 
 impl<S: Source> Reader<S> {
     pub(super) fn new(source: S) -> Self {
-        Self { source, offset: 0, partial: Vec::new(), has_ended: false }
+        Self { source, offset: 0, partial: Vec::new(), has_ended: false, is_confirmed: false }
     }
 
     pub(super) fn size(&self) -> Option<u64> {
@@ -53,6 +54,15 @@ impl<S: Source> Reader<S> {
             }
         };
         Err(Error::new(ErrorKind::SizeMismatch, problem))
+    }
+
+    /// Has the source vouch for the whole body. Once is enough, since every attempt sends the same.
+    pub(super) async fn confirm(&mut self, checksum: u64) -> Result<()> {
+        if !self.is_confirmed {
+            self.source.confirm(checksum).await.map_err(Error::source_failed)?;
+            self.is_confirmed = true;
+        }
+        Ok(())
     }
 
     /// Where the next `ready` bytes end.

@@ -1,9 +1,11 @@
 """The blocking client."""
 
 import io
+import os
+import zlib
 from collections.abc import Iterator
 from contextlib import closing
-from typing import IO, Self, Unpack
+from typing import IO, Self, Unpack, cast
 
 from . import _core
 from ._core import (
@@ -44,13 +46,12 @@ class Client(_core.BaseClient):
     def put(
         self, bucket: str, name: str, data: Buffer | IO[bytes], **options: Unpack[WriteOptions]
     ) -> Written:
-        """Saves bytes, or all that is left in a binary file."""
+        """Saves bytes, or all that is left in a binary file. One on a disk must not change."""
         if not hasattr(data, "read"):
             call = self._pool.put((bucket, name), _core.frozen(data), Options(**options))
             return _core.written(call.wait())
         with self.writer(bucket, name, **options) as writer:
-            # Not `while piece`: a file that would block gives None, and that is not its end.
-            while (piece := data.read(PIECE_BYTES)) != b"":
+            for piece in _pieces(cast(IO[bytes], data)):
                 writer.write(piece)
             return writer.commit()
 
@@ -172,3 +173,30 @@ class Client(_core.BaseClient):
             yield from _core.entries(page)
             if not cursor:
                 return
+
+
+def _pieces(file: IO[bytes]) -> Iterator[bytes]:
+    """What is left in `file`. If its bytes are on a disk, they are read twice and must agree."""
+    stamp = _stamp(file)
+    origin, checksum = file.tell() if stamp else 0, 0
+    # Not `while piece`: a file that would block gives None, and that is not its end.
+    while (piece := file.read(PIECE_BYTES)) != b"":
+        yield piece
+        checksum = zlib.crc32(piece, checksum) if stamp else 0
+    if stamp:
+        end, again = file.tell(), 0
+        # Not through `file`, whose buffer may still hold what it has read.
+        for at in range(origin, end, PIECE_BYTES):
+            again = zlib.crc32(os.pread(file.fileno(), min(PIECE_BYTES, end - at), at), again)
+        if again != checksum or _stamp(file) != stamp:
+            raise OSError("the file changed while it was being read")
+
+
+def _stamp(file: IO[bytes]) -> tuple[int, int] | None:
+    """Its size and time, unless it is a pipe or a decoder, or is in /proc and says it is empty."""
+    raw = getattr(file, "raw", file)
+    if not isinstance(raw, io.FileIO) or not raw.seekable():
+        return None
+    file.flush()
+    found = os.fstat(raw.fileno())
+    return (found.st_size, found.st_mtime_ns) if found.st_size else None

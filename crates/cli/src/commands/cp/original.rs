@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{bail, ensure};
-use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, ObjectInfo};
+use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, FileChanged, ObjectInfo};
 use tokio::task::block_in_place;
 
 use super::local;
@@ -14,7 +14,7 @@ use crate::remote::{Location, Url};
 /// A source as it was before its copy began.
 pub(super) enum Original<'a> {
     Object { url: &'a Url, version: u64 },
-    File { path: &'a Path, stamp: Stamp, touched: (i64, i64) },
+    File { path: &'a Path, stamp: Stamp },
 }
 
 /// A file's inode, size and time of modification.
@@ -29,19 +29,16 @@ impl<'a> Original<'a> {
                 Self::Object { url, version }
             }
             Location::Local(path) if fs::metadata(path)?.is_file() => {
-                Self::File { path, stamp: Stamp::of(path)?, touched: last_touched(path)? }
+                Self::File { path, stamp: Stamp::of(path)? }
             }
             _ => bail!("only a regular file can be moved"),
         })
     }
 
     /// Makes the failure of its copy a failed condition, if the cause is that it has changed.
-    pub(super) fn explain(&self, error: anyhow::Error) -> anyhow::Error {
-        let Self::File { path, stamp, touched } = self else { return error };
-        let kind = error.downcast_ref().map(keelhaul_client::Error::kind);
-        let has_changed = Stamp::of(path).is_ok_and(|now| now != *stamp)
-            || last_touched(path).is_ok_and(|now| now != *touched);
-        if kind == Some(ErrorKind::Cancelled) && has_changed { changed().into() } else { error }
+    pub(super) fn explain(error: anyhow::Error) -> anyhow::Error {
+        let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>()?.get_ref());
+        if causes.any(|it| it.is::<FileChanged>()) { changed().into() } else { error }
     }
 
     /// Removes it, if its `copy` is of what it holds now.
@@ -52,7 +49,7 @@ impl<'a> Original<'a> {
                 let options = DeleteOptions { condition, ..DeleteOptions::default() };
                 client.delete(&url.bucket, &url.name, options).await?;
             }
-            Self::File { path, stamp, .. } => {
+            Self::File { path, stamp } => {
                 ensure!(block_in_place(|| stamp.holds(path, copy))?, changed());
                 fs::remove_file(path)?;
             }
@@ -63,11 +60,6 @@ impl<'a> Original<'a> {
 
 fn changed() -> keelhaul_model::Error {
     keelhaul_model::Error::new(ErrorKind::ConditionFailed, "it has changed")
-}
-
-/// The time of a file's last change of any kind, which nobody can set back.
-fn last_touched(path: &Path) -> io::Result<(i64, i64)> {
-    fs::metadata(path).map(|file| (file.ctime(), file.ctime_nsec()))
 }
 
 impl Stamp {

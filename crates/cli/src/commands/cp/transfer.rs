@@ -1,7 +1,7 @@
 //! Copies one file or object.
 
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
@@ -72,7 +72,7 @@ impl Copier {
             _ => bail!("one of SOURCE and DEST must be kh://BUCKET/NAME"),
         };
         let object = object.map_err(|error| match &original {
-            Some(original) => original.explain(error),
+            Some(_) => Original::explain(error),
             None => error,
         });
         let object = object.with_context(|| format!("copying {source} to {dest}"))?;
@@ -124,15 +124,15 @@ impl Copier {
     }
 
     async fn upload(&self, source: &Location, url: &Url) -> anyhow::Result<ObjectInfo> {
-        let mut file = match source.clone() {
+        let file = match source.clone() {
             Local(path) => spawn_blocking(|| File::open(path)).await??,
             _ => local::stdin()?,
         };
         let stored = self.metadata_for(source, url);
         // What is in /proc says that it is empty, and standard input may have been read from.
         let metadata = file.metadata()?;
-        let written = if metadata.is_file() && metadata.len() > 0 && file.stream_position()? == 0 {
-            let (source, options) = self.prepare(FileSource::new(file)?, stored);
+        let written = if metadata.is_file() && metadata.len() > 0 {
+            let (source, options) = self.prepare(FileSource::rest_of(file)?, stored);
             self.client.put_parallel(&url.bucket, &url.name, source, options).await
         } else {
             local::widen_pipe(&file);
@@ -195,5 +195,9 @@ impl<S: Source> Source for Metered<'_, S> {
         self.bar.inc(end.saturating_sub(self.shown.max(offset)));
         self.shown = self.shown.max(end);
         self.source.fill(offset, pages).await
+    }
+
+    async fn confirm(&mut self, checksum: u64) -> io::Result<()> {
+        self.source.confirm(checksum).await
     }
 }
