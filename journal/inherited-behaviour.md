@@ -8,7 +8,8 @@ cluster. Do so again when one of these libraries is upgraded.
 **Status:** done at `0924388`, with fsspec 2026.9.0, `object_store` 0.14.3, the CDK 0.51.0 and `s3s`
 0.14.1. The tables say what was found then, beyond the bugs that were known already. Most of it has
 been mended since, and tried again. What is still open is among [the known
-issues](../README.md#known-issues), but for `BufReader` and the CDK's `Open`, which no adapter can reach.
+issues](../README.md#known-issues). [`BufReader`](bug-object-store-buffered-reader-mixes-two-versions.md) and [the CDK's
+`Open`](bug-go-cdk-open-takes-an-error-for-an-absence.md) were reproduced later, and the second is mended.
 
 *Heeded* below stands for the rule that a condition, key, checksum or rule is honoured or refused.
 
@@ -39,7 +40,7 @@ These were read, and not run.
 | The CDK's `Upload`, `WriteAll`, `Writer.ReadFrom` | P2 | Nothing new. With `ContentMD5`, the CDK itself cancels a body that differs |
 | `Reader.Seek`, `WriteTo`, `ReadAll`, `Download` | P4 | Nothing new |
 | `Exists`, `IsAccessible`, `List`, `ListPage`, `All`, `Sub`, `PrefixedBucket` | P4.a | Nothing: errors are passed on |
-| `Open`, of `io/fs` | P4.a | It drops the error of its `Exists`, so if the list that follows succeeds, an object is said not to exist. No driver can prevent that |
+| `Open`, of `io/fs` | P4.a | It drops the error of its `Exists`, so if the list that follows succeeds, an object is said not to exist |
 
 ## Writes to the S3 front
 

@@ -25,6 +25,8 @@ import (
 	"maps"
 	"math"
 	"net/url"
+	"runtime"
+	"strings"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/driver"
@@ -108,6 +110,9 @@ func (b *bucket) ListPaged(ctx context.Context, opts *driver.ListOptions) (*driv
 		options.Cursor = page.Next
 		page, err = b.client.ListPage(ctx, b.name, options)
 	}
+	if err == nil && len(page.Entries) == 0 && len(opts.PageToken) == 0 && opts.Prefix != "" && isForOpen() {
+		err = b.expectAbsent(ctx, strings.TrimSuffix(opts.Prefix, "/"))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +123,32 @@ func (b *bucket) ListPaged(ctx context.Context, opts *driver.ListOptions) (*driv
 		})
 	}
 	return result, nil
+}
+
+// isForOpen reports whether the caller serves the CDK's Open, of io/fs. That drops the error of its
+// look for an object, and then takes an empty list of the folder of that name for an absence. Only
+// the stack tells its list from any other.
+func isForOpen() bool {
+	var callers [16]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
+	for {
+		frame, more := frames.Next()
+		if isOpen := strings.HasSuffix(frame.Function, "gocloud.dev/blob.(*Bucket).Open"); isOpen || !more {
+			return isOpen
+		}
+	}
+}
+
+// expectAbsent fails unless the cluster says that there is no such object.
+func (b *bucket) expectAbsent(ctx context.Context, key string) error {
+	_, err := b.client.Stat(ctx, b.name, key, nil)
+	if errors.Is(err, keelhaul.ErrNotFound) {
+		return nil
+	}
+	if err == nil {
+		return fmt.Errorf("%w: %s is an object, but the first look for it did not show that", keelhaul.ErrUnavailable, key)
+	}
+	return err
 }
 
 func (b *bucket) NewRangeReader(ctx context.Context, key string, offset, length int64, opts *driver.ReaderOptions) (driver.Reader, error) {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"net/http"
 	"strings"
 	"testing"
@@ -86,6 +87,30 @@ func TestP2cAnUploadWhoseSourceFailsKeepsTheOldObject(t *testing.T) {
 	}
 	if found, err := b.ReadAll(t.Context(), "a"); string(found) != "old" {
 		t.Errorf("the object holds %q: %v", found, err)
+	}
+}
+
+func TestP4aOpenDoesNotTakeAnErrorForAnAbsence(t *testing.T) {
+	h := newHarness(t)
+	b := OpenBucket(h.client, h.bucket)
+	if err := b.WriteAll(t.Context(), "a", []byte("here"), nil); err != nil {
+		t.Fatal(err)
+	}
+	// Only the first request runs out of time.
+	next, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	b.SetIOFSCallback(func() (context.Context, *blob.ReaderOptions) {
+		defer func() { next = t.Context() }()
+		return next, nil
+	})
+	if _, err := b.Open("a"); err == nil || errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("an object that exists: %v", err)
+	}
+	if _, err := b.Open("missing"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("one that does not: %v", err)
+	}
+	if _, err := b.List(&blob.ListOptions{Prefix: "a/", Delimiter: "/"}).Next(t.Context()); err != io.EOF {
+		t.Errorf("a plain list under its name: %v", err)
 	}
 }
 

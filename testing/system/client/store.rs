@@ -9,8 +9,10 @@ use keelhaul_client::{Attempt, Observer};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::random_bytes;
+use object_store::buffered::BufReader;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, integration};
+use tokio::io::AsyncReadExt;
 
 /// Every function of the suite, with every option on. Each gets a bucket of its own.
 #[tokio::test(flavor = "multi_thread")]
@@ -104,6 +106,29 @@ async fn p4_e_all_the_ranges_of_one_call_are_of_one_version() {
     let ranges: Vec<_> = (0..12).map(|n| n << 21..(n << 21) + 1).collect();
     let pieces = store.get_ranges(&Path::from("table"), &ranges).await.unwrap();
     assert_eq!(pieces.concat(), [1; 12]);
+}
+
+/// It asks for each buffer just as an unrelated `get_range` would, which must be given the newest
+/// version (P4). So no store can pass both halves of this.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a known issue: testing/known-bugs runs it, and expects it to fail"]
+async fn p4_e_a_buffered_reader_gives_one_version() {
+    let (farm, path) = (Farm::single().await, Path::from("table"));
+    let store = Arc::new(Store::new(farm.client.clone(), BUCKET));
+    let mut found = Vec::new();
+    for is_one_reader in [false, true] {
+        farm.put("table", &"oo".into()).await;
+        let meta = store.head(&path).await.unwrap();
+        let mut reader = BufReader::with_capacity(store.clone(), &meta, 1);
+        assert_eq!(reader.read_u8().await.unwrap(), b'o');
+        farm.put("table", &"nn".into()).await;
+        found.push(match is_one_reader {
+            true => reader.read_u8().await.ok(),
+            false => Some(store.get_range(&path, 1..2).await.unwrap()[0]),
+        });
+    }
+    assert_eq!(found[0], Some(b'n'));
+    assert_ne!(found[1], Some(b'n'), "one reader gave bytes of two versions");
 }
 
 /// `WriteMultipart` aborts after a completion that has failed, and reports the abort's error.

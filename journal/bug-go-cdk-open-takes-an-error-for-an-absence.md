@@ -1,0 +1,17 @@
+# The Go CDK's `Open` took an error for an absence
+
+**How it showed.** The first request of `Bucket.Open`, of `io/fs`, ran out of time. An object that existed
+was reported as `fs.ErrNotExist`.
+
+**Cause.** `Open` drops the error of its `Exists`, lists the folder of that name, and takes an empty list for
+an absence.
+
+**Fix.** When a list is empty and `Open` is among its callers, the driver looks for the object itself. Unless
+the cluster says that there is none, the list fails.
+
+**Test.** `TestP4aOpenDoesNotTakeAnErrorForAnAbsence` printed `an object that exists: open a: file does not exist`.
+
+**Attempt to break it.** None yet.
+
+**Cost.** `Open` of a missing name takes one more request. The driver knows that function by name. If a name is both an
+object and a folder, which `io/fs` cannot express, a failed look still opens the folder.
