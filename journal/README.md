@@ -379,6 +379,9 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Python's `get_file` kept the setuid bit of the file that it replaced](bug-python-get-file-keeps-the-setuid-bit.md)
 - [fsspec ignored conditions, keys, versions and modes](bug-fsspec-ignores-keywords.md)
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bug-fsspec-leaves-files-out.md)
+- [A mapping from `fsspec.get_mapper` took an outage for an absence](bug-fsspec-mapping-takes-an-outage-for-an-absence.md)
+- [A Python writer that another thread closed saved half a job](bug-python-close-from-another-job.md)
+- [A file behind one of fsspec's caches was saved after an exception](bug-fsspec-cache-saves-after-an-exception.md)
 - [The Go CDK's `Open` took an error for an absence](bug-go-cdk-open-takes-an-error-for-an-absence.md)
 - [One call of fsspec's `cat_ranges` gave bytes of two versions](bug-fsspec-cat-ranges-mixes-two-versions.md)
 - [`object_store` reported two writes that had taken effect as definite failures](bug-object-store-denies-a-write.md)
@@ -397,7 +400,6 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [No client left a gateway that was already slow when it was dialled](bug-clients-stay-on-a-gateway-that-was-slow-when-dialled.md)
 - [An earlier call's attempt can commit after its resend has failed for certain](bug-late-attempt-commits-after-a-definite-resend.md) (open)
 - [A Python writer saves after an exception that it cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) (open)
-- [A mapping from `fsspec.get_mapper` takes an outage for an absence](bug-fsspec-mapping-takes-an-outage-for-an-absence.md) (open)
 - [`object_store`'s `BufReader` mixes two versions](bug-object-store-buffered-reader-mixes-two-versions.md) (open)
 
 ### In the tests

@@ -1,14 +1,18 @@
-# A mapping from `fsspec.get_mapper` takes an outage for an absence
+# A mapping from `fsspec.get_mapper` took an outage for an absence
 
-**Status:** open.
+**How it showed.** With no gateway in reach, `clear()` raised nothing, and `del` raised `KeyError`. So did
+a mapping from `fs.get_mapper`, once it had been pickled.
 
-**How it showed.** With no gateway in reach, `clear()` raised nothing, and `del` raised `KeyError`.
+**Cause.** fsspec's `FSMap` catches every exception of those two, up to 2026.9.0, the newest version.
+`fsspec.get_mapper` and `pickle` make that class without asking the file system.
 
-**Cause.** fsspec's `FSMap` catches every exception of those two, and `fsspec.get_mapper` makes that
-class whatever the file system is.
+**Fix.** Our module gives `FSMap` a `__new__`, which chooses [our class](bug-fsspec-leaves-files-out.md) if
+the file system is ours, or is a cache or a `DirFileSystem` on top of ours. Any other gets a plain `FSMap`,
+none of whose methods is changed. Our own `get_mapper` is gone.
 
-**Fix.** `fs.get_mapper` gives [a class that passes errors on](bug-fsspec-leaves-files-out.md). `clear`
-has a bare `except`, which no error of ours can pass, so the rest needs a change in fsspec.
+**Test.** `test_nor_does_a_mapping_that_fsspec_makes_itself` failed for all three kinds of URL. The script
+exits with 0.
 
-**Test.** `testing/known-bugs/clients/fsspec-mapping-takes-an-outage-for-an-absence.py`, which is
-expected to fail.
+**Attempt to break it.** None yet.
+
+**Cost.** We set one attribute on a class of fsspec's. An application's own subclass of `FSMap` is left as it is.

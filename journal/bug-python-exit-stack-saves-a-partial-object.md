@@ -28,6 +28,5 @@ replaced.
 At first that also aborted a writer which the thread itself had opened, so now only the task that opened
 a writer counts. `test_a_tasks_exception_does_not_abort_a_writer_that_its_thread_has_opened` printed `KeyError`.
 
-**Cost.** Opening and closing a writer each walk the call stack. A `close()` that the application hands
-to a thread in any other way commits: nothing ties it to the job, and any thread's exception would abort
-uploads that are whole.
+**Cost.** Opening and closing a writer each walk the call stack. The search of a waiting task has since given way to
+[refusing a `close()` from any other job](bug-python-close-from-another-job.md).

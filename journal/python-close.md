@@ -5,7 +5,8 @@ opened and is still being handled. Then it aborts the upload, and raises that sa
 code that fails half-way does not save half an object, even through a wrapper that knows nothing of
 aborting.
 
-**Status:** decided in the first version, and still in force.
+**Status:** decided in the first version, and still in force. Since then, a `close()` [from another thread or
+task](bug-python-close-from-another-job.md) is refused.
 
 ## The problem
 

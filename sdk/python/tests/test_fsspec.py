@@ -5,6 +5,8 @@ import os
 import pickle
 import posixpath
 import re
+from functools import partial
+from operator import contains
 
 import fsspec
 import keelhaul
@@ -316,3 +318,54 @@ def test_a_compressed_file_from_an_open_file_is_saved_when_it_is_closed(fs, buck
     with fsspec.open(f"kh://{bucket}/a", "wb", compression="gzip").open() as file:
         file.write(b"new")
     assert gzip.decompress(fs.cat(f"{bucket}/a")) == b"new"
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache::", "dir::"])
+def test_nor_does_a_mapping_that_fsspec_makes_itself(unreachable, bucket, layer):
+    url = f"{layer}kh://{bucket}/m"
+    made = fsspec.get_mapper(url, kh={"config": unreachable, "timeout": 0.1})
+    for mapping in [made, pickle.loads(pickle.dumps(made))]:
+        for call in [
+            mapping.clear,
+            partial(mapping.__delitem__, "a"),
+            partial(contains, mapping, "a"),
+        ]:
+            with pytest.raises(keelhaul.Unavailable):
+                call()
+    mapping = fsspec.get_mapper(url)
+    mapping.update(a=b"1", b=b"2")
+    del mapping["a"]
+    assert "b" in mapping and "a" not in mapping
+    mapping.clear()
+    assert not list(mapping)
+    assert type(fsspec.get_mapper("memory://m")) is fsspec.FSMap
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"new"), ("w", "new")])
+def test_p2_c_a_cached_file_is_saved_only_by_a_block_that_ends_well(fs, bucket, cache, mode, data):
+    url = f"{cache}::kh://{bucket}/a"
+    cached, path = fsspec.url_to_fs(url)
+    with pytest.raises(ZeroDivisionError), fsspec.open(url, mode) as file:
+        file.write(data)
+        raise ZeroDivisionError
+    with pytest.raises((ZeroDivisionError, RuntimeError)), cached.open(path, mode) as file:
+        file.write(data)
+        raise ZeroDivisionError
+    with pytest.raises(RuntimeError, match="cached"):
+        cached.open(path, mode).close()
+    # This one would put its files before it has flushed them.
+    with pytest.raises(RuntimeError, match="cached"), fsspec.open_files([url], "wb") as files:
+        files[0].write(b"new")
+    with pytest.raises(RuntimeError, match="cached"):
+        cached.open(path, mode, compression="gzip")
+    assert fs.ls(bucket) == []
+    with pytest.raises(FileNotFoundError):
+        cached.open(path)
+    with fsspec.open(url, mode, compression="gzip") as file:
+        file.write(data)
+    assert gzip.decompress(fs.cat(path)) == b"new"
+    with fsspec.open(url, mode) as file:
+        file.write(data)
+    cached.pipe_file(f"{bucket}/b", b"new")
+    assert fs.cat(f"{bucket}/*") == {f"{bucket}/a": b"new", f"{bucket}/b": b"new"}

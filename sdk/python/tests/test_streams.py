@@ -1,14 +1,19 @@
 """Bodies as files, and every way in which an upload can be cut short."""
 
+import _thread
 import asyncio
 import contextlib
+import contextvars
 import gzip
 import io
 import itertools
+import queue
 import signal
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import fsspec
 import keelhaul
@@ -105,18 +110,67 @@ def test_p2_c_a_close_that_a_failing_task_sends_to_a_thread_aborts(client, old):
             stack.push_async_callback(asyncio.to_thread, client.writer(*old).close)
             stack.enter_context(encoder())
 
-    async def plain(name, divisor):
+    async def plain(name, divisor, end):
         writer = client.writer(old[0], name)
         try:
             writer.write(bytes(1 // divisor))
         finally:
-            await asyncio.to_thread(writer.close)
+            await asyncio.to_thread(end, writer)
 
-    for job in [stacked(), plain(old[1], 0)]:
-        with pytest.raises(ZeroDivisionError):
+    for job in [stacked(), plain(old[1], 0, keelhaul.Writer.close)]:
+        with pytest.raises((RuntimeError, ZeroDivisionError)):
             asyncio.run(job)
-    asyncio.run(plain("whole", 1))
+    asyncio.run(plain("whole", 1, keelhaul.Writer.commit))
     assert client.head(old[0], "whole").size == 1
+
+
+@pytest.mark.parametrize("wrap", [lambda it: it, io.TextIOWrapper])
+def test_p2_c_a_close_from_another_job_is_refused(client, old, wrap):
+    def opened():
+        return wrap(client.writer(*old))
+
+    async def close(file):
+        file.close()
+
+    async def by_another_task():
+        await asyncio.create_task(close(opened()))
+
+    with ThreadPoolExecutor(1) as pool, ThreadPool(1) as older_pool:
+        with pytest.raises(ZeroDivisionError):
+            file = opened()
+            try:
+                raise ZeroDivisionError
+            finally:
+                pool.submit(file.close).result()
+        for job in [
+            lambda: pool.submit(opened().close).result(),
+            lambda: pool.submit(pool.submit(opened).result().close).result(),
+            lambda: older_pool.apply(older_pool.apply(opened).close),
+            lambda: contextvars.copy_context().run(opened().close),
+            lambda: asyncio.run(by_another_task()),
+        ]:
+            with pytest.raises(RuntimeError, match="another thread"):
+                job()
+
+
+def test_another_thread_can_still_save(client, bucket):
+    def block(writer):
+        with writer:
+            pass
+
+    def natively(call):
+        done = queue.Queue()
+        _thread.start_new_thread(lambda: done.put(call()), ())
+        return done.get(timeout=TIMEOUT_S)
+
+    compressed = fsspec.filesystem("kh").open(f"{bucket}/codec", "wb", compression="gzip")
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(block, client.writer(bucket, "block")).result()
+        pool.submit(block, compressed).result()
+        pool.submit(client.writer(bucket, "commit").commit).result()
+        pool.submit(lambda: client.writer(bucket, "own").close()).result()
+    natively(natively(lambda: client.writer(bucket, "native")).close)
+    assert [it.name for it in client.list(bucket)] == ["block", "codec", "commit", "native", "own"]
 
 
 def test_a_tasks_exception_does_not_abort_a_writer_that_its_thread_has_opened(client, bucket):

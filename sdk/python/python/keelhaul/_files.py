@@ -134,6 +134,8 @@ class Writer(io.BufferedIOBase):
         """Commits; but while an exception is on its way out, aborts and raises that again.
 
         `TextIOWrapper`, `GzipFile` and `finally` close a file whether or not all was written.
+        It also aborts and raises outside the thread or task that opened it, where no exception of
+        that one could be seen.
         """
         failure, self._failure = self._failure, None
         if failure is not None and self.written is None:
@@ -155,6 +157,7 @@ class Writer(io.BufferedIOBase):
         traceback: TracebackType | None,
     ) -> None:
         if error is None:
+            self._lookout.is_vouched_for = True
             self.close()
         else:
             self.abort()

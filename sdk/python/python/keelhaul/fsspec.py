@@ -11,10 +11,14 @@ from collections import Counter
 from contextlib import aclosing, suppress
 from functools import partial
 from glob import has_magic
+from itertools import islice, takewhile
+from pathlib import Path
 
 from fsspec import asyn
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.mapping import FSMap
 from fsspec.spec import AbstractBufferedFile
@@ -22,8 +26,12 @@ from fsspec.spec import AbstractBufferedFile
 from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound, Writer
 from ._core import Options, create_folder
 from ._native import AbortsOnError
+from ._unwinding import callers, given_to_exit
 
 _WRITING = frozenset(Options.__slots__)
+_UNVOUCHED = (
+    "a cached file is saved only by `with fsspec.open(...)`: use that, or write with no cache"
+)
 
 
 class KeelhaulFileSystem(asyn.AsyncFileSystem):
@@ -45,6 +53,7 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         super().__init__(**options)
         tuning = {"label": label, "connections": connections, "memory": memory, "timeout": timeout}
         self.client = AsyncClient(config, profile=profile, **tuning)
+        _Codec.register()
 
     @property
     def loop(self):
@@ -158,6 +167,20 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
 
     async def _pipe_file(self, path, value, mode="overwrite", **options):
         await self.client.put(*self._split(path), value, **_writing(options, mode))
+
+    def put(self, lpath, *arguments, **options):
+        """fsspec's caches write to a local file, and `put` it however its job has ended."""
+        frames = list(takewhile(_is_of_fsspec, islice(callers(), 1, None)))
+        is_cached = any(it.f_globals["__name__"] == CachingFileSystem.__module__ for it in frames)
+        try:
+            if is_cached:
+                _expect_block_ended_well(frames)
+            return asyn.sync(self.loop, self._put, lpath, *arguments, **options)
+        except BaseException:
+            # Or else the cache would give it to readers, as if it had been saved.
+            for path in lpath if is_cached else []:
+                Path(path).unlink(missing_ok=True)
+            raise
 
     async def _put(
         self,
@@ -347,9 +370,6 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
                 raise
             raise NotImplementedError("an object's time cannot be changed") from error
 
-    def get_mapper(self, root="", check=False, create=False, missing_exceptions=None):
-        return _Mapping(root, self, check, create, missing_exceptions)
-
     def modified(self, path):
         return self.info(path)["mtime"]
 
@@ -396,6 +416,25 @@ class _Mapping(FSMap):
         except FileNotFoundError as error:
             raise KeyError(key) from error
 
+    def __contains__(self, key):
+        # A cache's own `isfile` would hide the error.
+        try:
+            return self.fs.info(self._key_to_str(key))["type"] == "file"
+        except FileNotFoundError:
+            return False
+
+
+def _new_mapping(cls, root=None, fs=None, *_, **__):
+    """Chooses our class for a mapping of our file system.
+
+    `fsspec.get_mapper` and `pickle` make an `FSMap` without asking the file system. A mapping of
+    any other file system is made just as it would be without this.
+    """
+    return object.__new__(_Mapping if cls is FSMap and _is_ours(fs) else cls)
+
+
+FSMap.__new__ = staticmethod(_new_mapping)
+
 
 class _DeferredWriter(Writer):
     """In a transaction, which commits or discards it later."""
@@ -427,6 +466,12 @@ class _Codec:
         def wrap(file):
             return self._codec(file, *arguments, **options)
 
+        if isinstance(file, LocalTempFile) and _is_ours(file.fs):
+            # These return only the codec, whose `close` would leave the cached file open and unsaved.
+            names = {it.f_code.co_qualname for it in islice(callers(), 3)}
+            if names & {"AbstractFileSystem.open", "OpenFile.open"}:
+                file.discard()
+                raise RuntimeError(_UNVOUCHED)
         return _CompressingWriter(file, wrap) if isinstance(file, Writer) else wrap(file)
 
     @classmethod
@@ -441,7 +486,7 @@ class _CompressingWriter(Writer):
 
     def __init__(self, file, codec):
         super().__init__(file._upload)
-        self._file, self._codec = file, None
+        self._file, self._codec, self._lookout = file, None, file._lookout
         self._codec = codec(file)
 
     def abort(self):
@@ -488,6 +533,28 @@ async def _expect_own_places(sources, dest, expand, is_file):
         pairs = [(it, it.rstrip("/").rpartition("/")[2]) for it in await expand()]
     counts = Counter(place for _, place in pairs)
     _expect_apart([it for it in pairs if counts[it[1]] > 1 and await is_file(it[0])])
+
+
+def _is_of_fsspec(frame):
+    return frame.f_globals.get("__name__", "").startswith("fsspec.")
+
+
+def _expect_block_ended_well(frames):
+    """The one sign that a cached file is whole is that its `with` block is ending cleanly."""
+    exits = ("LocalTempFile.__exit__", "OpenFile.__exit__")
+    ending = next((it for it in frames if it.f_code.co_qualname in exits), None)
+    if ending is None:
+        raise RuntimeError(_UNVOUCHED)
+    for error, _ in given_to_exit(ending):
+        error.add_note("A cached file was closed meanwhile, and is not saved.")
+        raise error
+
+
+def _is_ours(fs):
+    """Whether it is our file system, or a cache or a folder on top of that."""
+    while isinstance(fs, CachingFileSystem | DirFileSystem):
+        fs = fs.fs
+    return isinstance(fs, KeelhaulFileSystem)
 
 
 def _expect_all_listed(paths):

@@ -1,0 +1,21 @@
+# A Python writer that another thread closed saved half a job
+
+**How it showed.** A job raised, and its `finally` sent `writer.close` to a thread pool. The half that had
+been written was saved. It was one case of [a wider bug](bug-python-saves-after-an-exception-it-cannot-see.md).
+
+**Cause.** `close()` saved unless it saw an exception, even where it could not have seen one.
+
+**Fix.** A bare `close()` saves only in the job that opened the writer: the same thread, task, or call in
+a pool. Elsewhere it aborts and raises. `commit()`, and the end of the writer's own `with` block, save from
+anywhere. This replaces the search of a waiting task's frames, which served only `asyncio.to_thread`.
+Threads that Python did not start count as one job, since they run none of Python's: `pyarrow.dataset`
+opens and closes its files on such threads.
+
+**Test.** `test_p2_c_a_close_from_another_job_is_refused` printed `DID NOT RAISE RuntimeError`, and found the
+old object replaced. `test_another_thread_can_still_save` is its control. The script, unchanged, no longer
+lists `thread`. pandas wrote CSV and Parquet files, and `pyarrow.dataset` wrote 20 partitions.
+
+**Attempt to break it.** None yet.
+
+**Cost.** A sound job that hands `close` to another thread or task, as with `asyncio.to_thread(writer.close)`,
+now gets a `RuntimeError`, and must call `commit()`.
