@@ -444,6 +444,9 @@ class Command:
         options += [f"--size={write.size + 1}"] * (write.how == "too-short")
         return self.info(await self.run(call, "cp", "-", url, "--json", *options, data=data))
 
+    async def put_file(self, bucket, name, path):
+        await self.run({}, "cp", path, f"kh://{bucket}/{name}")
+
     @contextlib.contextmanager
     def file(self):
         path = self.scene["scratch"] / os.urandom(8).hex()

@@ -10,6 +10,7 @@ import functools
 import hashlib
 import json
 import random
+import urllib.parse
 
 from wire import Error, decode, info, new_key
 
@@ -79,13 +80,17 @@ class Site:
         self.load, self.bucket = load, f"site-{load.scene['bucket']}-{next(load.ids)}"
 
     def send(self, method, target="", data=b"", headers=None, is_signed=True):
+        answer = self.exchange(method, target, data, headers, is_signed)
+        return answer.status, answer.data if method == "GET" and answer.status == 200 else None
+
+    def exchange(self, method, target, data=b"", headers=None, is_signed=True):
         name, _, query = target.partition("?")
         try:
             answer = self.load.client.exchange(
                 {"limit": 45, "bucket": self.bucket, "is_signed": is_signed},
                 method,
                 name,
-                {query: ""} if query else None,
+                dict(urllib.parse.parse_qsl(query, keep_blank_values=True)),
                 data,
                 headers,
             )
@@ -95,7 +100,7 @@ class Site:
             raise Dropped
         if answer.status == 200 and b"<Error>" in answer.data:
             raise Dropped
-        return answer.status, answer.data if method == "GET" and answer.status == 200 else None
+        return answer
 
     def must(self, *request):
         if self.send(*request)[0] >= 300:
@@ -177,10 +182,59 @@ class Site:
         self.load.claim([67, 113], is_meant if status == 200 else not stored, what)
         self.must("DELETE", "?lifecycle")
 
+    def repeat_a_part(self):
+        """Its answer must stay the same, whatever has become of the part or of its upload."""
+        algorithm = random.choice([None, "CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"])
+        headers = {"x-amz-checksum-algorithm": algorithm} if algorithm else {}
+        begun = self.exchange("POST", "film?uploads", b"", headers)
+        upload = f"film?uploadId={self.load.client.field(begun, 'UploadId')}"
+
+        def send():
+            answer = self.exchange("PUT", f"{upload}&partNumber=1", b"A", {"idempotency-key": "a"})
+            names = [
+                it for it in answer.headers if "checksum" in it.lower() or it.lower() == "etag"
+            ]
+            return answer.status, {it.lower(): answer.headers[it] for it in names}
+
+        if (first := send())[0] != 200:
+            raise Dropped
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{first[1]['etag']}</ETag></Part>"
+        completion = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+        changes = {
+            "another part": ("PUT", f"{upload}&partNumber=1", b"B"),
+            "an abort": ("DELETE", upload),
+            "a completion": ("POST", upload, completion),
+        }
+        self.must(*changes[change := random.choice(list(changes))])
+        second = send()
+        what = f"after {change}, the repeat of a part got another answer: {first} and {second}"
+        self.load.claim([4, 106], first == second, what)
+
+    def be_refused(self):
+        self.must("PUT", "a", b"old", {"x-amz-tagging": "state=old"})
+        copy = {"x-amz-copy-source": f"{self.bucket}/a", "x-amz-metadata-directive": "REPLACE"}
+        requests = {
+            "a bad checksum": ("PUT", "a", b"new", {"x-amz-checksum-crc32": "AAAAAA=="}),
+            "a bad tag": ("PUT", "a", b"new", {"x-amz-tagging": "a=1&a=2"}),
+            "a put of a range": ("PUT", "a", b"new", {"content-range": "bytes 0-2/9"}),
+            "a part of nothing": ("PUT", "a?partNumber=1&uploadId=none", b"new"),
+            "an unsigned put": ("PUT", "a", b"new", None, False),
+            "a copy that is late": ("PUT", "a", b"", copy | {"x-amz-copy-source-if-match": '"0"'}),
+            "a delete that is late": ("DELETE", "a", b"", {"if-match": '"0"'}),
+            "half a delete": ("POST", "?delete", b"<Delete><Object><Key>a</Key></Object><Obj"),
+            "half a tagging": ("PUT", "a?tagging", b"<Tagging><TagSet></TagSet>"),
+        }
+        before = self.send("GET", "a"), self.send("GET", "a?tagging")
+        for name, request in random.sample(list(requests.items()), 4):
+            status, _ = self.send(*request)
+            is_kept = (self.send("GET", "a"), self.send("GET", "a?tagging")) == before
+            self.load.claim([110], status >= 400 and is_kept, f"{name} got {status}, and acted")
+
     def use(self):
         with contextlib.suppress(Dropped):
             self.must("PUT")
-            random.choice([self.repeat_writes, self.publish, self.set_a_rule])()
+            stories = [self.repeat_writes, self.publish, self.set_a_rule]
+            random.choice([*stories, self.repeat_a_part, self.be_refused])()
 
 
 async def use_a_site(load):

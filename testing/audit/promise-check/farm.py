@@ -138,6 +138,10 @@ class Node:
     def __repr__(self):
         return self.name
 
+    @property
+    def address(self):
+        return f"{self.ip}:{PORTS[self.role]}"
+
     def entry(self):
         entry = {
             "name": self.name,
@@ -313,6 +317,15 @@ class Farm:
 
     def command(self, *arguments):
         return [self.program, *map(str, arguments), "--config", str(self.dir / "client.toml")]
+
+    def config_for(self, address):
+        """The config of a client that knows of only one gateway."""
+        config = tomllib.loads((self.dir / "client.toml").read_text())
+        config |= {"gateways": [address], "discover": False}
+        (path := self.dir / f"only-{address}.toml").write_text(
+            "".join(f"{key} = {inline(it)}\n" for key, it in config.items())
+        )
+        return path
 
     def run(self, *arguments, within=120):
         """A command that may fail."""

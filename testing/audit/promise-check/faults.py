@@ -1,5 +1,6 @@
 """The faults. Each is a method that strikes, holds, and mends. One bad disk or machine at a time, as the documents ask."""
 
+import asyncio
 import contextlib
 import errno
 import math
@@ -9,8 +10,10 @@ import shutil
 import signal
 import subprocess
 import time
+import traceback
 
 from farm import CLIENTS, DEAD_AFTER_S, SETTINGS, shell, until
+from wire import Error
 
 HEALTHY_WITHIN_S, REPAIRED_WITHIN_S, APPLIED_WITHIN_S = 120, DEAD_AFTER_S + 40, 150
 FAULTS = {}
@@ -32,6 +35,17 @@ def fault(*promises, mild=True, times=1):
         return method
 
     return register
+
+
+def flip_bits_in(paths, chance):
+    for path in paths:
+        if path.name != "superblock" and path.suffix != ".label":
+            with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
+                for _ in range(20 if (size := os.fstat(file.fileno()).st_size) else 0):
+                    at = file.seek(chance.randrange(size), os.SEEK_DATA) + chance.randrange(4096)
+                    at = min(size - 1, at)
+                    if (byte := os.pread(file.fileno(), 1, at)).strip(b"\0"):
+                        os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << chance.randrange(8)]), at)
 
 
 class Nemesis:
@@ -66,7 +80,15 @@ class Nemesis:
 
     def strike(self, kind):
         start, self.struck, self.kind = time.monotonic(), [], kind
-        FAULTS[kind]["method"](self)
+        try:
+            if asyncio.iscoroutine(story := FAULTS[kind]["method"](self)):
+                asyncio.run(story)
+        except (Error, RuntimeError, OSError, subprocess.SubprocessError):
+            # The run can then no longer pass, but the rest of its record is still worth judging.
+            self.record(t="rig-error", what=traceback.format_exc(), end=time.monotonic())
+            self.farm.mend()
+            for node in self.struck:
+                node.signal(signal.SIGCONT)
         mended, is_healthy = time.monotonic(), self.heal()
         self.record(
             t="fault",
@@ -415,30 +437,47 @@ class Nemesis:
         for node in self.struck:
             node.wipe()
 
-    @fault(100, mild=False, times=0)
-    def old_shard(self):
+    @contextlib.contextmanager
+    def shard_gone_back(self, asleep=()):
         """Only at rest, since the writes that an old shard takes are lost."""
         self.struck += (members := self.farm.shard(1))
+        for node in asleep:
+            node.kill()
         for node in members:
             node.snapshot()
         for number in range(20):
-            self.farm.run("cp", __file__, f"kh://settings/lately/{number}")
+            self.farm.run("cp", __file__, f"kh://settings/lately/{self.kind}/{number}")
         self.hold(4)
         for node in members:
             node.kill()
         for node in members:
             node.data.rename(node.disk / "latest")
             node.put_snapshot_back()
+        for node in [*members, *asleep]:
             node.start()
-        self.claim(
-            [100],
-            until(lambda: self.farm.report().get("collection_held"), 30),
-            "collection is not held",
-        )
+        yield
         for node in members:
             node.kill()
             node.wipe()
             (node.disk / "latest").rename(node.data)
+
+    def claim_that_collection_is_held(self):
+        is_held = until(lambda: self.farm.report().get("collection_held"), 30)
+        self.claim([100], is_held, "collection is not held")
+
+    @fault(100, mild=False, times=0)
+    def old_shard(self):
+        with self.shard_gone_back():
+            self.claim_that_collection_is_held()
+
+    @fault(94, 100, mild=False, times=0)
+    def old_shard_that_no_keeper_saw(self):
+        self.farm.run("admin", "resume-collection")
+        if self.farm.report().get("collection_held"):
+            raise RuntimeError("collection is held already")
+        with self.shard_gone_back(asleep=self.farm.all("keeper")):
+            self.claim([94, 100], not until(lambda: self.farm.report()["healthy"], 10), "healthy")
+            self.claim_that_collection_is_held()
 
     def restart_with_an_earlier_life(self, node):
         members = self.farm.shard(node.shard)
@@ -464,22 +503,8 @@ class Nemesis:
     @fault(6, 18, times=2)
     def flip_bits(self):
         self.may_stop.add(node := self.pick("storage", "storage", "catalog"))
-        chance = random.Random(
-            self.random.random()
-        )  # What the files hold must not change the faults that follow.
-        for path in sorted(node.data.rglob("*")):
-            if path.name != "superblock" and path.suffix != ".label":
-                with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
-                    for _ in range(20 if (size := os.fstat(file.fileno()).st_size) else 0):
-                        at = min(
-                            size - 1,
-                            file.seek(chance.randrange(size), os.SEEK_DATA)
-                            + chance.randrange(4096),
-                        )
-                        if (byte := os.pread(file.fileno(), 1, at)).strip(b"\0"):
-                            os.pwrite(
-                                file.fileno(), bytes([byte[0] ^ 1 << chance.randrange(8)]), at
-                            )
+        # What the files hold must not change the faults that follow.
+        flip_bits_in(sorted(node.data.rglob("*")), random.Random(self.random.random()))
         if self.random.random() < 0.5:
             node.kill()
             node.start()
@@ -574,21 +599,24 @@ class Nemesis:
         self.struck += self.random.sample(self.farm.all("storage"), 3)
         self.may_stop.update(self.struck)
         for number in numbers:
-            for node in self.struck:
-                node.kill()
-            for node in self.struck:
-                usual = node.environment
-                node.environment = usual | {"LD_PRELOAD": str(self.farm.root / "shim.so")}
-                node.environment |= {
-                    "FAIL_CALL": call,
-                    "FAIL_NUMBER": str(number),
-                    "FAIL_UNDER": str(node.data),
-                }
-                node.start()
-                node.environment = usual
-            time.sleep(0.7)
+            self.start_with_a_failure(self.struck, call, number)
         for node in self.struck:
             node.kill()
+
+    def start_with_a_failure(self, nodes, call, number):
+        for node in nodes:
+            node.kill()
+        for node in nodes:
+            usual = node.environment
+            node.environment = usual | {
+                "LD_PRELOAD": str(self.farm.root / "shim.so"),
+                "FAIL_CALL": call,
+                "FAIL_NUMBER": str(number),
+                "FAIL_UNDER": str(node.data),
+            }
+            node.start()
+            node.environment = usual
+        time.sleep(0.7)
 
     @fault(30, mild=False)
     def one_failed_read_at_each_start(self):

@@ -131,6 +131,7 @@ class Judge:
         self.judge_feeds()
         for name in sorted({*self.writes, *self.looks, *self.feeds}):
             self.judge_name(name)
+        self.judge_hung_disks()
         self.judge_the_rest()
 
     def check(self, promises, is_kept, what, line=None):
@@ -403,7 +404,7 @@ class Judge:
                         )
                     elif write.is_dead or write.doomed or write.code == "ConditionFailed":
                         self.check(
-                            [2, 32, write.doomed or 33],
+                            [2, 32, write.doomed or 33] + [110] * (write.by == "s3"),
                             False,
                             f"a {what} failed, and took effect",
                             write.first,
@@ -640,6 +641,21 @@ class Judge:
                         lambda at, i=i: at >= 2 * i + 2,
                         start=-math.inf,
                     )
+
+    def judge_hung_disks(self):
+        """No small call needs any one storage disk. A put may wait half a second for it."""
+        for fault in self.faults:
+            if fault["kind"] == "hung-disk" and fault["nodes"][0].startswith("storage"):
+                times = [
+                    it["end"] - it["start"]
+                    for it in self.lines["write"] + self.lines["read"]
+                    if it["by"] == "python"
+                    and it.get("size", 0) < 100_000
+                    and fault["start"] < it["start"] < fault["mended"]
+                ]
+                slow = sum(it > 3 for it in times)
+                what = f"calls waited for a hung disk: {slow} of {len(times)} took over 3 s"
+                self.check([76], slow <= len(times) / 100, what, fault)
 
     def judge_the_rest(self):
         for line in self.lines["claim"]:

@@ -82,6 +82,10 @@ class Python:
         finally:
             path.unlink()
 
+    async def put_file(self, bucket, name, path):
+        with self.errors():
+            await self.client.put_file(bucket, name, path)
+
     def fail_behind_a_wrapper(self, at, data, options):
         with contextlib.ExitStack() as stack:
             stack.enter_context(io.BufferedWriter(self.blocking.writer(*at, **options))).write(data)

@@ -8,6 +8,7 @@ import asyncio
 import collections
 import contextlib
 import dataclasses
+import functools
 import itertools
 import json
 import logging
@@ -18,6 +19,7 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
+import chores
 import errands
 from clients import S3, Command, Native
 from libraries import Go, Python
@@ -27,6 +29,18 @@ now = time.monotonic
 KIB, MIB = 1 << 10, 1 << 20
 PROCESSES = ["native", "native", "s3", "command", "stalls", "python", "go"]
 CLIENTS = {"s3": S3, "command": Command, "python": Python, "go": Go}
+ERRANDS = {  # By the number of the process.
+    1: [errands.copy_by_version],
+    2: [errands.use_a_site, errands.use_a_site],
+    3: [
+        errands.change_the_policy,
+        chores.move_or_sync,
+        chores.move_or_sync,
+        chores.let_a_rule_come_due,
+        chores.upload_a_file_that_is_edited,
+    ],
+    5: [chores.upload_a_file_that_is_edited],
+}
 BURSTS_A_SECOND = {"native": 50, "s3": 15, "command": 4, "python": 12, "go": 6}
 HOT = ["a", "a/b", "b \x01+%", "é" * 100, "c", "d"]
 BOUNDARIES = [0, 1, 2000] + [
@@ -696,12 +710,8 @@ class Load:
         if self.number == 1:
             for work in (self.change_settings, self.use_a_bucket, self.trespass):
                 self.spawn(self.repeat(work, 2))
-        if errand := {
-            1: errands.copy_by_version,
-            2: errands.use_a_site,
-            3: errands.change_the_policy,
-        }.get(self.number):
-            self.spawn(self.repeat(lambda: errand(self), 2))
+        for errand in ERRANDS.get(self.number, []):
+            self.spawn(self.repeat(functools.partial(errand, self), 2))
 
     async def stop(self):
         self.is_running = False

@@ -8,7 +8,8 @@ import judge
 from clients import Native
 from content import digest
 from farm import shell, until
-from wire import Error, new_key
+from probes import code_of
+from wire import Error, decode, new_key
 
 LATER = "later"  # A bucket that the backup lacks, and that is made again after the restore.
 
@@ -26,6 +27,7 @@ class Restore:
         native = Native(self.scene)
         await (link := await native.link({})).call("create_bucket", {1: LATER, 2: new_key(), 3: 1})
         await link.put(self.late_put, b"bytes")
+        self.cursor = decode(await link.page("watch", {1: self.scene["bucket"], 4: 1}))[2]
         for gateway in self.scene["gateways"]:
             await (await native.link({"via": gateway})).put(
                 {1: LATER, 2: "old", 3: new_key()}, b"bytes"
@@ -93,9 +95,9 @@ class Restore:
                 nemesis.claim([101, 50], is_newer, f"an object has no new version: {put['name']!r}")
                 if not nemesis.claim([101], is_back, f"an object is not back: {put['name']!r}"):
                     break
-        try:
-            await (await native.link({"via": gateway})).put(self.late_put, b"bytes")
-            code = "OK"
-        except Error as error:
-            code = error.code
+        link = await native.link({"via": gateway})
+        code = await code_of(link.put(self.late_put, b"bytes"), 60)
         nemesis.claim([3, 101], code != "OK", "a key from before the restore was applied again")
+        code = await code_of(link.page("watch", {1: self.scene["bucket"], 3: self.cursor}), 60)
+        is_refused = code in ("CursorExpired", "Invalid")
+        nemesis.claim([65], is_refused, f"a cursor from before the restore got {code}")

@@ -401,9 +401,15 @@ class Connection:
                 stream.finish(Error("Cancelled"))
                 self.frame(CLOSE, stream.number, b"\x03\x01")
 
-    async def call(self, operation, request, time_left_ms=None):
-        async with self.open(operation, request, 0, time_left_ms) as stream:
+    async def call(self, operation, request, time_left_ms=None, credit=0):
+        async with self.open(operation, request, credit, time_left_ms) as stream:
             return await stream.answer()
+
+    async def get(self, request):
+        """A plain get of a whole object."""
+        async with self.open("get", request, 16) as stream:
+            await stream.until(lambda: stream.head is not None)
+            return b"".join([block async for block in stream.body(stream.head.get(5, 0))])
 
     async def page(self, operation, request, time_left_ms=None):
         async with self.open(operation, request, 64, time_left_ms) as stream:
