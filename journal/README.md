@@ -401,6 +401,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [An earlier call's attempt can commit after its resend has failed for certain](bug-late-attempt-commits-after-a-definite-resend.md) (open)
 - [A Python writer saves after an exception that it cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) (open)
 - [`object_store`'s `BufReader` mixes two versions](bug-object-store-buffered-reader-mixes-two-versions.md) (open)
+- [`cluster start` succeeded for a node that then refused its data folder](bug-start-succeeds-for-a-node-that-refuses-its-folder.md)
 
 ### In the tests
 

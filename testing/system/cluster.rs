@@ -85,6 +85,21 @@ fn in_the_foreground_it_restarts_nodes_and_stops_them_on_ctrl_c() {
 }
 
 #[test]
+fn starting_a_node_that_refuses_its_folder_fails_though_it_could_not_have_served() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    cluster.kill_all();
+    let [own, other] = ["catalog-0-0", "catalog-0-1"].map(|name| cluster.node(name).data_dir);
+    fs::remove_dir_all(&own).unwrap();
+    fs::rename(other, own).unwrap();
+    // The command used to win a race with the node only now and then.
+    for _ in 0..30 {
+        let has_succeeded = cluster.try_start_node("catalog-0-0");
+        cluster.wait_stopped("catalog-0-0");
+        assert!(!has_succeeded, "it has refused its folder, and `cluster start` succeeded");
+    }
+}
+
+#[test]
 fn bad_wishes_get_a_reason_and_start_nothing() {
     for (wish, reason) in [
         ("--set=keeper.graze=5s", "unknown field `graze`"),

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
+use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -225,6 +226,17 @@ impl Unit {
         let is_alive = || self.answers("/healthz");
         wait(2 * ANSWER_TIMEOUT, || is_alive() || self.pid.state() == State::Gone);
         self.expect_running()
+    }
+
+    /// Whether it runs, and may yet refuse its data folder. It listens once it has accepted that.
+    pub(super) fn is_opening_its_folder(&self) -> bool {
+        let listens = || {
+            let mut addresses = self.address.to_socket_addrs().into_iter().flatten();
+            addresses.any(|address| TcpStream::connect_timeout(&address, REFRESH).is_ok())
+        };
+        matches!(self.role, Role::Storage | Role::Catalog)
+            && matches!(self.pid.state(), State::Running(_))
+            && !listens()
     }
 
     pub(super) fn expect_running(&self) -> anyhow::Result<()> {

@@ -1,0 +1,17 @@
+# `cluster start` succeeded for a node that then refused its data folder
+
+**How it showed.** In `disks.swapped_folders`, of [the scenarios of misuse](../docs/testing/audit.md#misuse), two members were started
+on each other's folders. Both refused them and stopped, but one `cluster start` exited with 0. No data was touched.
+
+**Cause.** The command waits for a node to serve only if the rest of the cluster allows that. Otherwise it waited for `/healthz`, which
+answers before the node has looked at its folder. `machine up --detach` never waited for more.
+
+**Fix.** Both now wait until a storage node or a catalog member listens at its own address, which it does once it has accepted its
+folder, or until it has stopped.
+
+**Test.** `starting_a_node_that_refuses_its_folder_fails_though_it_could_not_have_served` printed ``it has refused its folder, and
+`cluster start` succeeded``, in three runs of three.
+
+**Attempt to break it.** None yet.
+
+**Cost.** The commands wait for a node's recovery, for at most ten seconds. A node that fails later than that is still not reported.
