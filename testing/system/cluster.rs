@@ -47,7 +47,7 @@ fn a_cluster_goes_down_and_comes_up_with_its_addresses_and_its_data() {
     save(&cluster, "kept");
 
     // At once, while the old process may still be dying.
-    signal(cluster.node("storage-0").pid.unwrap(), "KILL");
+    cluster.allowing_kills(|| signal(cluster.node("storage-0").pid.unwrap(), "KILL"));
     cluster.start_node("storage-0");
     cluster.wait_healthy();
 
@@ -377,6 +377,16 @@ fn the_harness_fails_a_test_in_which_a_node_has_panicked() {
 }
 
 #[test]
+fn the_harness_allows_only_the_panics_by_which_the_logs_engine_reports_errors() {
+    let panic =
+        |place, message| first_panic(&format!("thread 'a' panicked at {place}:\n{message}"));
+    let (engine, failed_sync) = ("/raft-engine-0.4.2/src/a.rs", "an `Err` value: Os { code: 5 }");
+    assert_eq!(panic(engine, failed_sync), None);
+    assert!(panic(engine, "index out of bounds").is_some());
+    assert!(panic("crates/shard/src/a.rs", failed_sync).is_some());
+}
+
+#[test]
 fn the_harness_fails_a_test_in_which_a_node_has_aborted() {
     let objects = harness_objects(Cluster::builder(), |cluster| {
         signal(cluster.node("storage-0").pid.expect("a process"), "ABRT");
@@ -386,6 +396,19 @@ fn the_harness_fails_a_test_in_which_a_node_has_aborted() {
         cluster.verify();
     });
     assert!(objects, "a storage node aborted, and the test passed");
+}
+
+/// As the kernel kills one when memory is short.
+#[test]
+fn the_harness_fails_a_test_in_which_another_has_killed_a_node() {
+    let objects = harness_objects(Cluster::builder(), |cluster| {
+        let pid = cluster.node("storage-0").pid.expect("a process");
+        signal(pid, "KILL");
+        cluster.start_node("storage-0");
+        // A later kill of the test's own does not hide it.
+        cluster.kill_all();
+    });
+    assert!(objects, "a storage node was killed, and the test passed");
 }
 
 #[test]

@@ -28,7 +28,8 @@ const LOG_LINES: usize = 25;
 /// A running cluster in a temporary folder. Both go when it is dropped.
 ///
 /// That fails the test if a node has panicked, or has ended by itself. A test that wants one to stop
-/// says so, with [`wait_stopped`](Self::wait_stopped) or [`excuse_exit`](Self::excuse_exit).
+/// says so, with [`wait_stopped`](Self::wait_stopped) or [`excuse_exit`](Self::excuse_exit). So does a
+/// kill that the test did not ask for, such as the kernel's when memory is short.
 pub struct Cluster {
     dir: PathBuf,
     environment: Vec<(String, String)>,
@@ -208,16 +209,31 @@ impl Cluster {
 
     fn end(&self, name: &str, signal: Signal) {
         let Some(pid) = self.node(name).pid else { return };
-        send(pid, signal);
+        self.send(pid, signal);
         // One thread is left of a process that nobody has waited for.
         let threads = || fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
         wait_until("the node has ended", || threads() <= 1 && self.node(name).pid != Some(pid));
     }
 
+    pub(crate) fn send(&self, pid: i32, signal: Signal) {
+        self.crashes.lock().excuse_kills((signal == Signal::KILL).then_some(pid));
+        kill_process(Pid::from_raw(pid).expect("a positive pid"), signal).expect("a live process");
+    }
+
+    /// Runs a command or a script that kills nodes. Any process that runs meanwhile may end so.
+    pub fn allowing_kills<T>(&self, killer: impl FnOnce() -> T) -> T {
+        let before = self.crashes.lock().pids();
+        let result = killer();
+        let mut crashes = self.crashes.lock();
+        let pids = crashes.pids().into_iter().map(|(pid, _)| pid);
+        crashes.excuse_kills(pids.filter(|pid| !before.contains(&(*pid, true))));
+        result
+    }
+
     /// Freezes a node with SIGSTOP, and waits until that has taken hold.
     pub fn pause(&self, name: &str) {
         let pid = self.node(name).pid.expect("a running node");
-        send(pid, Signal::STOP);
+        self.send(pid, Signal::STOP);
         // One thread takes the signal, when it next gets a core. Until then the others serve on.
         let runs = |stat: String| !stat.contains(") T ") && !stat.contains(") Z ");
         let stat = || fs::read_to_string(format!("/proc/{pid}/stat"));
@@ -226,7 +242,7 @@ impl Cluster {
 
     /// Wakes a paused node.
     pub fn resume(&self, name: &str) {
-        send(self.node(name).pid.expect("a paused node"), Signal::CONT);
+        self.send(self.node(name).pid.expect("a paused node"), Signal::CONT);
     }
 
     /// Starts a node that is down.
@@ -309,7 +325,7 @@ impl Cluster {
 
     /// Kills every node, and waits until all are gone.
     pub fn kill_all(&self) {
-        stdout_of(self.control("down").arg("--force"));
+        self.allowing_kills(|| stdout_of(self.control("down").arg("--force")));
     }
 
     /// Kills a node and starts it again.
@@ -393,8 +409,4 @@ impl Drop for Cluster {
         self.crashes.lock().look();
         assert!(has_failed || findings.is_empty(), "{}", findings.join("\n"));
     }
-}
-
-pub(crate) fn send(pid: i32, signal: Signal) {
-    kill_process(Pid::from_raw(pid).expect("a positive pid"), signal).expect("a live process");
 }

@@ -3,7 +3,7 @@
 //! A panic ends only its task, a cluster is built to outlive any one node, and clients try again.
 //! So nothing else that a test looks at would show either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{Read, Seek};
 use std::os::unix::fs::MetadataExt;
@@ -18,13 +18,20 @@ const AS_IF_KILLED: i32 = 137;
 /// A node logs this when a signal tells it to stop.
 const TOLD_TO_STOP: &str = "shutting down";
 
+/// raft-engine reports some failed system calls and two kinds of damage by a panic, which a catalog
+/// member catches. Any other panic of its is a bug.
+const ENGINE_REPORTS: [&str; 5] =
+    ["Os {", "Custom {", "failed to reseek", "has a hole", "overwrite compacted entries"];
+
 /// The first panic in a log, if there is one.
-///
-/// raft-engine reports a failed sync and some damage by a panic, which a catalog member catches.
 pub fn first_panic(log: &str) -> Option<String> {
-    let is_fine = |line: &&str| !line.contains("panicked at") || line.contains("/raft-engine-");
-    let lines = Vec::from_iter(log.lines().skip_while(is_fine).take(2));
-    (!lines.is_empty()).then(|| lines.join(" "))
+    let is_report = |place: &str, message: &str| {
+        place.contains("/raft-engine-") && ENGINE_REPORTS.iter().any(|it| message.contains(it))
+    };
+    let mut lines = log.lines().zip(log.lines().skip(1).chain([""]));
+    let (place, message) = lines
+        .find(|(place, message)| place.contains("panicked at") && !is_report(place, message))?;
+    Some(format!("{place} {message}"))
 }
 
 /// Whether a process was ended from outside, with no say in it.
@@ -46,6 +53,8 @@ pub(crate) struct Crashes {
     /// By their inode, with their node's name. They are kept open, since a node's folder is deleted
     /// when it leaves.
     logs: BTreeMap<u64, (String, File)>,
+    /// The pids to which the test has sent SIGKILL. The kernel sends it too, when memory is short.
+    killed: BTreeSet<i32>,
 }
 
 struct Run {
@@ -59,7 +68,8 @@ impl Crashes {
     /// Only a parent can learn how a process ended.
     pub(crate) fn watch(dir: &Path) -> Self {
         set_child_subreaper(Some(getpid())).expect("Linux");
-        Self { dir: dir.to_owned(), runs: BTreeMap::new(), logs: BTreeMap::new() }
+        let (runs, logs, killed) = Default::default();
+        Self { dir: dir.to_owned(), runs, logs, killed }
     }
 
     /// Takes note of the nodes that have started or ended. A start replaces the node's pid file, so
@@ -99,6 +109,17 @@ impl Crashes {
         }
     }
 
+    /// Lets these processes end by SIGKILL.
+    pub(crate) fn excuse_kills(&mut self, pids: impl IntoIterator<Item = i32>) {
+        self.killed.extend(pids);
+    }
+
+    /// The pid of every process so far, and whether it is known to have ended.
+    pub(crate) fn pids(&mut self) -> BTreeSet<(i32, bool)> {
+        self.look();
+        self.runs.iter().map(|((pid, _), run)| (*pid, run.status.is_some())).collect()
+    }
+
     /// All that has gone wrong, in words.
     pub(crate) fn findings(&mut self) -> Vec<String> {
         self.look();
@@ -108,11 +129,16 @@ impl Crashes {
             findings.extend(first_panic(&log).map(|panic| format!("{node} has panicked: {panic}")));
             *stops_asked.entry(node).or_default() += log.matches(TOLD_TO_STOP).count();
         }
-        for Run { node, status, is_excused } in self.runs.values() {
+        for ((pid, _), Run { node, status, is_excused }) in &self.runs {
             let Some(status) = *status else { continue };
             let stops = stops_asked.entry(node).or_default();
-            if status.success() && *stops > 0 {
+            let is_stray_kill =
+                status.signal() == Some(Signal::KILL.as_raw()) && !self.killed.contains(pid);
+            // The `cluster` commands kill a node that is slow to obey them.
+            if (status.success() || is_stray_kill) && *stops > 0 {
                 *stops -= 1;
+            } else if is_stray_kill {
+                findings.push(format!("{node} was killed, and not by the test. Is memory short?"));
             } else if !(was_killed(status) || *is_excused && gave_up(status)) {
                 findings.push(format!("{node} has ended by itself, with {status}"));
             }

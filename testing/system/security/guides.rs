@@ -41,7 +41,8 @@ fn the_runbooks_run() {
     cluster.run(&["mb", "kh://media"]);
     cluster.run(&["cp", cluster.dir().join("clip").to_str().unwrap(), "kh://media/clip"]);
     let environment = [("DIR", cluster.dir()), ("KEELHAUL_CONFIG", &cluster.client_config())];
-    run(include_str!("../../../docs/operate/runbooks.md"), cluster.dir(), &environment);
+    let runbooks = include_str!("../../../docs/operate/runbooks.md");
+    cluster.allowing_kills(|| run(runbooks, cluster.dir(), &environment));
     assert_eq!(cluster.run(&["cat", "kh://media/clip"]), "frames");
 }
 

@@ -194,11 +194,14 @@ impl Member {
 
     /// Ends it with `signal`, and waits until it has gone. It must not have ended by itself.
     pub(crate) fn stop(&mut self, signal: Signal) {
-        if self.is_alive() {
+        let was_alive = self.is_alive();
+        if was_alive {
             self.signal(signal);
         }
         let status = self.wait();
         let has_obeyed = was_killed(status) || status.success() && signal == Signal::TERM;
+        // The kernel kills too, when memory is short.
+        let has_obeyed = was_alive && has_obeyed;
         assert!(has_obeyed, "{} has ended by itself, with {status}", self.name);
     }
 
@@ -229,10 +232,11 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
+        let was_alive = self.is_alive();
         let status = self.process.take().and_then(|mut it| it.kill().and_then(|()| it.wait()).ok());
         let log = std::fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
-        let ending = status.filter(|status| !was_killed(*status));
+        let ending = status.filter(|status| !(was_alive && was_killed(*status)));
         let finding = first_panic(&log).or(ending.map(|it| format!("it has ended, with {it}")));
         if std::thread::panicking() || finding.is_some() {
             let last: Vec<_> = log.lines().rev().take(40).collect();

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::transport::Query;
-use keelhaul_lab::files_under;
 use keelhaul_lab::one_minute::{eventually, eventually_some};
+use keelhaul_lab::{files_under, was_killed};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::time::sleep;
 
@@ -52,8 +52,13 @@ impl Shard {
 
     /// Kills them at nearly the same instant.
     pub(crate) fn kill(&mut self, indexes: &[usize]) {
-        indexes.iter().for_each(|index| self.members[*index].signal(Signal::KILL));
-        indexes.iter().for_each(|index| self.members[*index].stop(Signal::KILL));
+        for &index in indexes {
+            assert!(self.members[index].is_alive(), "member {index} has ended by itself");
+            self.members[index].signal(Signal::KILL);
+        }
+        for &index in indexes {
+            assert!(was_killed(self.members[index].wait()), "member {index} has ended by itself");
+        }
     }
 
     pub(crate) fn launch(&mut self, indexes: &[usize]) {

@@ -206,8 +206,19 @@ async fn p1_e_a_full_shard_takes_deletes_and_takes_objects_again_with_a_larger_q
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "it has ended")]
 async fn the_harness_fails_a_test_in_which_a_member_has_aborted() {
+    end_a_member_unseen(Signal::ABORT).await;
+}
+
+/// As the kernel kills one when memory is short.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it has ended")]
+async fn the_harness_fails_a_test_in_which_another_has_killed_a_member() {
+    end_a_member_unseen(Signal::KILL).await;
+}
+
+async fn end_a_member_unseen(signal: Signal) {
     let mut shard = Shard::start(1, "").await;
-    shard.members[0].signal(Signal::ABORT);
+    shard.members[0].signal(signal);
     while shard.members[0].is_alive() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }

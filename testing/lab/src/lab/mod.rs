@@ -22,7 +22,6 @@ pub use clock::skew_program;
 pub use disk::{Disk, Image, Loss};
 pub use network::{CLIENTS, Network};
 
-use crate::cluster::send;
 use crate::programs::stdout_of;
 use crate::{Builder, Cluster};
 
@@ -128,7 +127,7 @@ impl Lab {
     /// down. Their peers see the connections reset, unless [`Network::isolate`] comes first.
     pub fn cut_power(&self, names: &[&str], loss: Loss) {
         let nodes = self.nodes().into_iter().filter(|node| names.contains(&node.name.as_str()));
-        nodes.filter_map(|node| node.pid).for_each(|pid| send(pid, Signal::KILL));
+        nodes.filter_map(|node| node.pid).for_each(|pid| self.send(pid, Signal::KILL));
         let disks = || names.iter().filter_map(|&name| self.disks.get(name));
         // Before the wait for them to die, in which a sync that is under way could finish.
         disks().for_each(Disk::unplug);
