@@ -57,3 +57,5 @@ Each was made with the fix that it links to, and checked by someone else.
 | Five mutants follow their rewritten source: `evaluates-at-once`, `tick-at-election`, `one-full-disk`, `no-leader-in-full-shard` and `full-disk-is-final` | By reading, each still plants the defect that its `meaning` names, and none has more seeds. The reader did not run them. |
 | The audit's restore scene puts clocks right first (`313c73c`), and afterwards its native client dates keys as the gateways say (`72ebe04`) | Both were only read, and no assertion changed. **The first was too lax.** Only a catalog member whose clock is over a minute ahead stops a restore, but it reset every node but the sleeping gateway. So the restore and the load after it no longer met a wrong keeper, a slow member or another wrong gateway. It now resets only those members, as the review asked. The second follows O-16, and leaves the key from before the restore with its date. It takes the latest time of all gateways, so only the other clients would show one gateway that tells too early a time. |
 | The audit's claim that [a removed log](bug-removed-log-file-stays-healthy.md) is noticed also accepts a member that has been refilled | The old claim was wrong: the member stopped serving, set its files aside and was ready again in 0.7 s, which a poll of the report can miss. The new one needs both events in the member's output after the removal, and a new log file, so a member that notices nothing still fails. A storage node never prints that line, so its claim is the same. It takes the member's word, and neither claim shows that the report was unhealthy during so short a refill. **As first written it could not run,** since it read `node.log`, which does not exist. The review mended that, and tried the function on the recorded output and five cases that must fail, but not on a cluster. |
+| The harness of the audit's misuse was split into `answers.py` and `runner.py`, and two scenarios of `disks.py` give their dead nodes up with `--give-up` | The split is as strict: the record and its checks moved word for word, the runner's limit is still 165 s, and the other four files changed only their imports. The flag is right where three nodes go, since a change may no longer lose objects without it. **It was too lax where two go,** which loses nothing and so must need no flag. Those two scenarios pass none again. **And no scenario could run,** nor could the recorder: since `12413eea` the Go puppet's reply had two more fields, which `clients.py` refused. The review mended that, and [ran them all](../docs/testing/audit.md#the-latest-runs). |
+| Harnesses fail on a kill that the test did not send, and on a panic of raft-engine that reports neither a failed call nor damage. The audit's scenarios fail on a crash | These only add checks. Two tests say that they kill nodes by a command of their own. |

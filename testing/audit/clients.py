@@ -103,7 +103,8 @@ class Go:
         self.process.stdin.write(json.dumps(fields).encode() + b"\n")
         self.process.stdin.flush()
         reply = json.loads(self.process.stdout.readline())
-        return Reply(**reply | {"body": base64.b64decode(reply["body"] or "")})
+        body = base64.b64decode(reply["body"] or "")
+        return Reply(reply["status"], reply["reason"], reply["version"], body, reply["attributes"])
 
 
 class S3:

@@ -397,7 +397,7 @@ def cluster_up_with_no_catalog():
 
 
 def dead_nodes_removed(storage, dead):
-    """deployment.md: "a dead one is removed the same way". What was lost with them is deleted."""
+    """runbooks.md: "remove dead storage nodes in the same way". What was lost is deleted."""
     farm = Cluster(f"--storage={storage}", settings=["keeper.dead_after=4s"])
     record = Record(farm)
     disks = [f"storage-{n}" for n in range(dead)]
@@ -406,7 +406,8 @@ def dead_nodes_removed(storage, dead):
         for name in disks:
             del nodes[name]
     run("generate", farm.dir / "topology.toml", farm.dir)
-    give_up = ["--give-up", ",".join(disks)]
+    # Any two nodes can go with nothing lost, so that must need no flag.
+    give_up = ["--give-up", ",".join(disks)] if dead > 2 else []
     removed = farm.admin("apply", farm.dir, *give_up, within=45).returncode == 0
     names, report = record.compare(f"{dead} dead nodes are removed")
     expect(removed, f"{dead} dead nodes of {storage} cannot be removed")

@@ -5,14 +5,28 @@ command succeeds, all that the topology has left out is stopped and wiped. A com
 either way every object must read back, and must do so again after one more power cut.
 """
 
+import copy
+import os
 import random
 import shutil
+import signal
 import time
 import tomllib
 from functools import partial
 from pathlib import Path
 
-from harness import SCENARIOS, Cluster, cleanup, expect, note, run, until, write_toml
+from harness import (
+    SCENARIOS,
+    Cluster,
+    cleanup,
+    expect,
+    is_running,
+    note,
+    run,
+    spawn,
+    until,
+    write_toml,
+)
 from saved import Saved
 
 # So slow that a move lasts some seconds, and a cut can fall in the middle of it.
@@ -34,9 +48,9 @@ class Site:
         return until(lambda: self.admin("status", quiet=True).returncode == 0, PATIENCE_S / 2)
 
     def follow(self, steps, cut_after):
-        for number, step in enumerate(steps):
+        for step in steps:
             step(self)
-            if number == cut_after:
+            if step is cut_after:
                 note(f"the power is cut after {step.__name__}")
                 self.cut_power()
         self.expect_everything("after the procedure")
@@ -60,7 +74,7 @@ class Machines(Site):
 
     def __init__(self, edit):
         self.edit, self.dir = edit, Path("farm").absolute()
-        self.config, self.is_done = self.dir / "client.toml", False
+        self.config, self.is_done, self.dead = self.dir / "client.toml", False, []
         self.net = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 250), 2))
         nodes = [{"name": "gateway-0", "role": "gateway", "machine": "m0", "port": 7400}]
         nodes += [storage(n, n) for n in range(4)]
@@ -73,7 +87,7 @@ class Machines(Site):
                 {"name": f"keeper-{n}", "role": "keeper", "machine": f"m{n}", "port": 7430}
             )
         self.nodes = {node["name"]: node for node in nodes}
-        self.before = {name: dict(node) for name, node in self.nodes.items()}
+        self.before = copy.deepcopy(self.nodes)
         cleanup.callback(self.on_each, "down", "--force")
         assert self.write_bundles()
         self.copy_bundles()
@@ -81,16 +95,14 @@ class Machines(Site):
         assert self.is_healthy()
         self.save_objects()
 
-    def write_bundles(self):
+    def write_bundles(self, *flags):
         hosts = {"m{0..6}": {"host": f"{self.net}.{{1..7}}", "cores": 2, "memory": "4GiB"}}
         write_toml("topology.toml", {"nodes": list(self.nodes.values()), "machines": hosts})
-        settings = [f"--set={it}" for it in SETTINGS]
-        return (
-            run("generate", "topology.toml", self.dir, "--bundles=new", *settings).returncode == 0
-        )
+        flags += tuple(f"--set={it}" for it in SETTINGS)
+        return run("generate", "topology.toml", self.dir, "--bundles=new", *flags).returncode == 0
 
     def on_each(self, verb, *flags):
-        for bundle in sorted(Path().glob("m?")):
+        for bundle in sorted(it for it in Path().glob("m?") if it.name not in self.dead):
             done = run("machine", verb, bundle, *flags, quiet=True)
             if done.returncode != 0:
                 note(f"machine {verb} {bundle}: {done.stderr.decode()[-300:]}")
@@ -108,6 +120,7 @@ class Machines(Site):
     # The steps.
 
     def generate(self):
+        self.before = copy.deepcopy(self.nodes)
         self.edit(self.nodes)
         if not self.write_bundles():
             self.nodes = self.before
@@ -129,7 +142,8 @@ class Machines(Site):
     def apply(self):
         until(lambda: self.admin("status", quiet=True).stdout, 20)
         self.is_done = self.admin("apply", self.dir, within=PATIENCE_S).returncode == 0
-        expect(self.is_done or self.edit in MISTAKES, "a sound change cannot be finished")
+        may_fail = type(self) is Machines and self.edit in MISTAKES
+        expect(self.is_done or may_fail, "a sound change cannot be finished")
 
     def stop_the_rest(self):
         if self.is_done:
@@ -154,6 +168,110 @@ class Machines(Site):
 
     STEPS = (generate, copy_first_bundles, copy_bundles, start_new_nodes, begin_to_apply, apply)
     STEPS += (stop_the_rest, wipe_or_undo)
+
+
+class CarriedDisks(Machines):
+    """Storage nodes move with their disks. A cut before that starts them on empty ones."""
+
+    def carry_the_disks(self):
+        for old in self.left_out():
+            new = Path(self.nodes[old.name]["machine"], "nodes", old.name)
+            kill_node(old)
+            kill_node(new)
+            shutil.rmtree(new / "data", ignore_errors=True)
+            (old / "data").rename(new / "data")
+
+    STEPS = (*Machines.STEPS[:3], carry_the_disks, *Machines.STEPS[3:])
+
+
+class DeadMachine(Machines):
+    """The machine that is replaced is gone for good."""
+
+    def lose_the_machine(self):
+        run("machine", "down", "m1", "--force")
+        self.dead = ["m1"]
+
+    STEPS = (lose_the_machine, *Machines.STEPS)
+
+
+class ThreeChanges(Machines):
+    """The power is cut in each of them."""
+
+    STEPS = Machines.STEPS * 3
+
+
+class Restore(Machines):
+    """Members move by a restore into new shards. After a cut, the operator stops all nodes again."""
+
+    def members(self):
+        members = [it for it in self.nodes.values() if it["role"] == "catalog"]
+        return [Path(it["machine"], "nodes", it["name"]) for it in members]
+
+    def catalog(self, verb, **options):
+        config = self.dir / "nodes/keeper-1/config.toml"
+        return run("catalog", verb, "catalog.backup", "--keeper-config", config, **options)
+
+    def back_up(self):
+        assert self.catalog("backup").returncode == 0
+
+    def generate(self):
+        self.on_each("down")
+        self.edit(self.nodes)
+        assert self.write_bundles("--new-catalog")
+        self.copy_bundles()
+
+    def create(self, homes):
+        self.on_each("down")
+        for home in homes:
+            if (home / "data").exists():
+                (home / "data").rename(home / "data.old")
+            assert run("catalog", "--config", home / "config.toml", "--create").returncode == 0
+
+    def create_some_members(self):
+        self.create(self.members()[:3])
+
+    def create_other_members(self):
+        self.create(self.members()[3:])
+
+    def load(self, within):
+        self.on_each("down")
+        members = [spawn("catalog", "--config", it / "config.toml") for it in self.members()]
+        done = self.catalog("restore", within=within)
+        for member in members:
+            member.kill()
+            member.wait()
+        return done.returncode == 0
+
+    def begin_to_restore(self):
+        self.is_done = self.load(within=random.Random(os.environ["AUDIT_SEED"]).uniform(0.5, 1.5))
+
+    def restore(self):
+        expect(self.is_done or self.load(within=PATIENCE_S), "the restore cannot be finished")
+
+    def resume_collection(self):
+        self.is_healthy()
+        expect(self.admin("resume-collection").returncode == 0, "collection cannot be resumed")
+
+    def wipe(self):
+        self.on_each("down", "--force")
+        for folder in [*Path().glob("m?/nodes/*/data.old"), *self.left_out()]:
+            shutil.rmtree(folder)
+        self.start_new_nodes()
+
+    STEPS = (back_up, generate, create_some_members, create_other_members, begin_to_restore)
+    STEPS += (restore, Machines.start_new_nodes, resume_collection, wipe)
+
+
+def kill_node(home):
+    """The pid in its file may by now be another's."""
+    try:
+        pid = int((home / "pid").read_text().split()[0])
+        command = Path(f"/proc/{pid}/cmdline").read_text()
+    except OSError:
+        return
+    if str(home.absolute()) in command:
+        os.kill(pid, signal.SIGKILL)
+        assert until(lambda: not is_running(pid), 20)
 
 
 def drain_a_node(nodes):
@@ -206,19 +324,41 @@ def replace_a_whole_shard(nodes):
         nodes[f"catalog-1-{n}"]["machine"] = f"m{n + 4}"
 
 
+def new_gateway_and_keepers(nodes):
+    nodes["gateway-1"] = nodes.pop("gateway-0") | {"name": "gateway-1", "machine": "m4"}
+    nodes["keeper-5"] = nodes.pop("keeper-1") | {"name": "keeper-5", "machine": "m5"}
+    nodes["keeper-2"]["drain"] = True
+
+
+def replace_the_next_root_member(nodes):
+    n = next(n for n in range(3) if nodes[f"catalog-0-{n}"]["machine"] == f"m{n}")
+    nodes[f"catalog-0-{n}"]["machine"] = f"m{n + 4}"
+
+
 PROCEDURES = [drain_a_node, remove_a_node, new_disks, new_machines, join_two_domains]
-PROCEDURES += [remove_the_last_shard, replace_a_member, replace_a_machine]
+PROCEDURES += [remove_the_last_shard, replace_a_member, replace_a_machine, new_gateway_and_keepers]
 # The documents do not offer these, so they may be refused.
 MISTAKES = [new_machines_under_old_names, replace_a_whole_shard]
+ON_MACHINES = {edit.__name__: (Machines, edit) for edit in PROCEDURES + MISTAKES} | {
+    "move_with_their_disks": (CarriedDisks, new_machines_under_old_names),
+    "replace_a_dead_machine": (DeadMachine, replace_a_machine),
+    "move_the_root": (ThreeChanges, replace_the_next_root_member),
+    "restore_to_new_machines": (Restore, replace_a_whole_shard),
+}
 
 
 class OneMachine(Site):
     """A `cluster` command makes all the steps itself, so it is killed after `delay` seconds."""
 
     def __init__(self, prepare, delay):
-        self.farm = Cluster("--gateways=1", "--storage=6", "--catalog-shards=2", settings=SETTINGS)
+        is_coded = prepare is remove_a_coded_node
+        shape = ("--gateways=1", f"--storage={8 if is_coded else 6}", "--catalog-shards=2")
+        self.farm = Cluster(*shape, settings=SETTINGS)
         self.config, self.delay = self.farm.config, delay
         self.save_objects()
+        if is_coded:
+            assert self.saved.write(6, [1_100_000])
+            assert until(lambda: self.farm.report().get("coded_bytes"), 20), "nothing is coded"
         self.command = prepare(self.farm)
 
     def cut_power(self):
@@ -282,23 +422,54 @@ def a_dead_machine(farm):
     return "remove", "storage-2"
 
 
+def several_dead_machines(farm):
+    farm.kill("storage-4", "storage-5")
+    with farm.editing() as nodes:
+        for name in ("storage-4", "storage-5"):
+            shutil.rmtree(farm.data(name))
+            del nodes[name]
+    return ("apply",)
+
+
+def give_up_a_dead_node(farm):
+    farm.kill("storage-5")
+    return "remove", "storage-5", "--give-up"
+
+
+def a_dead_disk(farm):
+    for name in ("catalog-0-2", "storage-2"):
+        farm.kill(name)
+        shutil.rmtree(farm.data(name))
+    return "up", "--detach"
+
+
+def remove_a_coded_node(_):
+    return "remove", "storage-5"
+
+
+def give_up_on_a_new_shard(farm):
+    farm.command("add", "shard", "--no-wait")
+    return "remove", "shard-2"
+
+
 COMMANDS = [cluster_drain, cluster_remove, cluster_remove_shard, cluster_replace]
-COMMANDS += [delete_from_the_topology, delete_and_add, a_dead_machine]
+COMMANDS += [delete_from_the_topology, delete_and_add, a_dead_machine, several_dead_machines]
+COMMANDS += [give_up_a_dead_node, a_dead_disk, remove_a_coded_node, give_up_on_a_new_shard]
 
 
-def on_machines(edit, cut_after):
-    Machines(edit).follow(Machines.STEPS, cut_after)
+def on_machines(site, edit, cut_after):
+    site(edit).follow(site.STEPS, cut_after)
 
 
 def on_one_machine(prepare, delay):
-    OneMachine(prepare, delay).follow([OneMachine.begin, OneMachine.finish], 0)
+    OneMachine(prepare, delay).follow([OneMachine.begin, OneMachine.finish], OneMachine.begin)
 
 
-for edit in PROCEDURES + MISTAKES:
+for procedure, (site, edit) in ON_MACHINES.items():
     # Every scenario has a cut after its last step, so that step needs no scenario of its own.
-    for number, step in enumerate(Machines.STEPS[:-1]):
-        name = f"{__name__}.{edit.__name__}.{step.__name__}"
-        SCENARIOS[name] = partial(on_machines, edit, number)
+    for step in site.STEPS[:-1]:
+        name = f"{__name__}.{procedure}.{step.__name__}"
+        SCENARIOS[name] = partial(on_machines, site, edit, step)
 for prepare in COMMANDS:
     for delay_ms in (20, 60, 200, 700, 2500):
         name = f"{__name__}.{prepare.__name__}.{delay_ms}ms"

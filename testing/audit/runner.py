@@ -1,6 +1,8 @@
 """Plays the scenarios that some modules define, each in a process and a folder of its own."""
 
 import argparse
+import contextlib
+import ctypes
 import fnmatch
 import importlib
 import os
@@ -14,6 +16,20 @@ from pathlib import Path
 
 import harness
 
+PR_SET_CHILD_SUBREAPER = 36
+CRASHES = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
+
+
+def expect_no_crash():
+    """Many scenarios make a node stop with an error, but none may make one panic or crash."""
+    for log in [*Path().glob("**/log"), Path("spawned.log")]:
+        if log.is_file():
+            harness.expect(b"panicked at" not in log.read_bytes(), f"a panic in {log}")
+    with contextlib.suppress(ChildProcessError):
+        while ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG):
+            has_crashed = ended.si_code != os.CLD_EXITED and ended.si_status in CRASHES
+            harness.expect(not has_crashed, f"a node has crashed, with signal {ended.si_status}")
+
 
 def play(name, limit_s):
     """Runs one scenario in this process. Its exit code is 1 for a broken promise, 2 for an error."""
@@ -24,6 +40,8 @@ def play(name, limit_s):
     signal.signal(signal.SIGALRM, give_up)
     signal.signal(signal.SIGTERM, give_up)
     signal.alarm(limit_s)
+    # Only a parent can learn how a process ended, so this one adopts the nodes.
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     code = 0
     with harness.cleanup:
         try:
@@ -32,9 +50,7 @@ def play(name, limit_s):
             traceback.print_exc()
             code = 2
         signal.alarm(0)
-    for log in Path().glob("**/log"):
-        if log.is_file():
-            harness.expect(b"panicked at" not in log.read_bytes(), f"a panic in {log}")
+    expect_no_crash()
     os._exit(1 if harness.failures else code)  # Without waiting for calls that are under way.
 
 
