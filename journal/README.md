@@ -352,7 +352,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
 - [Sockets that are never read starve their own tenant's other connections](bug-unread-sockets-starve-their-own-tenant.md) (open)
 - [A shard that has gone back in time can go unnoticed](bug-old-shard-goes-unnoticed.md) (open)
-- [A revoked token still works at a gateway that is cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md) (open)
+- [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)
+- [A stranger could ask a gateway which nodes it could not reach](bug-strangers-can-question-a-gateway.md)
 - [A catalog member holds more than its budget and its cache](bug-member-outgrows-its-budget.md) (open)
 ### In the clients and commands
 

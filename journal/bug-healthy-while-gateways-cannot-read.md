@@ -11,9 +11,8 @@ only large packets therefore shows once a request has tried it, and not before. 
 cannot reach one which the keeper can is a problem. A new shard or storage node is given nothing
 while most gateways cannot reach it.
 
-A keeper has no token, so it asks with its hello, and the answer is in the refusal. Anybody can ask
-that. A stranger learns only the numbers of unreachable nodes, and can cause at most 500 connections
-or reads a second.
+A keeper has no token, so it asks with its hello, and the answer is in the refusal. At first
+[anybody could ask that](bug-strangers-can-question-a-gateway.md).
 
 **Test.** `p1_h_it_is_not_healthy_while_a_gateway_cannot_reach_a_shard_or_a_storage_node` printed
 `gave up waiting until the gateway is named`, and

@@ -5,7 +5,8 @@ its token. Instead each gateway goes through its connections about once a second
 whose token has expired or been revoked.
 
 **Status:** decided in the first version, and still in force. It was settled by argument and by
-tests, and its cost on the path of a request was not measured.
+tests, and its cost on the path of a request was not measured. Since then the gateway that commits
+a revocation also [tells it to the others](bug-revoked-token-works-at-a-cut-off-gateway.md).
 
 ## Where a revocation lives
 

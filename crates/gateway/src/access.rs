@@ -1,55 +1,148 @@
 //! Which tokens are good now, and the ending of connections whose tokens no longer are (O-3).
 //!
 //! Revocations and tenants' limits arrive with the cluster map, and keys in files. Neither is
-//! looked at for a request: one task goes through the connections once a second.
+//! looked at for a request: one task goes through the connections once a second. A revocation is
+//! also [told](crate::revoking) by the gateway that made it, and is then acted on at once.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use keelhaul_model::cluster::ClusterMap;
-use keelhaul_mux::{Budget, Code, Probe, Quota};
+use keelhaul_catalog::Catalog;
+use keelhaul_model::cluster::{ClusterMap, Revocation};
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Budget, Probe, Quota};
 use keelhaul_node::token::{Claims, Rejected, Verifier};
 use keelhaul_node::{ConfigPath, reload};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use prost::Message;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
 
+use crate::policy::MAX_POLICY_BYTES;
 use crate::timers::CHECK_EVERY;
+use crate::validate;
 
 /// A token that was good when it was shown.
 pub(crate) struct VerifiedToken {
     pub(crate) claims: Claims,
     key_id: String,
+    /// Set if its connection has asked to revoke this very token, and is waiting for the answer.
+    spared_until: OnceLock<Instant>,
+}
+
+impl VerifiedToken {
+    pub(crate) fn is_revoked_by(&self, entry: &Revocation) -> bool {
+        let Claims { id, tenant, subject, .. } = &self.claims;
+        match entry.token_id.is_empty() {
+            true => (tenant, subject) == (&entry.tenant, &entry.subject),
+            false => *id == entry.token_id,
+        }
+    }
+
+    /// Lets its connection outlast its own revocation by `time`. Only the first call counts, and
+    /// nothing is spared when another connection revokes the token.
+    pub(crate) fn spare_for(&self, time: Duration) {
+        self.spared_until.get_or_init(|| Instant::now() + time);
+    }
+
+    fn is_spared(&self) -> bool {
+        self.spared_until.get().is_some_and(|until| Instant::now() < *until)
+    }
 }
 
 pub(crate) struct Access {
     verifier: RwLock<Verifier>,
     revoked: RwLock<Revoked>,
     connections: Mutex<Vec<(Arc<VerifiedToken>, Probe)>>,
+    was_told: Notify,
+    /// No revocation can reach this gateway, so it cannot tell which tokens are good.
+    is_uninformed: AtomicBool,
 }
 
 #[derive(Default)]
 struct Revoked {
+    of_map: Targets,
+    /// What the map in hand may be too old to have, in the order in which it was told.
+    told: Vec<Revocation>,
+    of_told: Targets,
+}
+
+#[derive(Default)]
+struct Targets {
     tokens: HashSet<String>,
     subjects: HashSet<(String, String)>,
 }
 
 impl Access {
     pub(crate) fn new(verifier: Verifier, map: &ClusterMap, budget: &Budget) -> Self {
-        let (revoked, connections) = Default::default();
-        let access = Self { verifier: RwLock::new(verifier), revoked, connections };
+        let (revoked, connections, was_told, is_uninformed) = Default::default();
+        let verifier = RwLock::new(verifier);
+        let access = Self { verifier, revoked, connections, was_told, is_uninformed };
         access.adopt(map, budget);
         access
     }
 
-    pub(crate) fn check(&self, token: &str) -> Result<Arc<VerifiedToken>, Rejected> {
-        let (claims, key_id) = self.verifier.read().verify(token)?;
-        let pass = VerifiedToken { claims, key_id };
+    pub(crate) fn check(&self, token: &str) -> Result<Arc<VerifiedToken>, Error> {
+        let (claims, key_id) = self.verifier.read().verify(token).map_err(unauthenticated)?;
+        let pass = VerifiedToken { claims, key_id, spared_until: OnceLock::new() };
         self.recheck(&pass).map(|()| Arc::new(pass))
     }
 
-    /// Ends `connection` when `pass` stops being good.
+    /// Ends `connection` when `pass` stops being good, which it may have during the handshake.
     pub(crate) fn watch(&self, pass: Arc<VerifiedToken>, connection: Probe) {
-        self.connections.lock().push((pass, connection));
+        let mut connections = self.connections.lock();
+        if self.keeps(&pass, &connection) {
+            connections.push((pass, connection));
+        }
+    }
+
+    pub(crate) fn set_uninformed(&self, is_uninformed: bool) {
+        self.is_uninformed.store(is_uninformed, Relaxed);
+    }
+
+    /// Acts on a revocation that has been committed, whatever map this gateway has. The connection of
+    /// the `caller` who asked for it takes no new request, and is ended by a later patrol.
+    pub(crate) fn revoke(
+        &self,
+        entry: &Revocation,
+        caller: Option<&Arc<VerifiedToken>>,
+    ) -> Result<(), Error> {
+        {
+            let mut revoked = self.revoked.write();
+            let bytes = revoked.told.iter().chain([entry]).map(Message::encoded_len).sum();
+            validate::at_most("what it has been told of revocations", bytes, MAX_POLICY_BYTES)?;
+            revoked.told.push(entry.clone());
+            revoked.of_told.add(entry);
+        }
+        self.was_told.notify_one();
+        let connections = self.connections.lock();
+        for (pass, connection) in connections.iter().filter(|it| it.0.is_revoked_by(entry)) {
+            match caller.is_some_and(|caller| Arc::ptr_eq(caller, pass)) {
+                true => connection.go_away(),
+                false => _ = self.keeps(pass, connection),
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets what it was told once it has read the map since, for that may have undone it. Epochs
+    /// could not show this: a root shard that has lost writes uses some again. Never returns.
+    pub(crate) async fn forget_told(&self, catalog: &Catalog, budget: &Budget) {
+        loop {
+            self.was_told.notified().await;
+            let earlier = self.revoked.read().told.len();
+            while catalog.refresh_map().await.is_err() {
+                sleep(CHECK_EVERY).await;
+            }
+            let map = catalog.map().await;
+            self.adopt(&map, budget);
+            let mut revoked = self.revoked.write();
+            revoked.told.drain(..earlier);
+            revoked.of_told = Targets::of(&revoked.told);
+        }
     }
 
     /// Follows the map and the key files, and acts on them. Never returns.
@@ -73,21 +166,14 @@ impl Access {
                     self.adopt(&map, budget);
                 }
                 self.patrol();
-                tokio::time::sleep(2 * CHECK_EVERY).await;
+                sleep(2 * CHECK_EVERY).await;
             }
         };
         tokio::join!(keys, patrol);
     }
 
     fn adopt(&self, map: &ClusterMap, budget: &Budget) {
-        let mut revoked = Revoked::default();
-        for entry in map.revocations.iter().cloned() {
-            match entry.token_id.is_empty() {
-                true => revoked.subjects.insert((entry.tenant, entry.subject)),
-                false => revoked.tokens.insert(entry.token_id),
-            };
-        }
-        *self.revoked.write() = revoked;
+        self.revoked.write().of_map = Targets::of(&map.revocations);
         let quotas = map.tenant_limits.iter().map(|it| {
             let (connections, streams, memory) = (it.connections, it.streams, it.memory_bytes);
             (it.tenant.clone(), Quota { connections, streams, memory })
@@ -96,29 +182,54 @@ impl Access {
     }
 
     fn patrol(&self) {
-        self.connections.lock().retain(|(pass, connection)| {
-            let Err(why) = self.recheck(pass) else { return !connection.is_dead() };
-            let Claims { tenant, subject, id, .. } = &pass.claims;
-            tracing::info!(tenant, subject, token_id = id, %why, "ending a connection");
-            connection.dismiss(Code::UNAUTHENTICATED);
-            false
-        });
+        let mut connections = self.connections.lock();
+        connections.retain(|(pass, connection)| pass.is_spared() || self.keeps(pass, connection));
     }
 
-    fn recheck(&self, VerifiedToken { claims, key_id }: &VerifiedToken) -> Result<(), Rejected> {
+    /// Ends `connection` unless `pass` is good. Returns whether it is still there.
+    fn keeps(&self, pass: &VerifiedToken, connection: &Probe) -> bool {
+        let Err(why) = self.recheck(pass) else { return !connection.is_dead() };
+        let Claims { tenant, subject, id, .. } = &pass.claims;
+        tracing::info!(tenant, subject, token_id = id, why = why.reason, "ending a connection");
+        connection.dismiss(why.kind.code());
+        false
+    }
+
+    fn recheck(&self, VerifiedToken { claims, key_id, .. }: &VerifiedToken) -> Result<(), Error> {
+        let revoked = self.revoked.read();
         if claims.is_expired() {
-            Err(Rejected::Expired)
+            Err(unauthenticated(Rejected::Expired))
         } else if !self.verifier.read().trusts(key_id) {
-            Err(Rejected::UnknownKey)
-        } else if self.revoked.read().covers(claims) {
-            Err(Rejected::Revoked)
+            Err(unauthenticated(Rejected::UnknownKey))
+        } else if revoked.of_map.covers(claims) || revoked.of_told.covers(claims) {
+            Err(unauthenticated(Rejected::Revoked))
+        } else if self.is_uninformed.load(Relaxed) {
+            let reason = "this gateway is not in the cluster map, and cannot reach the root shard";
+            Err(Error::new(ErrorKind::Unavailable, reason))
         } else {
             Ok(())
         }
     }
 }
 
-impl Revoked {
+pub(crate) fn unauthenticated(why: Rejected) -> Error {
+    Error::new(ErrorKind::Unauthenticated, why.to_string())
+}
+
+impl Targets {
+    fn of(entries: &[Revocation]) -> Self {
+        let mut targets = Self::default();
+        entries.iter().for_each(|entry| targets.add(entry));
+        targets
+    }
+
+    fn add(&mut self, entry: &Revocation) {
+        match entry.token_id.is_empty() {
+            true => self.subjects.insert((entry.tenant.clone(), entry.subject.clone())),
+            false => self.tokens.insert(entry.token_id.clone()),
+        };
+    }
+
     fn covers(&self, Claims { id, tenant, subject, .. }: &Claims) -> bool {
         self.tokens.contains(id)
             || !self.subjects.is_empty()

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{Keeper, PolicyChange};
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::object::{AdminApply, AdminPolicy, AdminView};
@@ -18,7 +19,7 @@ use tokio::time::timeout;
 
 use crate::call::{Answer, Call, gone};
 use crate::timers::PEER_TIMEOUT;
-use crate::{body, observe, policy, validate};
+use crate::{body, observe, policy, revoking, validate};
 
 /// How long a keeper may take over a report before the next is asked. Shorter would give up on
 /// reports that count the chunks of a damaged cluster.
@@ -106,8 +107,16 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
     let mut is_committed = false;
     let memory = (&call.gateway.memory.admin, policy::MAX_POLICY_BYTES as u64);
     let answer = body::send_report(call, memory, async {
-        let policy = policy::change(&call.gateway.catalog, change).await?;
-        is_committed = !request.change.is_empty();
+        let (catalog, author) = (&call.gateway.catalog, &call.session.pass);
+        let revocation = if let Some(Change::Revoke(it)) = &change { Some(it) } else { None };
+        if revocation.is_some_and(|entry| author.is_revoked_by(entry)) {
+            author.spare_for(2 * revoking::PATIENCE);
+        }
+        let policy = policy::change(catalog, change.clone(), author).await?;
+        is_committed = change.is_some();
+        if let Some(entry) = revocation {
+            revoking::tell_every_gateway(call, entry).await?;
+        }
         Ok(policy.encode_to_vec())
     })
     .await;

@@ -29,6 +29,7 @@ mod policy;
 mod probe;
 mod put;
 mod reach;
+mod revoking;
 mod service;
 mod session;
 mod settings;
@@ -148,7 +149,8 @@ pub async fn run(
         _ = server.serve(listener, gateway.clone(), stop) => {}
         () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
-        () = gateway.reach.watch(&gateway.catalog, &gateway.storage) => {}
+        () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
+        () = gateway.reach.watch(&gateway) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage) => {}
         () = gateway.welcomes.watch(&gateway.maps) => {}

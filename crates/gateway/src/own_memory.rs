@@ -75,6 +75,12 @@ impl OwnMemory {
         (usage.overhead < usage.limit / 2).then_some(&self.operators)
     }
 
+    /// The budget in which an operator's request calls other gateways, and how many to call at once.
+    pub(crate) fn for_gateways(&self) -> (&Budget, usize) {
+        let calls = self.operators.usage().limit / 4 / CONNECTION_BYTES;
+        (&self.operators, calls.max(1) as usize)
+    }
+
     /// Waits for a turn, and returns the budget for one link to a keeper while the turn is kept.
     pub(crate) async fn for_a_keeper(&self) -> (&Budget, impl Sized) {
         (&self.keepers, self.keeper_turns.acquire().await)

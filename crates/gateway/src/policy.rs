@@ -10,8 +10,10 @@ use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule, Policy, Revocation};
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::{Error, ErrorKind, now_ms};
+use keelhaul_node::token::Rejected;
 use prost::Message;
 
+use crate::access::{VerifiedToken, unauthenticated};
 use crate::validate::{self, invalid};
 
 /// Every node holds the map, and a catalog member takes it in one value.
@@ -21,8 +23,16 @@ pub(crate) const MAX_POLICY_BYTES: usize = 256 << 10;
 pub(crate) const CLOCK_SLACK_SECONDS: u64 = 86_400;
 
 /// Makes `change`, if there is one, and gives the policy in force.
-pub(crate) async fn change(catalog: &Catalog, change: Option<Change>) -> Result<Policy, Error> {
-    let changed = |mut map| {
+pub(crate) async fn change(
+    catalog: &Catalog,
+    change: Option<Change>,
+    author: &VerifiedToken,
+) -> Result<Policy, Error> {
+    let changed = |mut map: ClusterMap| {
+        // Or a request that was under way could undo the revocation of its own token.
+        if map.revocations.iter().any(|entry| author.is_revoked_by(entry)) {
+            return ready(Err(unauthenticated(Rejected::Revoked)));
+        }
         let applied = change.clone().map_or(Ok(()), |it| apply(it, &mut map));
         ready(applied.map(|()| map))
     };
@@ -32,7 +42,13 @@ pub(crate) async fn change(catalog: &Catalog, change: Option<Change>) -> Result<
 /// What to answer for an error that comes when a change has been committed. Every other code would
 /// say that the change had no effect (O-12).
 pub(crate) fn after_commit(error: Error) -> Error {
-    Error::new(ErrorKind::OutcomeUnknown, format!("the change was committed, but then: {error}"))
+    match error.kind {
+        ErrorKind::OutcomeUnknown => error,
+        _ => Error::new(
+            ErrorKind::OutcomeUnknown,
+            format!("the change was committed, but then: {error}"),
+        ),
+    }
 }
 
 /// Applies `edit` to the latest map, unless that makes the policy grow beyond `max_bytes`.

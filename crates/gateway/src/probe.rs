@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::timers::PEER_TIMEOUT;
 
-/// The rest after a probe, for each thing that it tried, so that whoever keeps asking causes
+/// The rest after a probe, for each thing that it tried, so that keepers that keep asking cause
 /// only 500 connections or reads a second.
 const REST_FOR_EACH: Duration = Duration::from_millis(2);
 const PARALLEL_CONNECTIONS: usize = 128;

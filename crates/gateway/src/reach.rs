@@ -1,14 +1,15 @@
 //! Notices that the gateway is cut off from the cluster, and tells its clients (O-79).
 //!
 //! That is only advice, and every request is served as before. A gateway cannot know whether the
-//! trouble is its own or everyone's. A client can, by asking another gateway.
+//! trouble is its own or everyone's. A client can, by asking another gateway. The
+//! exception is a gateway that the map does not list, which then hears of no revocation (O-3).
 
-use keelhaul_catalog::Catalog;
-use keelhaul_chunks::StorageClient;
 use keelhaul_mux::Probe;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::revoking;
+use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 #[derive(Default)]
@@ -33,10 +34,12 @@ impl Reachability {
     }
 
     /// Never returns.
-    pub(crate) async fn watch(&self, catalog: &Catalog, storage: &StorageClient) {
+    pub(crate) async fn watch(&self, gateway: &Gateway) {
+        let Gateway { catalog, storage, .. } = gateway;
         let mut reached_storage = true;
         loop {
             let reaches_root = catalog.reaches_root(PEER_TIMEOUT).await;
+            gateway.access.set_uninformed(!reaches_root && !revoking::is_told(gateway));
             // Links can seem down for a moment when this machine is what stalls.
             let reaches_storage = storage.reaches_most_nodes();
             let has_lost_storage = !reaches_storage && !reached_storage;

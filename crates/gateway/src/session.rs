@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keelhaul_catalog::{BucketName, WriteKey};
 use keelhaul_model::object::{Hello, IdempotencyKey};
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_node::token::{Rejected, Verb};
+use keelhaul_node::token::Verb;
 use keelhaul_queue::Tenant;
 use prost::Message;
 
@@ -41,7 +41,7 @@ impl Session {
     ) -> Result<Self, Error> {
         let Hello { token, label, homes: wanted_gateways, reserved_slots, for_operator } =
             Hello::decode(hello).map_err(validate::undecodable)?;
-        let pass = access.check(&token).map_err(unauthenticated)?;
+        let pass = access.check(&token)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
         let tenant = Tenant::named(&pass.claims.tenant);
         let wants_reserved_slots = reserved_slots;
@@ -98,8 +98,4 @@ impl Session {
     pub(crate) fn key(&self, key: &IdempotencyKey) -> Result<WriteKey, Error> {
         Ok(WriteKey::new(&[&self.pass.claims.tenant, &self.pass.claims.subject, &self.label], key)?)
     }
-}
-
-fn unauthenticated(why: Rejected) -> Error {
-    Error::new(ErrorKind::Unauthenticated, why.to_string())
 }

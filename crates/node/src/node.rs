@@ -37,7 +37,7 @@ impl Node {
         let pem = Pem::load(config)?;
         let (trust, identity) = credentials(&pem, config, role)?;
         let rotating = tls::Rotating::new(&trust, identity).map_err(Error::credentials)?;
-        // A gateway's callers show tokens. Everyone else is called only by nodes.
+        // A gateway's clients show tokens instead. Everyone else is called only by nodes.
         let mutual = role != Role::Gateway;
         let server_tls = rotating.server_config(mutual).map_err(Error::credentials)?;
         let client_tls = rotating.client_config().map_err(Error::credentials)?;

@@ -1,7 +1,7 @@
 //! What a gateway tells a keeper about the shards and storage nodes that it cannot reach.
 //!
-//! A keeper has no token, so it asks with its hello, and the answer is the reason of the refusal.
-//! Anybody can ask that. So the answer has only numbers, and gateways space their probes.
+//! A keeper shows its certificate and asks with its hello, and the answer is the reason of the refusal.
+//! So asking needs no room for a connection, which clients may have taken.
 
 use std::time::Duration;
 

@@ -16,6 +16,10 @@ use rustls::{
 
 use super::{Error, Identity, Trust, provider};
 
+/// How many of the certificates that come with a caller's own are looked at. The search for a path
+/// among many would cost far more than a handshake, and at a gateway any stranger can send them.
+const MAX_ISSUERS: usize = 3;
+
 /// What a node shows and believes. Each handshake uses the latest, in every config that was made
 /// from this one; connections that are open already are not touched.
 #[derive(Debug)]
@@ -27,6 +31,13 @@ struct Current {
     key: Arc<CertifiedKey>,
     servers: Arc<dyn ServerCertVerifier>,
     clients: Arc<dyn ClientCertVerifier>,
+}
+
+/// Checks the certificates of a listener's peers.
+#[derive(Debug)]
+struct Callers {
+    tls: Arc<Rotating>,
+    must_show_one: bool,
 }
 
 impl Rotating {
@@ -54,14 +65,12 @@ impl Rotating {
         Ok(super::finish_client(builder.with_client_cert_resolver(self.clone())))
     }
 
-    /// Settings for listening. If `mutual`, every peer must show a certificate.
+    /// Settings for listening. If `mutual`, every peer must show a certificate, and otherwise it may.
     pub fn server_config(self: &Arc<Self>, mutual: bool) -> Result<Arc<ServerConfig>, Error> {
         let builder =
             ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13])?;
-        let builder = match mutual {
-            true => builder.with_client_cert_verifier(self.clone()),
-            false => builder.with_no_client_auth(),
-        };
+        let callers = Callers { tls: self.clone(), must_show_one: mutual };
+        let builder = builder.with_client_cert_verifier(Arc::new(callers));
         Ok(super::finish_server(builder.with_cert_resolver(self.clone())))
     }
 }
@@ -96,14 +105,14 @@ impl ResolvesClientCert for Rotating {
 
 /// The methods that the two kinds of verifier have in common.
 macro_rules! verify_signatures_with {
-    ($verifier:ident) => {
+    ($($tls:ident)? => $verifier:ident) => {
         fn verify_tls12_signature(
             &self,
             message: &[u8],
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            self.0.read().$verifier.verify_tls12_signature(message, certificate, signature)
+            self$(.$tls)?.0.read().$verifier.verify_tls12_signature(message, certificate, signature)
         }
 
         fn verify_tls13_signature(
@@ -112,11 +121,11 @@ macro_rules! verify_signatures_with {
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            self.0.read().$verifier.verify_tls13_signature(message, certificate, signature)
+            self$(.$tls)?.0.read().$verifier.verify_tls13_signature(message, certificate, signature)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            self.0.read().$verifier.supported_verify_schemes()
+            self$(.$tls)?.0.read().$verifier.supported_verify_schemes()
         }
     };
 }
@@ -133,10 +142,14 @@ impl ServerCertVerifier for Rotating {
         self.0.read().servers.verify_server_cert(certificate, chain, name, ocsp, now)
     }
 
-    verify_signatures_with!(servers);
+    verify_signatures_with!(=> servers);
 }
 
-impl ClientCertVerifier for Rotating {
+impl ClientCertVerifier for Callers {
+    fn client_auth_mandatory(&self) -> bool {
+        self.must_show_one
+    }
+
     /// A node has one certificate, and needs no help in choosing.
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
@@ -148,8 +161,9 @@ impl ClientCertVerifier for Rotating {
         chain: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        self.0.read().clients.verify_client_cert(certificate, chain, now)
+        let chain = &chain[..chain.len().min(MAX_ISSUERS)];
+        self.tls.0.read().clients.verify_client_cert(certificate, chain, now)
     }
 
-    verify_signatures_with!(clients);
+    verify_signatures_with!(tls => clients);
 }

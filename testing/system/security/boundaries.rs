@@ -9,11 +9,12 @@ use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_client::{Config, CopyOptions, ErrorKind, ListOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, keyed};
 use keelhaul_lab::{Cluster, eventually};
+use keelhaul_model::cluster::Revocation;
 use keelhaul_model::object::Hello;
 use keelhaul_mux::tls::{self, ClientConfig, Identity, Trust};
 use keelhaul_mux::{Budget, Dialer};
 use keelhaul_node::pki::Authority;
-use keelhaul_node::{Role, files};
+use keelhaul_node::{Role, document, files, reach};
 use prost::Message;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -64,18 +65,50 @@ async fn is_admitted(
     dialer.dial(&address, &role.dns_name(), hello.to_vec().into()).await.is_ok()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn inner_nodes_take_no_token_and_no_certificate_of_another_authority_or_role() {
-    let cluster = Cluster::builder().gateways(1).storage(3).start();
+/// What the cluster trusts, its authority, and another of the same name.
+fn authorities(cluster: &Cluster) -> (Trust, Authority, Authority) {
     let read = |name: &str| files::read(&cluster.dir().join(name)).unwrap();
     let (id, trust) = (read("cluster-id"), Trust::from_pem(read("ca.pem").as_bytes()).unwrap());
     let ours = Authority::load(id.trim(), cluster.dir()).unwrap();
-    let namesake = Authority::generate(id.trim()).unwrap();
-    let as_role = |authority: &Authority, role| {
-        let pem = authority.issue(role, "caller", &[]).unwrap();
-        let identity = Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes()).unwrap();
-        tls::client_config(&trust, Some(&identity)).unwrap()
+    (trust, ours, Authority::generate(id.trim()).unwrap())
+}
+
+fn caller(trust: &Trust, authority: &Authority, role: Role) -> Arc<ClientConfig> {
+    let pem = authority.issue(role, "caller", &[]).unwrap();
+    let identity = Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes()).unwrap();
+    tls::client_config(trust, Some(&identity)).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_2_only_a_keeper_can_question_a_gateway_and_only_a_gateway_can_tell_it_of_a_revocation() {
+    let farm = Farm::single().await;
+    let (trust, ours, namesake) = authorities(&farm.cluster);
+    let address = &Config::load(farm.cluster.client_config()).unwrap().gateways[0];
+    let refusal = async |tls, hello: &[u8]| {
+        let dialer = Dialer { tls, budget: Budget::new(1 << 24), config: Default::default() };
+        let dialled = dialer.dial(address, &Role::Gateway.dns_name(), hello.to_vec().into()).await;
+        document::stream_error(dialled.unwrap_err()).reason
     };
+    let entry = Revocation { token_id: "any".into(), ..Revocation::default() };
+    let news = [&b"\0revoked"[..], &entry.encode_to_vec()].concat();
+    for (role, hello, answer) in
+        [(Role::Keeper, reach::QUESTION, "shards"), (Role::Gateway, &news, "in force")]
+    {
+        let stranger = tls::client_config(&trust, None).unwrap();
+        for tls in [stranger, caller(&trust, &namesake, role), caller(&trust, &ours, Role::Storage)]
+        {
+            let said = refusal(tls, hello).await;
+            assert!(!said.contains(answer), "one who is no {role} was told {said}");
+        }
+        assert!(refusal(caller(&trust, &ours, role), hello).await.contains(answer));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn inner_nodes_take_no_token_and_no_certificate_of_another_authority_or_role() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let (trust, ours, namesake) = authorities(&cluster);
+    let as_role = |authority, role| caller(&trust, authority, role);
     let (keeper, foreign) = (as_role(&ours, Role::Keeper), as_role(&namesake, Role::Keeper));
     let client = tls::client_config(&trust, None).unwrap();
     let token = Config::load(cluster.client_config()).unwrap().token;

@@ -7,6 +7,7 @@ mod expiry;
 mod guides;
 mod records;
 mod restore;
+mod revoking;
 mod rotation;
 mod tokens;
 

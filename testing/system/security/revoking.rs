@@ -1,0 +1,123 @@
+//! A revocation that succeeds has taken effect at every gateway, and one that may not have fails (O-55).
+
+use std::process::Output;
+use std::time::Duration;
+
+use keelhaul_client::{Client, Config, ErrorKind};
+use keelhaul_lab::farm::{BUCKET, Farm, connect};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, Lab};
+use keelhaul_model::cluster::Revocation;
+use keelhaul_model::cluster::policy_change::Change;
+use keelhaul_node::token::Claims;
+use tokio::runtime::Runtime;
+
+fn mint(cluster: &Cluster, options: &[&str]) -> String {
+    let command = [&["token", cluster.dir().to_str().unwrap(), "--grant=all:*"], options];
+    cluster.run(&command.concat()).trim().to_owned()
+}
+
+fn client_at(cluster: &Cluster, gateway: &str, token: &str) -> Client {
+    let address = cluster.node(gateway).address;
+    let pin = |it: &mut Config| {
+        (it.gateways, it.discover, it.token) = (vec![address], false, token.into());
+    };
+    connect(cluster, pin).0
+}
+
+async fn is_refused(client: Client) -> bool {
+    client.ready().await.is_err_and(|error| error.kind() == ErrorKind::Unauthenticated)
+}
+
+fn revocation_of(token: &str) -> Revocation {
+    Revocation { token_id: Claims::unverified(token).unwrap().id, ..Revocation::default() }
+}
+
+fn revoke(cluster: &Cluster, token: &str) -> Output {
+    cluster.command().args(["admin", "revoke", token]).output().unwrap()
+}
+
+#[test]
+fn s_6_a_revocation_reaches_a_gateway_that_is_cut_off_from_the_catalog() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(1), |lab| {
+        Runtime::new().unwrap().block_on(async {
+            let (stolen, admin) = (mint(lab, &[]), mint(lab, &["--admin"]));
+            let thief = client_at(lab, "gateway-0", &stolen);
+            thief.ready().await.unwrap();
+            let members = lab.names("catalog");
+            lab.network()
+                .partition(&["gateway-0"], &Vec::from_iter(members.iter().map(|it| &**it)));
+
+            let (operator, entry) = (client_at(lab, "gateway-1", &admin), revocation_of(&stolen));
+            operator.admin_policy(Some(Change::Revoke(entry.clone()))).await.unwrap();
+            let is_taken = !is_refused(client_at(lab, "gateway-0", &stolen)).await;
+            assert!(!is_taken, "the revocation succeeded, and a gateway takes the token");
+            let ended = thief.head(BUCKET, "clip", None).await.unwrap_err();
+            assert_eq!(ended.kind(), ErrorKind::Unauthenticated);
+
+            operator.admin_policy(Some(Change::Reinstate(entry))).await.unwrap();
+            lab.network().heal();
+            let is_back = async || client_at(lab, "gateway-0", &stolen).ready().await.is_ok();
+            eventually("the token is taken again", is_back).await;
+        });
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_a_revocation_fails_and_names_the_gateways_that_have_not_confirmed_it() {
+    let cluster = Cluster::builder().gateways(3).storage(3).catalog_shards(1).start();
+    let stolen = mint(&cluster, &[]);
+    cluster.pause("gateway-1");
+    cluster.kill("gateway-2");
+    let failed = revoke(&cluster, &stolen);
+    assert!(!failed.status.success(), "the revocation succeeded without two gateways");
+    let said = String::from_utf8(failed.stderr).unwrap();
+    assert!(["is recorded", "gateway-1", "gateway-2"].iter().all(|it| said.contains(it)), "{said}");
+    assert!(is_refused(client_at(&cluster, "gateway-0", &stolen)).await);
+
+    cluster.resume("gateway-1");
+    cluster.start_node("gateway-2");
+    assert!(is_refused(client_at(&cluster, "gateway-2", &stolen)).await);
+    eventually("all confirm it", async || revoke(&cluster, &stolen).status.success()).await;
+    assert!(is_refused(client_at(&cluster, "gateway-1", &stolen)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_an_operator_who_revokes_their_own_token_is_answered_and_cannot_undo_it() {
+    let farm = Farm::replicated(|_| {}).await;
+    let own = mint(&farm.cluster, &["--admin"]);
+    let (operator, entry) = (client_at(&farm.cluster, "gateway-0", &own), revocation_of(&own));
+    farm.cluster.pause("gateway-1");
+    let revoke = operator.admin_policy(Some(Change::Revoke(entry.clone())));
+    let error = revoke.await.expect_err("a paused gateway has confirmed it");
+    assert!(error.to_string().contains("gateway-1"), "{error}");
+    farm.cluster.resume("gateway-1");
+    assert!(operator.admin_policy(Some(Change::Reinstate(entry))).await.is_err());
+    assert_eq!(farm.admin(&["policy"]).lines().count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_a_gateway_that_is_not_in_the_map_serves_only_while_it_reaches_the_root_shard() {
+    let farm = Farm::replicated(|_| {}).await;
+    let (cluster, token) = (&farm.cluster, mint(&farm.cluster, &[]));
+    let id = std::fs::read_to_string(cluster.dir().join("cluster-id")).unwrap();
+    let roster = std::fs::read(cluster.dir().join("roster.json")).unwrap();
+    let mut roster: serde_json::Value = serde_json::from_slice(&roster).unwrap();
+    roster["gateways"].as_object_mut().unwrap().remove("gateway-1").unwrap();
+    roster["revision"] = (roster["revision"].as_u64().unwrap() + 1).into();
+    farm.client.admin_apply(id.trim(), roster.to_string().as_bytes()).await.unwrap();
+    // It has seen that map once it has read the policy.
+    let admin = mint(cluster, &["--admin"]);
+    client_at(cluster, "gateway-1", &admin).admin_policy(None).await.unwrap();
+
+    let serves = async |gateway| {
+        let client = client_at(cluster, gateway, &token);
+        let ready = tokio::time::timeout(Duration::from_secs(5), client.ready()).await;
+        ready.is_ok_and(|it| it.is_ok())
+    };
+    cluster.names("catalog").iter().for_each(|member| cluster.pause(member));
+    eventually("the unlisted gateway refuses", async || !serves("gateway-1").await).await;
+    eventually("the listed one serves", async || serves("gateway-0").await).await;
+    cluster.names("catalog").iter().for_each(|member| cluster.resume(member));
+    eventually("the unlisted one serves again", async || serves("gateway-1").await).await;
+}
