@@ -407,6 +407,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 ### In the tests
 
 - [The test of a parked upload's memory failed in one run of six](bug-parked-upload-test-fails-now-and-then.md)
+- [The test of lists that nobody reads timed out on a busy machine](bug-test-of-unread-lists-times-out-under-load.md)
 - [The checker passed a put that was wrongly told that its condition failed](bug-checker-passes-wrong-conditions.md)
 - [The simulator crashed in a history with very many restarts](bug-simulator-runs-out-of-mappings.md)
 - [The simulator passed although saved objects had vanished](bug-simulator-misses-lost-records.md)

@@ -59,6 +59,7 @@ pub(crate) struct Stalled {
 struct Load {
     /// Open or ended.
     taken: usize,
+    ended: usize,
     done: usize,
     /// Those that ended with an error which another attempt would not mend.
     failed: usize,
@@ -70,6 +71,7 @@ impl Load {
         let metric = |name| gateway.metric(&format!("keelhaul_{name}")).unwrap() as usize;
         Self {
             taken: metric("open_requests") + metric("requests_total"),
+            ended: metric("requests_total"),
             done: metric(r#"requests_total{outcome="done"}"#),
             failed: metric(r#"requests_total{outcome="failed"}"#),
             charged_bytes: metric("memory_overhead_bytes") + metric("memory_held_bytes"),
@@ -143,15 +145,24 @@ impl Rude {
     async fn wait_until_still(&self, before: Load, opened: &AtomicUsize) -> Load {
         let (mut last, mut since, mut charged_bytes) =
             (before, Instant::now(), before.charged_bytes);
-        let is_still = async || {
-            let now = Load::of(&self.gateway);
-            if now != last {
-                (last, since) = (now, Instant::now());
-                charged_bytes = charged_bytes.max(now.charged_bytes);
-            }
-            now.taken >= before.taken + opened.load(Relaxed).max(1) && since.elapsed() >= STILL_FOR
-        };
-        eventually("the gateway takes no more requests, and makes no more answers", is_still).await;
+        let mut is_still = false;
+        // Making thousands of lists takes as long as the machine likes. So the limit is on the time in
+        // which no request ends, and there are only so many requests.
+        while !is_still {
+            let ended = last.ended;
+            let is_still_or_further = async || {
+                let now = Load::of(&self.gateway);
+                if now != last {
+                    (last, since) = (now, Instant::now());
+                    charged_bytes = charged_bytes.max(now.charged_bytes);
+                }
+                let has_taken_all = now.taken >= before.taken + opened.load(Relaxed).max(1);
+                is_still = has_taken_all && since.elapsed() >= STILL_FOR;
+                is_still || now.ended > ended
+            };
+            let what = "the gateway takes no more requests, and makes no more answers";
+            eventually(what, is_still_or_further).await;
+        }
         Load { charged_bytes, ..last }
     }
 
