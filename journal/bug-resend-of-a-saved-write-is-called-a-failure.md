@@ -23,7 +23,7 @@ Two tests of a resend whose key has expired now find `KeyExpired` as the cause.
 **Attempt to break it.** From Python, a saved put, large file, writer, copy and delete were each
 sent again with the catalog, the storage nodes and the gateways paused in turn. Each got its result
 or was unknown. But a definite `BucketNotFound` did not stop an earlier call's attempt that waited
-in a paused gateway, which is [an open bug](bug-late-attempt-commits-after-a-definite-resend.md).
+in a paused gateway, which was [another bug](bug-late-attempt-commits-after-a-definite-resend.md).
 The script is right on the release program.
 
 **Cost.** The first use of a chosen key cannot be told from a resend. So its failure for lack of a

@@ -27,15 +27,24 @@ func (o *operation) hadNoEffect(err error) bool {
 		code = answer.code
 	}
 	switch code {
-	case ErrConditionFailed, ErrNotFound: // the key's result, which a late attempt will meet too (O-17)
-		return true
+	case ErrConditionFailed, ErrNotFound, ErrBucketExists, ErrBucketNotEmpty:
+		return true // the key's result, which a late attempt will meet too (O-17)
 	case ErrKeyReused:
 		return o.doubt.attempts == 0 || !o.doubt.bodyMayChange
-	case ErrBucketNotFound, ErrBucketExists, ErrBucketNotEmpty, ErrUploadNotFound, ErrPartMismatch, ErrStorageFull:
+	}
+	// Any other obstacle may have passed by the time that an earlier call's attempt arrives.
+	if code == ErrUploadNotFound || (code == ErrBucketNotFound && o.endsWithBucket()) {
 		return o.doubt.attempts == 0 // the key's result was looked for first
 	}
 	// An invalid request was never valid, unless the trouble is its key's date, by this gateway's clock.
 	_, neverCommitted := errors.AsType[impossible](err)
 	neverCommitted = neverCommitted || (code == ErrInvalid && o.key.GetIssuedMs() == 0)
 	return o.doubt.attempts == 0 && (neverCommitted || !o.doubt.keyIsOld)
+}
+
+// endsWithBucket reports whether the request cannot take effect in a bucket that is made later: it
+// names an upload (O-69), or a missing bucket is its key's result (O-50).
+func (o *operation) endsWithBucket() bool {
+	r := o.request
+	return r.GetPut().GetPart() != nil || r.GetCompleteMultipart() != nil || r.GetAbortMultipart() != nil || r.GetDeleteBucket() != nil
 }

@@ -315,5 +315,20 @@ func TestO14TheResendOfASavedWriteIsUnknownUntilTheCatalogHasAnswered(t *testing
 			}
 		}
 	}
-	expectFailure(t, errorOf(s.PutBytes(ctx, "nowhere", "a", nil, options)), keelhaul.ErrBucketNotFound)
+}
+
+func TestP2eAnObstacleThatCanPassSaysNothingOfAnEarlierCall(t *testing.T) {
+	s, ctx, key := newStore(t), t.Context(), keelhaul.Key{ID: "k"}
+	options, upload := &keelhaul.PutOptions{Key: key}, must(s.CreateMultipart(ctx, s.bucket, "a", nil))
+	for err, cause := range map[error]error{
+		errorOf(s.PutBytes(ctx, "nowhere", "a", nil, options)):                                           keelhaul.ErrBucketNotFound,
+		errorOf(s.PutParallel(ctx, "nowhere", "a", bytes.NewReader(random(4*part)), 4*part, options)):    keelhaul.ErrBucketNotFound,
+		errorOf(upload.Complete(ctx, []keelhaul.Part{{Number: 1}}, &keelhaul.CompleteOptions{Key: key})): keelhaul.ErrPartMismatch,
+	} {
+		if it, _ := errors.AsType[*keelhaul.Error](err); it == nil || !it.Unknown || !errors.Is(it.Err, cause) {
+			t.Errorf("got %v, not an unknown outcome", err)
+		}
+	}
+	expectFailure(t, errorOf(s.PutBytes(ctx, "nowhere", "a", nil, nil)), keelhaul.ErrBucketNotFound)
+	expectFailure(t, s.Multipart("nowhere", "a", upload.ID()).Abort(ctx, &keelhaul.AbortOptions{Key: key}), keelhaul.ErrBucketNotFound)
 }

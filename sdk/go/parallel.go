@@ -50,6 +50,9 @@ var errPutInstead = errors.New("the key has a result or a checkpoint already")
 // isSettledByPut reports whether a plain Put would get the catalog's word on the key, or succeed:
 // the upload may have expired, or another process may have the same key.
 func isSettledByPut(err error) bool {
+	if step, ok := err.(*Error); ok {
+		err = step.Err
+	}
 	causes := []error{errPutInstead, ErrUploadNotFound, ErrPartMismatch, ErrBucketNotFound, ErrKeyReused, ErrInvalid}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }

@@ -34,7 +34,8 @@ type Metadata struct {
 // get the first one's result. With the zero Key, the client makes one for its own retries.
 //
 // The client cannot know what has been sent with a Key that it is given. So such a write fails for
-// certain only when the cluster has looked the key up, and any other error is ErrOutcomeUnknown.
+// certain only when the cluster has shown that no earlier call can take effect either. Any other
+// error, even for want of a bucket or of room, is ErrOutcomeUnknown.
 type Key struct {
 	// ID has 1 to 128 bytes.
 	ID string

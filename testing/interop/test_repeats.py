@@ -11,6 +11,11 @@ def tagging(state: str) -> bytes:
     return f"<Tagging><TagSet>{tag}</TagSet></Tagging>".encode()
 
 
+def completion(etag: str) -> bytes:
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+    return f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+
+
 class Repeats(RawCase):
     def first(self, status: int, method: str, target: str, body=b"", headers=None):
         """Sends a write with a key, and gives what checks a repeat of it."""
@@ -76,20 +81,32 @@ class Repeats(RawCase):
         etag = self.s3.upload_part(**self.at("parts"), UploadId=upload, PartNumber=1, Body=b"x")[
             "ETag"
         ]
-        part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
-        parts = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
         repeats = [
             self.first(412, "DELETE", "/delete", b"", other),
             self.first(412, "PUT", "/put", b"x", other),
             self.first(404, "PUT", "/absent", b"x", other),
             self.first(200, "PUT", "/copy", b"", source),
-            self.first(200, "POST", f"/parts?uploadId={upload}", parts),
+            self.first(200, "POST", f"/parts?uploadId={upload}", completion(etag)),
         ]
         self.delete("put", "delete", "source", "copy", "parts")
         self.put("absent")
         for number, repeat in enumerate(repeats):
             with self.subTest(number):
                 repeat()
+
+    def test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect(self):
+        upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]
+        complete = ("POST", f"/a?uploadId={upload}", completion(hashlib.md5(b"x").hexdigest()))
+        key = {"Idempotency-Key": "job"}
+        self.assert_error(self.signed(*complete), 400, "InvalidPart")
+        self.assert_error(self.signed(*complete, key), 500, "InternalError")
+
+        self.s3.delete_bucket(Bucket=self.bucket)
+        self.assert_error(self.signed(*complete, key), 404, "NoSuchBucket")
+        self.assert_error(self.signed("PUT", "/a", b"x"), 404, "NoSuchBucket")
+        self.assert_error(self.signed("PUT", "/a", b"x", key), 500, "InternalError")
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.assertEqual(self.signed("PUT", "/a", b"x", key), (200, b""))
 
     def test_p3_d_the_retry_of_a_large_put_that_was_damaged_succeeds(self):
         true = noise(100 * MIB)

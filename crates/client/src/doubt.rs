@@ -4,6 +4,7 @@
 //! has a stream, and a way out of it that nobody thought of leaves the outcome unknown.
 
 use keelhaul_model::ErrorKind;
+use keelhaul_model::object::request::Operation as Request;
 
 use crate::Key;
 use crate::error::{Error, Fault};
@@ -13,6 +14,8 @@ use crate::error::{Error, Fault};
 pub(crate) struct Doubt {
     /// The attempts of this call that are not known to have had no effect.
     attempts: u32,
+    /// The request cannot take effect in a bucket that is made later.
+    ends_with_bucket: bool,
 }
 
 /// Proof that one attempt had no effect, and never will.
@@ -39,12 +42,23 @@ impl NoEffect {
 enum Word {
     /// The key has this result, which any attempt that is still on its way will meet too (O-17).
     Result,
-    /// No attempt at this request had been committed when the catalog looked.
-    NotCommitted,
+    /// No attempt at this request has been committed, and none that an earlier call sent can be.
+    Never,
     Nothing,
 }
 
 impl Doubt {
+    pub(crate) fn note_request(&mut self, request: &Request) {
+        self.ends_with_bucket = match request {
+            // Its upload ends with the bucket (O-69).
+            Request::Put(put) => put.part.is_some(),
+            Request::CompleteMultipart(_) | Request::AbortMultipart(_) => true,
+            // A missing bucket is its key's result (O-50).
+            Request::DeleteBucket(_) => true,
+            _ => false,
+        };
+    }
+
     pub(crate) fn begin_attempt(&mut self) {
         self.attempts += 1;
     }
@@ -55,36 +69,36 @@ impl Doubt {
 
     /// The error for a write that ends with `fault`. A change of settings has no `key`.
     pub(crate) fn verdict(&self, fault: Fault, key: Option<&Key>) -> Error {
-        let is_definite = match key.map_or(Word::Nothing, |key| word(&fault, key)) {
+        let is_definite = match key.map_or(Word::Nothing, |key| self.word(&fault, key)) {
             Word::Result => true,
-            Word::NotCommitted => self.attempts == 0,
+            Word::Never => self.attempts == 0,
             Word::Nothing => self.attempts == 0 && key.is_none_or(|key| key.calls() <= 1),
         };
         let error = fault.into_error();
         if is_definite { error.without_effect() } else { error.in_doubt() }
     }
-}
 
-fn word(fault: &Fault, key: &Key) -> Word {
-    use ErrorKind as Kind;
-    match fault {
-        Fault::Answered(error) => match error.kind {
-            // Of all writes, only a copy can end with `NotFound`.
-            Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => Word::Result,
-            // The key's result is looked for before any of these is given.
-            Kind::BucketNotFound
-            | Kind::BucketExists
-            | Kind::BucketNotEmpty
-            | Kind::UploadNotFound
-            | Kind::PartMismatch
-            | Kind::StorageFull
-            | Kind::SourceChanged => Word::NotCommitted,
-            // It was never valid, unless the trouble is its key's date, by this gateway's clock.
-            Kind::Invalid if !key.is_dated() => Word::NotCommitted,
-            _ => Word::Nothing,
-        },
-        Fault::Impossible(_) => Word::NotCommitted,
-        Fault::Lost(_) | Fault::Garbled(_) | Fault::Fatal(_) => Word::Nothing,
+    /// An obstacle that can pass, such as a missing part or a full disk, says nothing: an attempt
+    /// that is still on its way may arrive when it has passed.
+    fn word(&self, fault: &Fault, key: &Key) -> Word {
+        use ErrorKind as Kind;
+        match fault {
+            Fault::Answered(error) => match error.kind {
+                // Of all writes, only a copy can end with `NotFound`.
+                Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => Word::Result,
+                Kind::BucketExists | Kind::BucketNotEmpty => Word::Result,
+                // The key's result is looked for before any of these is given.
+                Kind::UploadNotFound => Word::Never,
+                Kind::BucketNotFound if self.ends_with_bucket || key.is_bound() => Word::Never,
+                // A completion tests this at its commit, but a copy only as it begins (O-70).
+                Kind::SourceChanged if self.ends_with_bucket => Word::Never,
+                // It was never valid, unless the trouble is its key's date, by this gateway's clock.
+                Kind::Invalid if !key.is_dated() => Word::Never,
+                _ => Word::Nothing,
+            },
+            Fault::Impossible(_) => Word::Never,
+            Fault::Lost(_) | Fault::Garbled(_) | Fault::Fatal(_) => Word::Nothing,
+        }
     }
 }
 
@@ -96,7 +110,8 @@ mod tests {
 
     fn verdict(attempts: u32, key: Key, kind: ErrorKind) -> ErrorKind {
         key.begin_call();
-        let error = Doubt { attempts }.verdict(Fault::Answered(kind.into()), Some(&key));
+        let error = Doubt { attempts, ..Doubt::default() }
+            .verdict(Fault::Answered(kind.into()), Some(&key));
         assert_eq!(error.cause_kind(), kind);
         error.kind()
     }
@@ -114,13 +129,15 @@ mod tests {
 
     #[test]
     fn o_14_only_the_catalog_settles_a_key_that_another_call_may_have_had() {
-        for kind in [Busy, Unavailable, Forbidden, Unauthenticated, KeyExpired, SizeMismatch] {
+        let unasked = [Busy, Unavailable, Forbidden, Unauthenticated, KeyExpired, SizeMismatch];
+        let passing = [BucketNotFound, PartMismatch, SourceChanged, StorageFull];
+        for kind in unasked.into_iter().chain(passing) {
             let made = Key::dated([0; 16], 1);
             assert_eq!(verdict(0, made.clone(), kind), kind);
             assert_eq!(verdict(0, made, kind), OutcomeUnknown);
             assert_eq!(verdict(0, Key::new("job"), kind), OutcomeUnknown);
         }
-        for kind in [ConditionFailed, KeyReused, BucketNotFound, Invalid] {
+        for kind in [ConditionFailed, KeyReused, BucketExists, UploadNotFound, Invalid] {
             assert_eq!(verdict(0, Key::new("job"), kind), kind);
         }
     }

@@ -15,12 +15,15 @@ use keelhaul_model::object::IdempotencyKey;
 /// yourself: after an unknown outcome, or after a restart.
 ///
 /// The library cannot know what has been sent with a key from [`Key::new`]. So a write that has one,
-/// or any key that has been used before, fails for certain only when the cluster has looked that key
-/// up. After any other error, its [outcome is unknown](crate::Error::is_outcome_unknown).
+/// or any key that has been used before, fails for certain only when the cluster has shown that no
+/// earlier call can take effect either. After any other error, even for want of a bucket or of room,
+/// its [outcome is unknown](crate::Error::is_outcome_unknown).
 #[derive(Clone, Debug)]
 pub struct Key {
     id: Bytes,
     issued_ms: u64,
+    /// The only generation of its bucket in which it may take effect.
+    generation: Option<u64>,
     /// How many calls have had this key or a clone of it, as far as is known.
     calls: Arc<AtomicU64>,
 }
@@ -35,16 +38,24 @@ impl Key {
     /// [`Client::new_key`]: crate::Client::new_key
     pub fn new(id: impl Into<Bytes>) -> Self {
         // An earlier process may have had it.
-        Self { id: id.into(), issued_ms: 0, calls: Arc::new(1.into()) }
+        Self { id: id.into(), issued_ms: 0, generation: None, calls: Arc::new(1.into()) }
     }
 
     pub(crate) fn dated(id: [u8; 16], issued_ms: u64) -> Self {
-        Self { id: Bytes::copy_from_slice(&id), issued_ms, calls: Arc::default() }
+        Self { id: Bytes::copy_from_slice(&id), issued_ms, generation: None, calls: Arc::default() }
     }
 
     /// The same key, for a step that writes no object, and so does not count as one of its calls.
     pub(crate) fn for_step(&self) -> Self {
         Self { calls: Arc::default(), ..self.clone() }
+    }
+
+    pub(crate) fn bound_to(self, generation: u64) -> Self {
+        Self { generation: Some(generation), ..self }
+    }
+
+    pub(crate) fn is_bound(&self) -> bool {
+        self.generation.is_some()
     }
 
     pub(crate) fn begin_call(&self) {
@@ -60,7 +71,11 @@ impl Key {
     }
 
     pub(crate) fn to_wire(&self) -> IdempotencyKey {
-        IdempotencyKey { id: self.id.to_vec(), issued_ms: self.issued_ms }
+        IdempotencyKey {
+            id: self.id.to_vec(),
+            issued_ms: self.issued_ms,
+            generation: self.generation,
+        }
     }
 }
 

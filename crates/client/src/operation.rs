@@ -181,7 +181,7 @@ impl Operation {
     }
 
     fn first_frame(
-        &self,
+        &mut self,
         request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
         opening: &Opening,
         started: Instant,
@@ -193,11 +193,14 @@ impl Operation {
         // What is not known yet is as long as it can be.
         let key = match &self.effect {
             Effect::Read | Effect::Change => None,
-            Effect::Undated(id) => Some(IdempotencyKey { id: id.to_vec(), issued_ms: u64::MAX }),
+            Effect::Undated(id) => {
+                Some(IdempotencyKey { id: id.to_vec(), issued_ms: u64::MAX, ..Default::default() })
+            }
             Effect::Write(key) => Some(key.to_wire()),
         };
-        let request =
-            Request { id: self.id, time_left_ms: u32::MAX, operation: Some(request(key)) };
+        let operation = request(key);
+        self.doubt.note_request(&operation);
+        let request = Request { id: self.id, time_left_ms: u32::MAX, operation: Some(operation) };
         if request.encoded_len() > MAX_MESSAGE {
             let reason = "the name, key or metadata is too long";
             return Err(Fault::Impossible(Error::new(ErrorKind::Invalid, reason)));

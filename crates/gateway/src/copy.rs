@@ -52,6 +52,10 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     if let Some(written) = write.lookup().await? {
         return Ok(encode(&write.describe(written)));
     }
+    if source == Err(keelhaul_catalog::Error::BucketNotFound) {
+        // Only a result stops an attempt that read the source before its bucket went.
+        return Ok(encode(&write.describe(write.refuse(Refusal::BucketNotFound).await?)));
+    }
     let written = match source? {
         None => write.refuse(Refusal::SourceNotFound).await?,
         Some(source) if !holds(condition.as_ref(), Some(&source.info)) => {

@@ -1,14 +1,19 @@
 //! An error that is not "outcome unknown" means that the write had no effect, and never will.
 
+use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_client::{Config, DeleteOptions, ErrorKind, Key, PutOptions};
+use keelhaul_client::{
+    Client, Config, DeleteOptions, ErrorKind, Key, MultipartOptions, PutOptions,
+};
 use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
 use keelhaul_lab::{MIB, random_bytes};
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
+
+use crate::shell::Shell;
 
 /// Passes one connection on. After 8 MiB from the client it says so, and waits to be told to go on.
 fn stalling_relay(address: String) -> (String, oneshot::Receiver<oneshot::Sender<()>>) {
@@ -84,6 +89,71 @@ async fn o_14_the_resend_of_a_saved_write_is_unknown_until_the_catalog_has_answe
         assert!(!unused.unwrap_err().is_outcome_unknown());
     }
     assert_eq!(farm.client.put(BUCKET, "claim", body.clone(), keyed("k")).await.unwrap(), first);
-    let nowhere = farm.client.put("nowhere", "claim", body, keyed("k")).await;
+    let key = Some(farm.client.bind_key("nowhere", Key::new("k")).await.unwrap());
+    let nowhere = farm.client.put("nowhere", "claim", body, PutOptions { key, ..keyed("k") }).await;
     assert_eq!(nowhere.unwrap_err().kind(), ErrorKind::BucketNotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit() {
+    let farm = Farm::replicated(|_| {}).await;
+    let [first, second] = ["gateway-0", "gateway-1"].map(|name| {
+        let gateways = vec![farm.cluster.node(name).address];
+        connect(&farm.cluster, |config| (config.gateways, config.discover) = (gateways, false)).0
+    });
+    first.ready().await.unwrap();
+    let put = async |client: &Client| client.put("late", "a", Bytes::from("1"), keyed("k")).await;
+    farm.cluster.pause("gateway-0");
+    let (earlier, resend) = tokio::join!(put(&first), async {
+        let resend = put(&second).await.unwrap_err();
+        second.create_bucket("late").await.unwrap();
+        farm.cluster.resume("gateway-0");
+        resend
+    });
+    assert!(resend.is_outcome_unknown(), "\"{resend}\", and then {earlier:?}");
+    assert_eq!(resend.cause_kind(), ErrorKind::BucketNotFound);
+    assert_eq!(put(&second).await.unwrap(), earlier.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_72_a_bound_key_takes_effect_in_no_later_bucket_and_keeps_its_result() {
+    let farm = Farm::single().await;
+    let client = &farm.client;
+    let bind = async || Some(client.bind_key("late", Key::new("k")).await.unwrap());
+    let put = async |key: &Option<Key>| {
+        let options = PutOptions { key: key.clone(), ..PutOptions::default() };
+        client.put("late", "a", Bytes::from("1"), options).await.map_err(|error| error.kind())
+    };
+    let before = bind().await;
+    client.create_bucket("late").await.unwrap();
+    assert_eq!(put(&before).await, Err(ErrorKind::BucketNotFound));
+    let options = MultipartOptions { key: before.clone(), ..MultipartOptions::default() };
+    let upload = client.create_multipart("late", "a", options).await;
+    assert_eq!(upload.unwrap_err().kind(), ErrorKind::BucketNotFound);
+
+    let saved = put(&bind().await).await.unwrap();
+    assert_eq!(put(&before).await, Ok(saved));
+}
+
+#[test]
+fn p2_e_no_earlier_run_of_a_command_takes_effect_after_its_bucket_was_not_found() {
+    const PUT: &str = "cp - kh://farm/a --idempotency-key k";
+    let shell = Shell::new();
+    let mut earlier = shell.spawn(PUT);
+    // This is more than the pipe holds, so the upload has begun.
+    earlier.stdin.as_mut().unwrap().write_all(&random_bytes(1, 3 * MIB)).unwrap();
+    shell.ok("rb kh://farm");
+    shell.fails(PUT, 3, "bucket not found");
+    shell.fails("rm kh://farm/a --idempotency-key other", 3, "unknown if a library has sent");
+    shell.ok("mb kh://farm");
+    assert_eq!(earlier.wait().unwrap().code(), Some(3));
+    shell.fails("stat kh://farm/a", 3, "not found");
+    shell.ok(PUT);
+
+    // An earlier copy may have read its source already, so only a result can stop it.
+    const COPY: &str = "cp kh://sources/a kh://farm/b --idempotency-key k";
+    shell.fails(COPY, 3, "bucket not found");
+    shell.ok("mb kh://sources");
+    shell.ok("cp kh://farm/a kh://sources/a");
+    shell.fails(COPY, 3, "bucket not found");
 }

@@ -67,8 +67,14 @@ async fn p3_a_completion_is_conditional_checked_and_takes_effect_once() {
         upload.complete(parts, options).await.map_err(|error| error.kind())
     };
     let unsent = [PartInfo { number: 3, ..parts[0].clone() }];
-    assert_eq!(complete(&stale, "k", None).await, Err(ErrorKind::PartMismatch));
-    assert_eq!(complete(&unsent, "k", None).await, Err(ErrorKind::PartMismatch));
+    for wrong in [&stale[..], &unsent] {
+        let fresh = upload.complete(wrong, CompleteOptions::default()).await;
+        assert_eq!(fresh.unwrap_err().kind(), ErrorKind::PartMismatch);
+        // An earlier call with this key could arrive once the parts have.
+        let options = CompleteOptions { key: Some(Key::new("k")), ..CompleteOptions::default() };
+        let error = upload.complete(wrong, options).await.unwrap_err();
+        assert!(error.is_outcome_unknown() && error.cause_kind() == ErrorKind::PartMismatch);
+    }
     let absent = Some(Condition::Absent);
     assert_eq!(complete(&parts, "if", absent).await, Err(ErrorKind::ConditionFailed));
     farm.assert_holds("a", b"old").await;

@@ -61,7 +61,11 @@ impl Raw {
 
     /// Begins an upload of unknown size.
     pub(crate) async fn put(&self, name: &str) -> Upload {
-        let key = Some(IdempotencyKey { id: rand::random::<[u8; 16]>().into(), issued_ms: 0 });
+        let key = Some(IdempotencyKey {
+            id: rand::random::<[u8; 16]>().into(),
+            issued_ms: 0,
+            ..Default::default()
+        });
         let put =
             Put { bucket: BUCKET.into(), name: name.into(), key, salt: SALT, ..Put::default() };
         self.open_put(put).await

@@ -49,7 +49,11 @@ async fn park_a_download(_: &Rude, connection: &Connection) -> ClientStream {
 
 /// It has sent a block, and so has an open chunk on three nodes.
 async fn park_an_upload(rude: &Rude, connection: &Connection) -> ClientStream {
-    let key = Some(IdempotencyKey { id: random_bytes(rand::random(), 16).into(), issued_ms: 0 });
+    let key = Some(IdempotencyKey {
+        id: random_bytes(rand::random(), 16).into(),
+        issued_ms: 0,
+        ..Default::default()
+    });
     let (bucket, name, metadata) = (BUCKET.into(), NAME.into(), Some(metadata()));
     let put = Operation::Put(Put { bucket, name, key, metadata, ..Put::default() });
     let stream =

@@ -100,7 +100,11 @@ pub(crate) fn get(name: &str) -> Get {
 
 /// A put of unknown size. Each attempt at it goes on from the last checkpoint.
 pub(crate) fn put(name: &str) -> Put {
-    let key = Some(IdempotencyKey { id: random_bytes(rand::random(), 16).into(), issued_ms: 0 });
+    let key = Some(IdempotencyKey {
+        id: random_bytes(rand::random(), 16).into(),
+        issued_ms: 0,
+        ..Default::default()
+    });
     Put { bucket: BUCKET.into(), name: name.into(), key, resume: true, ..Put::default() }
 }
 

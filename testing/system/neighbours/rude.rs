@@ -181,7 +181,7 @@ impl Rude {
         use object::*;
         let (bucket, name, id) = (BUCKET.to_owned(), longest_name(0), self.upload.clone());
         let key_id = random_bytes(rand::random(), MAX_KEY_BYTES).into();
-        let key = Some(IdempotencyKey { id: key_id, issued_ms: 0 });
+        let key = Some(IdempotencyKey { id: key_id, issued_ms: 0, ..Default::default() });
         let metadata = Some(largest_metadata());
         let prefix = name[..MAX_NAME_BYTES - 4].to_owned();
         match verb {

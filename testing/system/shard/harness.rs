@@ -258,7 +258,11 @@ pub(crate) fn free_address() -> SocketAddr {
 
 /// A key that a library has just made.
 pub(crate) fn new_key() -> WriteKey {
-    let key = IdempotencyKey { id: rand::random::<[u8; 16]>().into(), issued_ms: now_ms() };
+    let key = IdempotencyKey {
+        id: rand::random::<[u8; 16]>().into(),
+        issued_ms: now_ms(),
+        ..Default::default()
+    };
     WriteKey::new(&["encoder"], &key).unwrap()
 }
 

@@ -252,10 +252,16 @@ impl Buckets<'_> {
         retry: &mut Retry,
     ) -> Result<Reply> {
         retry.origin = Some(bucket.origin);
+        let mut is_gone = false;
         loop {
             match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await?
             {
-                Reply::Closed(()) => Box::pin(self.settle(bucket, position, retry)).await?,
+                Reply::Closed(()) if is_gone => return Err(retry.failure(Error::BucketNotFound)),
+                Reply::Closed(()) => match Box::pin(self.settle(bucket, position, retry)).await {
+                    // It may have been open once more before it went, so the key is looked up again.
+                    Err(Error::BucketNotFound) => is_gone = true,
+                    settled => settled?,
+                },
                 reply => return Ok(reply),
             }
         }

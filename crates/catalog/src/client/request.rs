@@ -17,12 +17,15 @@ impl WriteKey {
         }
         let issued = key.issued_ms.to_be_bytes();
         let identity = identity.iter().map(|part| part.as_bytes());
-        Ok(Self::from_digest(digest(identity.chain([&key.id[..], &issued])), key.issued_ms))
+        let digest = digest(identity.chain([&key.id[..], &issued]));
+        let mut scoped = Self::from_digest(digest, key.issued_ms);
+        scoped.generation = key.generation;
+        Ok(scoped)
     }
 
     /// Another key, so that two operations can share the one that their client gave.
     pub(crate) fn derive(self, purpose: &[u8]) -> Self {
-        Self::from_digest(digest([&self.digest()[..], purpose].into_iter()), self.issued_ms)
+        self.with_digest(digest([&self.digest()[..], purpose].into_iter()))
     }
 }
 

@@ -66,6 +66,8 @@ pub enum Resume {
 pub enum Refusal {
     /// There is no such source.
     SourceNotFound,
+    /// The source's bucket does not exist.
+    BucketNotFound,
     /// The source's condition is false.
     ConditionFailed,
 }
@@ -218,6 +220,7 @@ impl Write {
     pub async fn refuse(&self, refusal: Refusal) -> Result<Written> {
         let outcome = match refusal {
             Refusal::SourceNotFound => Outcome::SourceNotFound,
+            Refusal::BucketNotFound => Outcome::BucketNotFound,
             Refusal::ConditionFailed => Outcome::ConditionFailed,
         };
         self.written(self.finish(WriteStep::Refuse(outcome.into()), || true).await?)

@@ -95,11 +95,18 @@ pub struct WriteKey {
     /// 0 if the application chose the key.
     #[prost(uint64, tag = "3")]
     pub(crate) issued_ms: u64,
+    /// The only [generation](Bucket::generation) of its bucket in which the write may take effect.
+    #[prost(uint64, optional, tag = "4")]
+    pub(crate) generation: Option<u64>,
 }
 
 impl WriteKey {
     pub(crate) fn from_digest(digest: u128, issued_ms: u64) -> Self {
-        Self { digest_high: (digest >> 64) as u64, digest_low: digest as u64, issued_ms }
+        Self { issued_ms, ..Self::default() }.with_digest(digest)
+    }
+
+    pub(crate) fn with_digest(self, digest: u128) -> Self {
+        Self { digest_high: (digest >> 64) as u64, digest_low: digest as u64, ..self }
     }
 
     pub(crate) fn digest(&self) -> [u8; 16] {

@@ -95,7 +95,7 @@ pub(crate) struct Failure {
 }
 
 /// The order is part of the format, so add only at the end.
-const ERRORS: [fn(String) -> Error; 9] = [
+const ERRORS: [fn(String) -> Error; 10] = [
     Error::Invalid,
     Error::Corrupt,
     |_| Error::UploadNotFound,
@@ -105,6 +105,7 @@ const ERRORS: [fn(String) -> Error; 9] = [
     |_| Error::KeyExpired,
     |_| Error::Superseded,
     |_| Error::Full,
+    |_| Error::BucketNotFound,
 ];
 
 impl From<Error> for Failure {

@@ -51,6 +51,7 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
     if view.is_closed(at)? {
         return Ok(Reply::CLOSED);
     }
+    view.check_generation(&key, at)?;
     if !is_reserved {
         view.check_unexpired(&key)?;
     }

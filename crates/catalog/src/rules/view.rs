@@ -103,6 +103,14 @@ impl<'a> View<'a> {
         if is_expired { Err(Error::KeyExpired) } else { Ok(()) }
     }
 
+    /// Fails if `key` is bound to another generation of the name's bucket, which must be open (O-72).
+    pub(super) fn check_generation(&mut self, key: &WriteKey, at: &NamePosition) -> Result<()> {
+        match key.generation {
+            Some(generation) if generation != self.generation(at)? => Err(Error::BucketNotFound),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn bucket_state_key(&self, bucket_id: BucketId) -> Bytes {
         keys::bucket_state(self.range_start(), bucket_id)
     }

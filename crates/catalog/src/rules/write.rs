@@ -121,6 +121,7 @@ fn admit(view: &mut View<'_>, intent: &Intent) -> Result<ControlFlow<Reply, Stat
     if bucket.is_closed() {
         return Ok(Break(Reply::CLOSED));
     }
+    view.check_generation(&intent.key, position)?;
 
     let progress = view.get::<Progress>(&position.checkpoint(&digest))?;
     // A checkpoint and a receipt never coexist, so a checkpoint proves that none was purged.

@@ -204,3 +204,27 @@ async fn p2_e_a_change_of_settings_whose_answer_was_lost_is_not_told_that_it_fai
     gateway.tap.lose_next_answer();
     assert_eq!(gateway.buckets().replace_settings(BUCKET, settings).await, Ok(()));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_e_a_key_is_looked_up_after_its_bucket_has_been_seen_to_be_gone() {
+    let world = World::start().await;
+    let (gateway, slow) = (world.gateway(), world.gateway());
+    assert_eq!(slow.version("a").await, None);
+    gateway.buckets().delete(BUCKET, new_key()).await.unwrap();
+
+    let mut closed = slow.tap.pause_at_next_answer();
+    let (resend, first) = tokio::join!(slow.remove("a", key("k")), async {
+        closed.reached().await;
+        gateway.buckets().create(BUCKET, new_key()).await.unwrap();
+        gateway.put("a", new_key(), "bytes").await.unwrap();
+        let first = gateway.remove("a", key("k")).await;
+        gateway.buckets().delete(BUCKET, new_key()).await.unwrap();
+        closed.wake();
+        first
+    });
+    // On a slow machine, its time may have run out.
+    assert!(
+        resend == first || matches!(resend, Err(Error::Unavailable(_) | Error::Unknown(_))),
+        "{resend:?}"
+    );
+}

@@ -16,7 +16,8 @@ use crate::moves::{begin, finish, names};
 const HOUR: Duration = Duration::from_secs(3600);
 
 fn dated(issued_ms: u64) -> WriteKey {
-    let key = IdempotencyKey { id: rand::random::<[u8; 16]>().into(), issued_ms };
+    let key =
+        IdempotencyKey { id: rand::random::<[u8; 16]>().into(), issued_ms, ..Default::default() };
     WriteKey::new(&["encoder"], &key).unwrap()
 }
 

@@ -260,7 +260,10 @@ async fn p3_f_a_key_vouches_only_for_its_own_request() {
         gateway.put("a", new_key(), "next").await.unwrap();
     }
     assert_eq!(gateway.put("another name", key("k"), "other").await.unwrap().size, 5);
-    let theirs = WriteKey::new(&["other"], &IdempotencyKey { id: "k".into(), issued_ms: 0 });
+    let theirs = WriteKey::new(
+        &["other"],
+        &IdempotencyKey { id: "k".into(), issued_ms: 0, ..Default::default() },
+    );
     assert_eq!(gateway.put("a", theirs.unwrap(), "if").await.unwrap().version, 4);
 }
 

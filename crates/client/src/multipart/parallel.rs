@@ -94,7 +94,10 @@ impl Client {
 /// expired, or another process may have the same key.
 fn is_settled_by_put(error: &Error) -> bool {
     use ErrorKind::{BucketNotFound, Invalid, KeyReused, PartMismatch, UploadNotFound};
-    matches!(error.kind(), UploadNotFound | PartMismatch | BucketNotFound | KeyReused | Invalid)
+    matches!(
+        error.cause_kind(),
+        UploadNotFound | PartMismatch | BucketNotFound | KeyReused | Invalid
+    )
 }
 
 impl Multipart {

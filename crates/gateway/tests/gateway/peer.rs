@@ -176,7 +176,7 @@ pub(crate) fn get(name: &str) -> Get {
 }
 
 pub(crate) fn fresh_key() -> Option<IdempotencyKey> {
-    Some(IdempotencyKey { id: random_bytes(16), issued_ms: 0 })
+    Some(IdempotencyKey { id: random_bytes(16), issued_ms: 0, ..Default::default() })
 }
 
 pub(crate) fn random_bytes(size: usize) -> Vec<u8> {

@@ -159,7 +159,11 @@ async fn p1_g_offsets_past_4_gib_are_written_resumed_and_read() {
 async fn p3_g_a_retry_does_not_wait_a_minute_of_its_own_to_reserve_the_key() {
     let (cluster, peer) = Cluster::start(Plan::default()).await;
     let aged = |name, age_ms| {
-        let key = IdempotencyKey { id: random_bytes(16), issued_ms: now_ms() - age_ms };
+        let key = IdempotencyKey {
+            id: random_bytes(16),
+            issued_ms: now_ms() - age_ms,
+            ..Default::default()
+        };
         Put { key: Some(key), ..put(name) }
     };
     let purge = async |brief| {
@@ -185,7 +189,11 @@ async fn p3_g_a_retry_does_not_wait_a_minute_of_its_own_to_reserve_the_key() {
 async fn o_16_a_key_that_is_dated_over_an_hour_ahead_is_invalid() {
     let (_cluster, peer) = Cluster::start(Plan::default()).await;
     for (minutes, expected) in [(59, None), (61, Some(ErrorKind::Invalid))] {
-        let key = IdempotencyKey { id: random_bytes(16), issued_ms: now_ms() + minutes * 60_000 };
+        let key = IdempotencyKey {
+            id: random_bytes(16),
+            issued_ms: now_ms() + minutes * 60_000,
+            ..Default::default()
+        };
         assert_eq!(peer.put_as(Put { key: Some(key), ..put("a") }, b"x").await.err(), expected);
     }
 }

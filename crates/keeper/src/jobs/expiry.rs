@@ -177,7 +177,8 @@ async fn delete(
     version: u64,
 ) -> Result<(), Error> {
     let bucket = BucketName { tenant: &rule.tenant, name: &rule.bucket };
-    let key = IdempotencyKey { id: version.to_be_bytes().into(), issued_ms: 0 };
+    let key =
+        IdempotencyKey { id: version.to_be_bytes().into(), issued_ms: 0, ..Default::default() };
     let condition = Condition { test: Some(Test::Version(version)) };
     match keeper
         .catalog

@@ -13,7 +13,7 @@ use s3s::dto::{
     CreateMultipartUploadInput, CreateMultipartUploadOutput, ETag, ListPartsInput, ListPartsOutput,
     Part, StorageClass, UploadPartInput, UploadPartOutput,
 };
-use s3s::{S3Error, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use tokio::task::spawn_blocking;
 
 use super::acl::check_acl;
@@ -124,7 +124,7 @@ pub(super) async fn complete_multipart_upload(
             if detail_of(&page).id_suffix != upload_id::suffix(begun_with)? {
                 return Err(upload_id::unknown());
             }
-            let parts = choose(&named, &saved)?;
+            let parts = choose(&named, &saved).map_err(|error| unless_resent(caller, error))?;
             let checksum = joint_checksum(planned(&page), &parts).await?;
             check_whole(&input, &parts, checksum.as_ref())?;
             options.tag = Some(Detail::new(checksum.clone(), &parts).into_tag(etag.clone()));
@@ -156,6 +156,15 @@ pub(super) async fn complete_multipart_upload(
         ..CompleteMultipartUploadOutput::default()
     };
     Ok(with_checksum!(output, Some(checksum)))
+}
+
+/// An earlier request with the caller's key may yet arrive, when the missing part has. Any 4xx would
+/// say that it cannot take effect.
+fn unless_resent(caller: &Caller, error: S3Error) -> S3Error {
+    if caller.key.is_none() || *error.code() != S3ErrorCode::InvalidPart {
+        return error;
+    }
+    s3_error!(InternalError, "The outcome is unknown: {}", error.message().unwrap_or_default())
 }
 
 pub(super) async fn abort_multipart_upload(

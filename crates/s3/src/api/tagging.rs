@@ -8,7 +8,7 @@ use s3s::dto::{
     GetObjectTaggingInput, GetObjectTaggingOutput, PutBucketTaggingInput, PutBucketTaggingOutput,
     PutObjectTaggingInput, PutObjectTaggingOutput, Tagging,
 };
-use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result};
 
 use super::copy::{is_missing, purpose};
 use super::read::head;
@@ -68,11 +68,14 @@ async fn set_tags(caller: &Caller, bucket: &str, name: &str, tags: Tags) -> S3Re
         let metadata = Some(tags.stored_in(object.metadata.unwrap_or_default()));
         let options = CopyOptions { key, metadata, based_on, purpose, ..CopyOptions::default() };
         match caller.client.copy(bucket, name, bucket, name, options).await {
-            Err(error) if error.kind() == ErrorKind::SourceChanged => {}
+            Err(error) if error.cause_kind() == ErrorKind::SourceChanged => {}
             result => return result.map(drop).map_err(to_s3),
         }
     }
-    Err(s3_error!(OperationAborted, "The object keeps being replaced."))
+    // An earlier request with the key may yet take effect, which a 4xx would deny.
+    let code =
+        if key.is_some() { S3ErrorCode::ServiceUnavailable } else { S3ErrorCode::OperationAborted };
+    Err(S3Error::with_message(code, "The object keeps being replaced."))
 }
 
 pub(super) async fn get_bucket_tagging(

@@ -84,6 +84,9 @@ type Hello struct {
 	Homes uint32 `protobuf:"varint,3,opt,name=homes,proto3" json:"homes,omitempty"`
 	// Asks for reserved slots, in which small operations go on when there are no others (T-19).
 	ReservedSlots bool `protobuf:"varint,4,opt,name=reserved_slots,json=reservedSlots,proto3" json:"reserved_slots,omitempty"`
+	// With an admin token, asks for a connection that carries only an operator's requests, and whose
+	// memory no tenant can take.
+	ForOperator   bool `protobuf:"varint,5,opt,name=for_operator,json=forOperator,proto3" json:"for_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +145,13 @@ func (x *Hello) GetHomes() uint32 {
 func (x *Hello) GetReservedSlots() bool {
 	if x != nil {
 		return x.ReservedSlots
+	}
+	return false
+}
+
+func (x *Hello) GetForOperator() bool {
+	if x != nil {
+		return x.ForOperator
 	}
 	return false
 }
@@ -687,7 +697,10 @@ type IdempotencyKey struct {
 	// 1 to 128 bytes.
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// When a library made the key, by the gateway's clock. 0 if the application chose the key.
-	IssuedMs      uint64 `protobuf:"varint,2,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
+	IssuedMs uint64 `protobuf:"varint,2,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
+	// If set, the write may take effect only in this generation of its bucket (O-72). It is no part of
+	// what tells one key from another.
+	Generation    *uint64 `protobuf:"varint,3,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +745,13 @@ func (x *IdempotencyKey) GetId() []byte {
 func (x *IdempotencyKey) GetIssuedMs() uint64 {
 	if x != nil {
 		return x.IssuedMs
+	}
+	return 0
+}
+
+func (x *IdempotencyKey) GetGeneration() uint64 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
 	}
 	return 0
 }
@@ -3651,9 +3671,11 @@ type BucketSettings struct {
 	// Rises with every change.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Stored, and never interpreted. The S3 front keeps a policy, an ACL, CORS rules and tags here.
-	Documents     map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RevokedUrls   []*RevokedUrl     `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
-	Lifecycle     []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Documents   map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RevokedUrls []*RevokedUrl     `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
+	Lifecycle   []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	// No setting: it tells this bucket from earlier and later ones of its name (O-72).
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3714,6 +3736,13 @@ func (x *BucketSettings) GetLifecycle() []*LifecycleRule {
 		return x.Lifecycle
 	}
 	return nil
+}
+
+func (x *BucketSettings) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // A URL for a prefix, which S3 fronts are to refuse.
@@ -4223,12 +4252,13 @@ var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
-	"\fobject.proto\x12\x0fkeelhaul.object\"p\n" +
+	"\fobject.proto\x12\x0fkeelhaul.object\"\x93\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
 	"\x05homes\x18\x03 \x01(\rR\x05homes\x12%\n" +
-	"\x0ereserved_slots\x18\x04 \x01(\bR\rreservedSlots\"\x94\x01\n" +
+	"\x0ereserved_slots\x18\x04 \x01(\bR\rreservedSlots\x12!\n" +
+	"\ffor_operator\x18\x05 \x01(\bR\vforOperator\"\x94\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
@@ -4268,10 +4298,14 @@ const file_object_proto_rawDesc = "" +
 	"admin_view\x18( \x01(\v2\x1a.keelhaul.object.AdminViewH\x00R\tadminView\x12A\n" +
 	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicy\x12M\n" +
 	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucketB\v\n" +
-	"\toperation\"=\n" +
+	"\toperation\"q\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
-	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\"\x9e\x01\n" +
+	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\x12#\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04H\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\x9e\x01\n" +
 	"\tCondition\x12\x18\n" +
 	"\x06absent\x18\x01 \x01(\bH\x00R\x06absent\x12\x1a\n" +
 	"\apresent\x18\x02 \x01(\bH\x00R\apresent\x12\x1a\n" +
@@ -4514,12 +4548,15 @@ const file_object_proto_rawDesc = "" +
 	"\tLifecycle\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
 	"\x06changeB\v\n" +
-	"\t_revision\"\xb6\x02\n" +
+	"\t_revision\"\xd6\x02\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
 	"\frevoked_urls\x18\x03 \x03(\v2\x1b.keelhaul.object.RevokedUrlR\vrevokedUrls\x12<\n" +
-	"\tlifecycle\x18\x04 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\tlifecycle\x1a<\n" +
+	"\tlifecycle\x18\x04 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\tlifecycle\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\x1a<\n" +
 	"\x0eDocumentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"6\n" +
@@ -4725,6 +4762,7 @@ func file_object_proto_init() {
 		(*Request_AdminPolicy)(nil),
 		(*Request_ConfigureBucket)(nil),
 	}
+	file_object_proto_msgTypes[4].OneofWrappers = []any{}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{
 		(*Condition_Absent)(nil),
 		(*Condition_Present)(nil),

@@ -265,12 +265,20 @@ pub(crate) fn request(name: &str, key: WriteKey) -> WriteRequest<'_> {
 
 /// A key that an application chose.
 pub(crate) fn key(id: &str) -> WriteKey {
-    WriteKey::new(&["encoder"], &IdempotencyKey { id: id.into(), issued_ms: 0 }).unwrap()
+    WriteKey::new(
+        &["encoder"],
+        &IdempotencyKey { id: id.into(), issued_ms: 0, ..Default::default() },
+    )
+    .unwrap()
 }
 
 /// A key that a library has just made.
 pub(crate) fn new_key() -> WriteKey {
-    let key = IdempotencyKey { id: rand::random::<[u8; 16]>().into(), issued_ms: now_ms() };
+    let key = IdempotencyKey {
+        id: rand::random::<[u8; 16]>().into(),
+        issued_ms: now_ms(),
+        ..Default::default()
+    };
     WriteKey::new(&["encoder"], &key).unwrap()
 }
 

@@ -38,6 +38,8 @@ enum Fate {
     Pass,
     /// Says that it has arrived, and waits to be let through.
     Hold(oneshot::Sender<()>, oneshot::Receiver<()>),
+    /// The same, once it has been carried out.
+    HoldAnswer(oneshot::Sender<()>, oneshot::Receiver<()>),
     LoseAnswer,
     /// It never arrives, but its sender cannot tell.
     Lose,
@@ -65,6 +67,12 @@ impl Tap {
         let mut script = self.script.lock();
         script.extend((0..commits).map(|_| Fate::Pass));
         script.push_back(Fate::Hold(arrive, released));
+        Pause { arrived, release }
+    }
+
+    pub(crate) fn pause_at_next_answer(&self) -> Pause {
+        let ((arrive, arrived), (release, released)) = (oneshot::channel(), oneshot::channel());
+        self.script.lock().push_back(Fate::HoldAnswer(arrive, released));
         Pause { arrived, release }
     }
 
@@ -150,6 +158,11 @@ impl ShardClient for Tapped<dyn ShardClient> {
                 Fate::Lose => return Err(lost("command")),
                 Fate::LoseAnswer => {
                     return self.inner.execute(command, attempt).await.and(Err(lost("answer")));
+                }
+                Fate::HoldAnswer(arrive, released) => {
+                    let answer = self.inner.execute(command, attempt).await;
+                    let _ = (arrive.send(()), released.await);
+                    return answer;
                 }
                 Fate::Hold(arrive, released) => {
                     let _ = arrive.send(());

@@ -118,8 +118,10 @@ impl Neighbour {
             Self::UnreadLists => Operation::List(List { bucket, ..List::default() }),
             _ => {
                 let id = next_number().to_be_bytes().into();
-                let (key, metadata) =
-                    (Some(IdempotencyKey { id, issued_ms: 0 }), Some(largest_metadata()));
+                let (key, metadata) = (
+                    Some(IdempotencyKey { id, issued_ms: 0, ..Default::default() }),
+                    Some(largest_metadata()),
+                );
                 Operation::Put(Put { bucket, name, key, metadata, ..Put::default() })
             }
         }
