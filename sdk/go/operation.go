@@ -106,6 +106,7 @@ func (o *operation) enqueue(opening mux.Opening, avoid *gateway) (*connection, e
 	}
 	if o.key != nil && len(o.key.Id) == 0 { // only now is the gateways' clock known (O-16)
 		o.key.Id, o.key.IssuedMs = make([]byte, 16), uint64(o.client.pool.now().UnixMilli())
+		o.key.Origin = conn.origin
 		cryptorand.Read(o.key.Id)
 	}
 	if o.opened = time.Now(); o.waitMs != nil {

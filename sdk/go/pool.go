@@ -49,6 +49,7 @@ type gateway struct {
 
 type connection struct {
 	*mux.Conn
+	origin  *uint64 // from its welcome (O-73)
 	gateway *gateway
 	load    *health.Load
 
@@ -286,7 +287,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		p.assign(welcome.Gateways)
 	}
 	now := time.Now()
-	added := &connection{Conn: conn, gateway: g, load: health.NewLoad(now), promptAt: now, usefulAt: now}
+	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(now), promptAt: now, usefulAt: now}
 	if connections, excess := p.usable(); len(connections) >= p.config.Connections {
 		worst := slices.MaxFunc(connections, func(a, b *connection) int {
 			return cmp.Or(int(max(a.status, ejected)-max(b.status, ejected)), excess[a.gateway]-excess[b.gateway])

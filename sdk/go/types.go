@@ -41,6 +41,9 @@ type Key struct {
 	ID string
 	// Issued is set in keys that the client made. Leave it zero in your own.
 	Issued time.Time
+	// Origin tells whether the cluster has been restored from a backup since the client made the
+	// key. Keep it with Issued, and leave it zero in your own.
+	Origin uint64
 }
 
 // Condition is what must be true of an object for a request to go ahead; otherwise it ends with
@@ -98,7 +101,7 @@ func Last(n int64) Range {
 func (k Key) wire() *pb.IdempotencyKey {
 	key := &pb.IdempotencyKey{Id: []byte(k.ID)}
 	if !k.Issued.IsZero() {
-		key.IssuedMs = uint64(k.Issued.UnixMilli())
+		key.IssuedMs, key.Origin = uint64(k.Issued.UnixMilli()), &k.Origin
 	}
 	return key
 }
@@ -106,7 +109,7 @@ func (k Key) wire() *pb.IdempotencyKey {
 func keyFrom(wire *pb.IdempotencyKey) Key {
 	key := Key{ID: string(wire.GetId())}
 	if wire.GetIssuedMs() != 0 {
-		key.Issued = time.UnixMilli(int64(wire.IssuedMs))
+		key.Issued, key.Origin = time.UnixMilli(int64(wire.IssuedMs)), wire.GetOrigin()
 	}
 	return key
 }

@@ -212,7 +212,7 @@ impl Client {
         let any = self.pool().connected(1, Retry::new(self.limits).limit()).await?;
         let link =
             self.subchannel.and_then(|subchannel| self.pool().link(subchannel)).unwrap_or(any);
-        Ok(Key::dated(rand::random(), link.time_ms(Instant::now())))
+        Ok(link.make_key(rand::random(), Instant::now()))
     }
 
     /// Binds `key` to the bucket that has this name now, or to none if there is none, at the cost of

@@ -118,7 +118,7 @@ mod tests {
 
     #[test]
     fn p2_e_only_a_receipt_settles_an_attempt_in_doubt() {
-        let verdict = |kind| verdict(1, Key::dated([0; 16], 1), kind);
+        let verdict = |kind| verdict(1, Key::dated([0; 16], 1, None), kind);
         for kind in [StorageFull, KeyExpired, Unauthenticated, BucketNotFound] {
             assert_eq!(verdict(kind), OutcomeUnknown);
         }
@@ -132,7 +132,7 @@ mod tests {
         let unasked = [Busy, Unavailable, Forbidden, Unauthenticated, KeyExpired, SizeMismatch];
         let passing = [BucketNotFound, PartMismatch, SourceChanged, StorageFull];
         for kind in unasked.into_iter().chain(passing) {
-            let made = Key::dated([0; 16], 1);
+            let made = Key::dated([0; 16], 1, None);
             assert_eq!(verdict(0, made.clone(), kind), kind);
             assert_eq!(verdict(0, made, kind), OutcomeUnknown);
             assert_eq!(verdict(0, Key::new("job"), kind), OutcomeUnknown);

@@ -24,6 +24,8 @@ pub struct Key {
     issued_ms: u64,
     /// The only generation of its bucket in which it may take effect.
     generation: Option<u64>,
+    /// Of the catalog that there was when the library made it.
+    origin: Option<u64>,
     /// How many calls have had this key or a clone of it, as far as is known.
     calls: Arc<AtomicU64>,
 }
@@ -38,11 +40,23 @@ impl Key {
     /// [`Client::new_key`]: crate::Client::new_key
     pub fn new(id: impl Into<Bytes>) -> Self {
         // An earlier process may have had it.
-        Self { id: id.into(), issued_ms: 0, generation: None, calls: Arc::new(1.into()) }
+        Self {
+            id: id.into(),
+            issued_ms: 0,
+            generation: None,
+            origin: None,
+            calls: Arc::new(1.into()),
+        }
     }
 
-    pub(crate) fn dated(id: [u8; 16], issued_ms: u64) -> Self {
-        Self { id: Bytes::copy_from_slice(&id), issued_ms, generation: None, calls: Arc::default() }
+    pub(crate) fn dated(id: [u8; 16], issued_ms: u64, origin: Option<u64>) -> Self {
+        Self {
+            id: Bytes::copy_from_slice(&id),
+            issued_ms,
+            generation: None,
+            origin,
+            calls: Arc::default(),
+        }
     }
 
     /// The same key, for a step that writes no object, and so does not count as one of its calls.
@@ -75,6 +89,7 @@ impl Key {
             id: self.id.to_vec(),
             issued_ms: self.issued_ms,
             generation: self.generation,
+            origin: self.origin,
         }
     }
 }

@@ -193,9 +193,7 @@ impl Operation {
         // What is not known yet is as long as it can be.
         let key = match &self.effect {
             Effect::Read | Effect::Change => None,
-            Effect::Undated(id) => {
-                Some(IdempotencyKey { id: id.to_vec(), issued_ms: u64::MAX, ..Default::default() })
-            }
+            Effect::Undated(id) => Some(Key::dated(*id, u64::MAX, Some(u64::MAX)).to_wire()),
             Effect::Write(key) => Some(key.to_wire()),
         };
         let operation = request(key);
@@ -207,7 +205,7 @@ impl Operation {
         }
         Ok(Box::new(FirstFrame {
             request: request.into(),
-            dated_at: matches!(self.effect, Effect::Undated(_)).then_some(started),
+            undated: if let Effect::Undated(id) = self.effect { Some((id, started)) } else { None },
             limit,
             body: opening.body.clone(),
             end: opening.end.clone(),
@@ -219,7 +217,7 @@ impl Operation {
     fn key_for(&self, link: &Link, now: Instant) -> Option<Key> {
         match &self.effect {
             Effect::Read | Effect::Change => None,
-            Effect::Undated(id) => Some(Key::dated(*id, link.time_ms(now))),
+            Effect::Undated(id) => Some(link.make_key(*id, now)),
             Effect::Write(key) => Some(key.clone()),
         }
     }
@@ -293,8 +291,8 @@ impl Operation {
 /// An attempt's OPEN, but for what depends on its connection and on when it leaves.
 struct FirstFrame {
     request: Mutex<Request>,
-    /// The time that its key is to have, by its gateway's clock.
-    dated_at: Option<Instant>,
+    /// The id of a key that is yet to be made, and the time that it is to have by its gateway's clock.
+    undated: Option<([u8; 16], Instant)>,
     limit: tokio::time::Instant,
     body: Vec<Block>,
     end: Option<Bytes>,
@@ -305,9 +303,10 @@ struct FirstFrame {
 impl FirstFrame {
     fn on(&self, link: &Link) -> Open {
         let mut request = self.request.lock();
-        if let (Some(at), Some(key)) = (self.dated_at, request.operation.as_mut().and_then(key_of))
+        if let (Some((id, at)), Some(key)) =
+            (self.undated, request.operation.as_mut().and_then(key_of))
         {
-            key.issued_ms = link.time_ms(at);
+            *key = link.make_key(id, at).to_wire();
         }
         // While a body is still to be sent, its progress restarts the clock (O-75).
         let time_left = self.limit.saturating_duration_since(Instant::now().into());

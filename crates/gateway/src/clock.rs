@@ -2,7 +2,8 @@
 //!
 //! A client dates its idempotency keys by the time in its connection's welcome, and counts on from
 //! there. So when the gateway's dates jump, it has its clients connect again (O-2). Otherwise their
-//! keys could be refused for as long as their connections lasted.
+//! keys could be refused for as long as their connections lasted. The same goes for the origin,
+//! which a restore changes (O-73).
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -29,18 +30,21 @@ pub(crate) fn date_ms(maps: &watch::Receiver<Arc<ClusterMap>>) -> u64 {
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
     pub(crate) date_ms: u64,
+    /// The cluster map's.
+    pub(crate) origin: u64,
     at: Instant,
 }
 
 impl Reading {
     pub(crate) fn now(maps: &watch::Receiver<Arc<ClusterMap>>) -> Self {
-        Self { date_ms: date_ms(maps), at: Instant::now() }
+        let origin = maps.borrow().origin;
+        Self { date_ms: date_ms(maps), origin, at: Instant::now() }
     }
 
-    /// Whether someone who has counted on from this reading has about the time of a `later` one.
+    /// Whether someone who has counted on from this reading makes keys as by a `later` one.
     fn leads_to(self, later: Self) -> bool {
         let counted_ms = self.date_ms + (later.at - self.at).as_millis() as u64;
-        counted_ms.abs_diff(later.date_ms) <= TOLERANCE_MS
+        counted_ms.abs_diff(later.date_ms) <= TOLERANCE_MS && self.origin == later.origin
     }
 }
 
@@ -65,7 +69,7 @@ impl Welcomes {
             if let connections @ 1.. = misled.len() {
                 tracing::warn!(
                     connections,
-                    "the clock has been set, so clients must connect again"
+                    "the clock has been set or the catalog restored, so clients must connect again"
                 );
             }
         }

@@ -199,6 +199,7 @@ impl Gateway {
             gateways,
             stripe_bytes,
             cut_off,
+            origin: Some(session.began.origin),
         })
     }
 }

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use futures::StreamExt;
 use keelhaul_client::{Condition, DeleteOptions, ErrorKind, PutOptions, RevokedUrl};
-use keelhaul_lab::farm::{BUCKET, Farm, connect};
-use keelhaul_lab::{Cluster, KIB, keelhaul, random_bytes, wait_until};
+use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
+use keelhaul_lab::{Cluster, KIB, keelhaul, random_bytes, skew_node, wait_until};
 
 /// More than one batch.
 const OBJECTS: u64 = 600;
@@ -98,4 +98,21 @@ async fn o_120_changes_to_a_buckets_settings_that_race_are_all_kept_and_restored
     lose_the_catalog_and_restore_it(&farm);
     farm.client = connect(&farm.cluster, |_| {}).0;
     assert_eq!(farm.client.bucket_settings(BUCKET).await.unwrap(), settings);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_73_a_gateway_whose_clock_is_behind_takes_writes_after_a_restore() {
+    let mut farm = Farm::on(Cluster::builder().gateways(1).storage(3).start(), |_| {}).await;
+    catalog(&farm, "backup").unwrap();
+    let (key, body) = (Some(farm.client.new_key().await.unwrap()), random_bytes(1, KIB));
+    skew_node(&farm.cluster, "gateway-0", -1_800_000);
+    lose_the_catalog_and_restore_it(&farm);
+    farm.client = connect(&farm.cluster, |_| {}).0;
+
+    let put = async |options| farm.client.put(BUCKET, "a", body.clone(), options).await;
+    put(keyed("chosen")).await.unwrap();
+    put(PutOptions::default()).await.unwrap();
+    farm.client.create_bucket("other").await.unwrap();
+    let retry = put(PutOptions { key, ..PutOptions::default() }).await;
+    assert_eq!(retry.unwrap_err().cause_kind(), ErrorKind::KeyExpired);
 }

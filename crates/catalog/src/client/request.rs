@@ -19,7 +19,7 @@ impl WriteKey {
         let identity = identity.iter().map(|part| part.as_bytes());
         let digest = digest(identity.chain([&key.id[..], &issued]));
         let mut scoped = Self::from_digest(digest, key.issued_ms);
-        scoped.generation = key.generation;
+        (scoped.generation, scoped.origin) = (key.generation, key.origin);
         Ok(scoped)
     }
 

@@ -98,6 +98,9 @@ pub struct WriteKey {
     /// The only [generation](Bucket::generation) of its bucket in which the write may take effect.
     #[prost(uint64, optional, tag = "4")]
     pub(crate) generation: Option<u64>,
+    /// The cluster map's origin when a library made the key, if that is known.
+    #[prost(uint64, optional, tag = "5")]
+    pub(crate) origin: Option<u64>,
 }
 
 impl WriteKey {

@@ -12,6 +12,7 @@ use keelhaul_model::{Epoch, Stamp, Version};
 use prost::Message;
 
 use super::clock::Clock;
+use super::commands::WriteKey;
 use super::records::Receipt;
 
 #[derive(Clone, PartialEq, Message)]
@@ -45,6 +46,23 @@ pub(crate) struct Guard {
     /// The number of the first entry of any feed. A restore raises it, to void earlier cursors.
     #[prost(uint64, tag = "9")]
     pub(crate) feed_origin: u64,
+    /// Set if the catalog has been restored from a backup.
+    #[prost(message, optional, tag = "20")]
+    pub(crate) restored: Option<Restored>,
+}
+
+/// Recognises the keys that were made before a restore, whose receipts it may have lost.
+///
+/// Uploads need nothing of the kind. Each holds the origin under which it found its bucket, and no
+/// command of its own is sent under another.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Restored {
+    /// The cluster map's, from that restore on.
+    #[prost(uint64, tag = "1")]
+    pub(crate) origin: u64,
+    /// For keys that name no origin. A wrong clock can put a new key in here, or keep an old one out.
+    #[prost(message, required, tag = "2")]
+    pub(crate) earlier_dates: Dates,
 }
 
 impl Guard {
@@ -65,7 +83,17 @@ impl Guard {
 
     /// The dates of which it refuses keys, uploads or both.
     pub(crate) fn refused_dates(self) -> impl Iterator<Item = DateSpan> {
-        self.expired_keys.spans.into_iter().chain(self.expired_uploads.spans)
+        let earlier = self.restored.unwrap_or_default().earlier_dates;
+        [self.expired_keys, self.expired_uploads, earlier].into_iter().flat_map(|it| it.spans)
+    }
+
+    /// Whether a dated key may have had a receipt that has been purged, or lost to a restore.
+    pub(crate) fn may_have_forgotten(&self, key: &WriteKey) -> bool {
+        let is_earlier = |restored: &Restored| match key.origin {
+            Some(origin) => origin != restored.origin,
+            None => restored.earlier_dates.contains(key.issued_ms),
+        };
+        self.expired_keys.contains(key.issued_ms) || self.restored.as_ref().is_some_and(is_earlier)
     }
 
     /// Whether a receipt is old enough to go, and all that it would stop is refused without it.

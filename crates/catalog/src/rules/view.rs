@@ -97,9 +97,9 @@ impl<'a> View<'a> {
         if self.context.is_full { Err(Error::Full) } else { Ok(()) }
     }
 
-    /// Fails if a receipt for `key` could have been purged.
+    /// Fails if a receipt for `key` could have been purged or lost.
     pub(super) fn check_unexpired(&self, key: &WriteKey) -> Result<()> {
-        let is_expired = key.is_dated() && self.guard.expired_keys.contains(key.issued_ms);
+        let is_expired = key.is_dated() && self.guard.may_have_forgotten(key);
         if is_expired { Err(Error::KeyExpired) } else { Ok(()) }
     }
 

@@ -2,9 +2,10 @@
 
 use std::io::Cursor;
 
-use keelhaul_catalog::{BucketName, Error, WriteRequest};
+use keelhaul_catalog::{BucketName, Error, WriteKey, WriteRequest};
+use keelhaul_model::object::IdempotencyKey;
 
-use crate::harness::{BUCKET, Gateway, World, new_key, request};
+use crate::harness::{BUCKET, Gateway, World, key, new_key, now_ms, request};
 
 const LATE: BucketName<'static> = BucketName { name: "late", ..BUCKET };
 /// The first letters of these kinds of key.
@@ -112,4 +113,33 @@ async fn a_bucket_that_a_backup_missed_leaves_no_policy_to_the_next_of_its_name(
     let (fresh, _) = restore(&world, backup.await.unwrap()).await;
     fresh.buckets().create(LATE, new_key()).await.unwrap();
     assert!(fresh.buckets().settings(LATE).await.unwrap().documents.is_empty());
+}
+
+/// A key that a library made under `origin`, at a gateway whose clock is ahead by `lead_ms`.
+fn made(origin: Option<u64>, lead_ms: i64) -> WriteKey {
+    let (id, issued_ms) =
+        (rand::random::<[u8; 16]>().into(), now_ms().saturating_add_signed(lead_ms));
+    WriteKey::new(&["encoder"], &IdempotencyKey { id, issued_ms, origin, generation: None })
+        .unwrap()
+}
+
+/// To the restore, a gateway that is ahead is the same as its own clocks' all being slow.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_73_no_clock_lets_a_key_or_an_upload_from_before_a_restore_take_effect() {
+    let (world, mut backup) = (World::start().await, Vec::new());
+    let gateway = world.gateway();
+    gateway.back_up(&mut backup).await.unwrap();
+    let ahead = made(Some(gateway.map().await.origin), 600_000);
+    gateway.put("a", ahead, "lost").await.unwrap();
+    gateway.buckets().create(LATE, ahead).await.unwrap();
+    let upload = gateway.upload("a", key("chosen"), "unfinished").await;
+
+    let (fresh, _) = restore(&world, backup).await;
+    let later = fresh.put("a", key("later"), "later").await.unwrap();
+    assert_eq!(fresh.put("a", ahead, "lost").await, Err(Error::KeyExpired));
+    assert_eq!(fresh.buckets().create(LATE, ahead).await, Err(Error::KeyExpired));
+    assert_eq!(fresh.put("a", made(None, -60_000), "old").await, Err(Error::KeyExpired));
+    gateway.refresh_map().await.unwrap();
+    assert!(upload.finish().await.is_err());
+    assert_eq!(fresh.version("a").await, Some(later.version));
 }

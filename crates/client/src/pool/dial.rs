@@ -129,6 +129,7 @@ impl Directory {
                     token,
                     welcomed_at: Instant::now(),
                     welcomed_ms: welcome.time_ms,
+                    origin: welcome.origin,
                     was_cut_off: welcome.cut_off,
                 }))
             }

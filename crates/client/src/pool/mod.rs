@@ -35,7 +35,7 @@ use self::monitor::Status;
 use self::route::Candidate;
 pub(crate) use self::route::Route;
 use crate::upload::StripeSize;
-use crate::{Config, Error, Observer, Result};
+use crate::{Config, Error, Key, Observer, Result};
 
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
@@ -87,6 +87,8 @@ pub(crate) struct Link {
     welcomed_at: Instant,
     /// The gateway's clock at that time, in Unix milliseconds.
     welcomed_ms: u64,
+    /// The catalog's origin at that time (O-73).
+    origin: Option<u64>,
     /// The gateway was cut off from the cluster at that time (O-79).
     was_cut_off: bool,
 }
@@ -117,10 +119,10 @@ impl Link {
         self.load.begin(Instant::now())
     }
 
-    /// What the gateway's clock shows at `now`, or a little less.
-    pub(crate) fn time_ms(&self, now: std::time::Instant) -> u64 {
+    /// A key that is dated by what the gateway's clock shows at `now`, or a little less.
+    pub(crate) fn make_key(&self, id: [u8; 16], now: std::time::Instant) -> Key {
         let since = now.saturating_duration_since(self.welcomed_at.into_std());
-        self.welcomed_ms.saturating_add(since.as_millis() as u64)
+        Key::dated(id, self.welcomed_ms.saturating_add(since.as_millis() as u64), self.origin)
     }
 }
 

@@ -168,7 +168,9 @@ type Welcome struct {
 	// How much of an upload fills a stripe of the erasure code (O-90); 0 if the cluster codes nothing.
 	StripeBytes uint32 `protobuf:"varint,8,opt,name=stripe_bytes,json=stripeBytes,proto3" json:"stripe_bytes,omitempty"`
 	// The gateway cannot reach the catalog, or most storage nodes, just now (O-79).
-	CutOff        bool `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	CutOff bool `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// Changes when the catalog is restored from a backup. Libraries put it in their keys (O-73).
+	Origin        *uint64 `protobuf:"varint,10,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *Welcome) GetCutOff() bool {
 		return x.CutOff
 	}
 	return false
+}
+
+func (x *Welcome) GetOrigin() uint64 {
+	if x != nil && x.Origin != nil {
+		return *x.Origin
+	}
+	return 0
 }
 
 // The payload of CLOSE or GOAWAY when the code is not OK. It may be empty.
@@ -700,7 +709,10 @@ type IdempotencyKey struct {
 	IssuedMs uint64 `protobuf:"varint,2,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
 	// If set, the write may take effect only in this generation of its bucket (O-72). It is no part of
 	// what tells one key from another.
-	Generation    *uint64 `protobuf:"varint,3,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	Generation *uint64 `protobuf:"varint,3,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// In a key that a library made, the `origin` of the welcome that dated it (O-73). This too is no
+	// part of what tells one key from another.
+	Origin        *uint64 `protobuf:"varint,4,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +764,13 @@ func (x *IdempotencyKey) GetIssuedMs() uint64 {
 func (x *IdempotencyKey) GetGeneration() uint64 {
 	if x != nil && x.Generation != nil {
 		return *x.Generation
+	}
+	return 0
+}
+
+func (x *IdempotencyKey) GetOrigin() uint64 {
+	if x != nil && x.Origin != nil {
+		return *x.Origin
 	}
 	return 0
 }
@@ -4258,13 +4277,16 @@ const file_object_proto_rawDesc = "" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
 	"\x05homes\x18\x03 \x01(\rR\x05homes\x12%\n" +
 	"\x0ereserved_slots\x18\x04 \x01(\bR\rreservedSlots\x12!\n" +
-	"\ffor_operator\x18\x05 \x01(\bR\vforOperator\"\x94\x01\n" +
+	"\ffor_operator\x18\x05 \x01(\bR\vforOperator\"\xbc\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
 	"\bgateways\x18\x03 \x03(\tR\bgateways\x12!\n" +
 	"\fstripe_bytes\x18\b \x01(\rR\vstripeBytes\x12\x17\n" +
-	"\acut_off\x18\t \x01(\bR\x06cutOff\"l\n" +
+	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x1b\n" +
+	"\x06origin\x18\n" +
+	" \x01(\x04H\x00R\x06origin\x88\x01\x01B\t\n" +
+	"\a_origin\"l\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12#\n" +
@@ -4298,14 +4320,16 @@ const file_object_proto_rawDesc = "" +
 	"admin_view\x18( \x01(\v2\x1a.keelhaul.object.AdminViewH\x00R\tadminView\x12A\n" +
 	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicy\x12M\n" +
 	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucketB\v\n" +
-	"\toperation\"q\n" +
+	"\toperation\"\x99\x01\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\x12#\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04H\x00R\n" +
-	"generation\x88\x01\x01B\r\n" +
-	"\v_generation\"\x9e\x01\n" +
+	"generation\x88\x01\x01\x12\x1b\n" +
+	"\x06origin\x18\x04 \x01(\x04H\x01R\x06origin\x88\x01\x01B\r\n" +
+	"\v_generationB\t\n" +
+	"\a_origin\"\x9e\x01\n" +
 	"\tCondition\x12\x18\n" +
 	"\x06absent\x18\x01 \x01(\bH\x00R\x06absent\x12\x1a\n" +
 	"\apresent\x18\x02 \x01(\bH\x00R\apresent\x12\x1a\n" +
@@ -4740,6 +4764,7 @@ func file_object_proto_init() {
 	if File_object_proto != nil {
 		return
 	}
+	file_object_proto_msgTypes[1].OneofWrappers = []any{}
 	file_object_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Put)(nil),
 		(*Request_Get)(nil),

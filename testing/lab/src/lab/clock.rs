@@ -22,6 +22,11 @@ pub fn skew_program(command: &mut Command, dir: PathBuf, milliseconds: i64) {
     clocks.skew("program", milliseconds);
 }
 
+/// The same for one node of a cluster, from its next start.
+pub fn skew_node(cluster: &Cluster, name: &str, milliseconds: i64) {
+    Clocks::new(cluster).skew(name, milliseconds);
+}
+
 impl Clocks {
     pub(super) fn new(cluster: &Cluster) -> Self {
         let clocks = Self::in_folder(cluster.dir().join("clocks"));

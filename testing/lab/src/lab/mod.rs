@@ -18,7 +18,7 @@ use rustix::process::Signal;
 use rustix::thread::UnshareFlags;
 
 use clock::Clocks;
-pub use clock::skew_program;
+pub use clock::{skew_node, skew_program};
 pub use disk::{Disk, Image, Loss};
 pub use network::{CLIENTS, Network};
 

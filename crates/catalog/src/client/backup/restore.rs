@@ -25,7 +25,7 @@ use super::{BATCH_ROWS, BackupError, Summary, inspect};
 use crate::client::map::{self, Maps};
 use crate::client::routes::{Range, Routes};
 use crate::format::commands::{Entry, Swap};
-use crate::format::guard::{Dates, Guard};
+use crate::format::guard::{Dates, Guard, Restored};
 use crate::format::keys::{
     self, DRAFT_MAP, LAST_BUCKET_ID, MAP, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
 };
@@ -65,9 +65,8 @@ pub(crate) async fn restore(
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
     backup.rewind()?;
     let objects = load(maps, Reader::start(backup)?, &routes, &buckets, leap, &mut past).await?;
-    // These refuse the retries whose receipts are lost, and fence every earlier upload.
-    let (expired_keys, expired_uploads) = (past.clone(), past);
-    let root_guard = Guard { expired_keys, expired_uploads, ..Guard::default() };
+    let restored = Some(Restored { origin: map.origin, earlier_dates: past });
+    let root_guard = Guard { restored, ..Guard::default() };
     let guard =
         Guard { epoch: Epoch(leap), floor: Version(leap), feed_origin: leap, ..root_guard.clone() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &guard))).await?;
