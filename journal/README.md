@@ -323,7 +323,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### In gateways and the S3 front
 
-- [The repeat of an S3 part can lack its checksum (open)](bug-repeated-part-lacks-its-checksum.md)
+- [The repeat of an S3 part could lack its checksum](bug-repeated-part-lacks-its-checksum.md)
 - [A queue of status calls took over a minute](bug-queued-status-calls-take-minutes.md)
 - [A stranger at a metrics port could take all of a node's memory](bug-abandoned-scrapes-fill-memory.md)
 - [Puts that stalled inside a block stopped every other request](bug-stalled-puts-stop-the-front.md)

@@ -3,7 +3,7 @@
 import base64
 import hashlib
 
-from .harness import MIB, RawCase, noise
+from .harness import MIB, RawCase, exchange, noise
 
 
 def tagging(state: str) -> bytes:
@@ -93,6 +93,29 @@ class Repeats(RawCase):
         for number, repeat in enumerate(repeats):
             with self.subTest(number):
                 repeat()
+
+    def test_p3_a_the_checksum_in_an_answer_is_the_one_that_was_stored(self):
+        def checksums(target: str, headers: dict) -> dict:
+            request = self.sign("PUT", target, headers | {"Idempotency-Key": target})
+            answer = exchange("PUT", request.url, b"x", dict(request.headers))
+            self.assertEqual(answer.status, 200, answer.body)
+            return {name: it for name, it in answer.getheaders() if "checksum" in name}
+
+        with self.subTest("a put"):
+            first = checksums("/a", {"x-amz-sdk-checksum-algorithm": "CRC32"})
+            self.assertEqual(checksums("/a", {"x-amz-sdk-checksum-algorithm": "SHA1"}), first)
+
+        upload = self.s3.create_multipart_upload(**self.at("b"), ChecksumAlgorithm="CRC32")
+        target = f"/b?uploadId={upload['UploadId']}"
+        first = checksums(f"{target}&partNumber=1", {})
+        self.assertIn("x-amz-checksum-crc32", first)
+        parts = completion(hashlib.md5(b"x").hexdigest())
+        refused = self.first(400, "POST", target, parts, {"x-amz-mp-object-size": "2"})
+        self.assertEqual(self.signed("POST", target, parts)[0], 200)
+        with self.subTest("a part"):
+            self.assertEqual(checksums(f"{target}&partNumber=1", {}), first)
+        with self.subTest("a completion"):
+            refused()
 
     def test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect(self):
         upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]

@@ -73,7 +73,7 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
 async fn commit(call: Call<'_>, write: &Write, body: Body, work: Charge) -> Answer {
     let mut work = Some(work);
     let may_wait = move || call.hold(WORK_BYTES).map(|()| drop(work.take())).is_ok();
-    Ok(encode(&write.commit_unless_overtaken(body, may_wait).await?))
+    Ok(encode(&write.describe(write.commit_unless_overtaken(body, may_wait).await?)))
 }
 
 /// What to answer when a body could not be stored. A repeat needs no room: the client resumes, and

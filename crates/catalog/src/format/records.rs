@@ -134,7 +134,7 @@ pub(crate) struct Receipt {
     /// Its condition was false because there was no object.
     #[prost(bool, tag = "12")]
     pub(crate) found_nothing: bool,
-    /// Of the version written. A copy's or a completion's caller may not know it.
+    /// Of the version or the part written. The caller of a repeat may not know it.
     #[prost(message, optional, boxed, tag = "13")]
     pub(crate) tag: Option<Box<Tag>>,
 }

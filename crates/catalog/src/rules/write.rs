@@ -159,7 +159,7 @@ fn store(
         return Ok(keep(view, intent, receipt));
     }
     view.need_room()?;
-    receipt.modified_ms = view.sent_ms;
+    (receipt.modified_ms, receipt.tag) = (view.sent_ms, content.tag.clone().map(Box::new));
     if let Some(part) = intent.part {
         multipart::store_part(view, intent, part, content)?;
         return Ok(keep(view, intent, receipt));
@@ -177,7 +177,6 @@ fn store(
     receipt.version = last_version.next();
     // The receipt lives in the object's record, so a fresh upload writes one key.
     let Content { layout, metadata, tag, .. } = content;
-    receipt.tag = tag.clone().map(Box::new);
     view.put(position.object(), &Record::new(&intent.key, &receipt, layout, metadata, tag));
     if state.is_reserved {
         view.remove(position.receipt(&intent.key.digest()));

@@ -163,9 +163,9 @@ impl Multipart {
     ) -> Result<PartInfo> {
         let part = Some(PartId { multipart: self.id.to_wire(), number });
         let options = PutOptions { key, ..PutOptions::default() };
-        let Written { size, checksum, modified_ms, .. } =
+        let ObjectInfo { size, checksum, modified_ms, tag, .. } =
             self.client.put_body((&self.bucket, &self.name), part, source, options).await?;
-        Ok(PartInfo { number, size, checksum, modified_ms, tag: None })
+        Ok(PartInfo { number, size, checksum, modified_ms, tag })
     }
 
     /// Describes the upload, and up to `limit` of its parts whose numbers come `after` one.

@@ -30,7 +30,8 @@ use self::send::Sender;
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
-use crate::{Client, Condition, Error, PutOptions, Result, Source, Written, memory};
+use crate::requests::written;
+use crate::{Client, Condition, Error, ObjectInfo, PutOptions, Result, Source, Written, memory};
 
 /// A small body leaves with its request, and so takes one round trip.
 const OPENING_BLOCKS: u32 = (SMALL_BYTES / BLOCK_SIZE as u64) as u32;
@@ -55,6 +56,17 @@ impl Client {
         source: impl Source,
         options: PutOptions,
     ) -> Result<Written> {
+        self.put_body((bucket, name), None, source, options).await.map(written)
+    }
+
+    /// The same as [`put`](Self::put), with the tag that was stored in the result, but not the
+    /// metadata. After a repeat, that is the first call's tag.
+    pub async fn put_and_describe(
+        &self,
+        (bucket, name): (&str, &str),
+        source: impl Source,
+        options: PutOptions,
+    ) -> Result<ObjectInfo> {
         self.put_body((bucket, name), None, source, options).await
     }
 
@@ -65,7 +77,7 @@ impl Client {
         part: Option<PartId>,
         source: impl Source,
         options: PutOptions,
-    ) -> Result<Written> {
+    ) -> Result<ObjectInfo> {
         let size = source.size();
         let is_key_kept = options.key.is_some();
         let mut operation = Operation::put(self, options.key);

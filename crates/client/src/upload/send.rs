@@ -22,7 +22,7 @@ use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::retry::at_least;
 use crate::timing::{ANSWER_TIME, SETTLE_TIME};
-use crate::{Client, Source, Written, memory};
+use crate::{Client, ObjectInfo, Source, memory};
 
 /// The most blocks to read from the source at once.
 const BATCH_BLOCKS: u32 = 64;
@@ -70,7 +70,7 @@ impl<'a, S: Source> Sender<'a, S> {
         mut self,
         resume: bool,
         first_blocks: Option<Vec<Block>>,
-    ) -> Result<Written, Stop> {
+    ) -> Result<ObjectInfo, Stop> {
         if resume {
             // Boxed, so that the many uploads that never resume do not carry room for it.
             Box::pin(self.resume()).await?;
@@ -85,7 +85,7 @@ impl<'a, S: Source> Sender<'a, S> {
         }
         let (mut outflow, listener) = self.outflow();
         let answer = outflow.wait("the commit", listener.stream.answer()).await?;
-        let written = Written::decode(answer)?;
+        let written = ObjectInfo::decode(answer)?;
         if (BodySum { size: written.size, checksum: written.checksum }) != self.body.sums.sent {
             return Err(Fault::Garbled("the gateway confirmed other bytes than were sent").into());
         }

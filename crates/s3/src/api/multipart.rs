@@ -2,7 +2,7 @@
 
 use http::StatusCode;
 use keelhaul_client::{
-    CompleteOptions, ErrorKind, Key, Multipart, MultipartOptions, PartInfo, PartPage, Tag, Written,
+    CompleteOptions, ErrorKind, Key, Multipart, MultipartOptions, PartInfo, PartPage, Tag,
 };
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::limits::MAX_PARTS;
@@ -62,9 +62,10 @@ pub(super) async fn upload_part(
     let (number, mut claims) = (input.part_number, Claims::new(&request, checksum_in!(input)?)?);
     prepare_part(caller, &upload, number, &mut claims).await?;
     let mut body = Body::received(&request, content, claims)?;
-    store_part(caller, &upload, number, &mut body).await?;
-    let e_tag = Some(ETag::Strong(body.etag()));
-    Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, body.checksum()))
+    let part = store_part(caller, &upload, number, &mut body).await?;
+    let e_tag = Some(ETag::Strong(part_etag(&part)));
+    let checksum = Detail::of(part.tag.as_ref()).checksum;
+    Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, checksum))
 }
 
 /// Finds out, before any bytes move, whether the upload is open and what checksum it needs.
@@ -126,16 +127,20 @@ pub(super) async fn complete_multipart_upload(
             }
             let parts = choose(&named, &saved).map_err(|error| unless_resent(caller, error))?;
             let checksum = joint_checksum(planned(&page), &parts).await?;
-            check_whole(&input, &parts, checksum.as_ref())?;
-            options.tag = Some(Detail::new(checksum.clone(), &parts).into_tag(etag.clone()));
+            let whole = BodySum::of_parts(&parts);
+            let own = || Checksum::from_crc(Algorithm::Crc64Nvme, whole.checksum);
+            let shown = checksum.clone().unwrap_or_else(own);
+            check_whole(&input, whole.size, &shown)?;
+            options.tag = Some(Detail::new(checksum, &parts).into_tag(etag.clone()));
             // If the parts are of several versions, the oldest is no longer current.
             let versions = parts.iter().filter_map(|it| Detail::of(it.tag.as_ref()).based_on);
             options.based_on = versions.min();
-            let own = |it: Written| Checksum::from_crc(Algorithm::Crc64Nvme, it.checksum);
-            upload.complete(&parts, options).await.map(|it| checksum.unwrap_or_else(|| own(it)))
+            upload.complete(&parts, options).await.map(|_| shown)
         }
         Err(error) if has_ended(&error) => {
-            upload.earlier_result(options).await.map(|it| checksum_of(&it))
+            let earlier = upload.earlier_result(options).await.map_err(to_s3)?;
+            check_whole(&input, earlier.size, &checksum_of(&earlier))?;
+            Ok(checksum_of(&earlier))
         }
         Err(error) => return Err(to_s3(error)),
     };
@@ -317,15 +322,12 @@ async fn joint_checksum(plan: Option<Checksum>, parts: &[PartInfo]) -> S3Result<
 /// Checks what a completion says about the whole object.
 fn check_whole(
     input: &CompleteMultipartUploadInput,
-    parts: &[PartInfo],
-    checksum: Option<&Checksum>,
+    size: u64,
+    checksum: &Checksum,
 ) -> S3Result<()> {
-    let whole = BodySum::of_parts(parts);
-    if input.mpu_object_size.is_some_and(|size| size != whole.size as i64) {
-        return Err(s3_error!(InvalidRequest, "The parts come to {} bytes.", whole.size));
+    if input.mpu_object_size.is_some_and(|claimed| claimed != size as i64) {
+        return Err(s3_error!(InvalidRequest, "The parts come to {size} bytes."));
     }
-    let own = Checksum::from_crc(Algorithm::Crc64Nvme, whole.checksum);
-    let checksum = checksum.unwrap_or(&own);
     if input.checksum_type.as_ref().is_some_and(|kind| *kind != checksum.kind()) {
         return Err(s3_error!(BadDigest, "The upload was begun with another type of checksum."));
     }

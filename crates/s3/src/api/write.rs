@@ -4,7 +4,7 @@ use std::mem;
 
 use futures::{StreamExt, stream};
 use http::Method;
-use keelhaul_client::{Condition, DeleteOptions, Metadata, PutOptions, Written};
+use keelhaul_client::{Condition, DeleteOptions, Metadata, ObjectInfo, PutOptions};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, ETagCondition, ObjectIdentifier, PutObjectInput, PutObjectOutput,
@@ -15,7 +15,8 @@ use super::acl::check_acl;
 use super::{Caller, form, unversioned};
 use crate::access::ByPrefixUrl;
 use crate::body::{Body, Claims, Order};
-use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
+use crate::checksum::{Checksum, checksum_in, with_checksum};
+use crate::detail::checksum_of;
 use crate::error::to_s3;
 use crate::metadata::{metadata_in, timestamp};
 use crate::unsupported::parameters;
@@ -59,10 +60,13 @@ pub(super) async fn put_object(
     }
     let written = store(caller, (&bucket, &key), &mut body, metadata, condition).await?;
 
-    let own = written.map(|it| Checksum::from_crc(Algorithm::Crc64Nvme, it.checksum));
-    let checksum = body.checksum().or(own);
+    // A repeat may have named another checksum than the one that the object was given.
+    let (e_tag, checksum) = match &written {
+        Some(object) => (etag::of(object), Some(checksum_of(object))),
+        None => (ETag::Strong(body.etag()), body.checksum()),
+    };
     let output = PutObjectOutput {
-        e_tag: Some(ETag::Strong(body.etag())),
+        e_tag: Some(e_tag),
         checksum_type: checksum.as_ref().map(Checksum::kind),
         ..PutObjectOutput::default()
     };
@@ -76,9 +80,9 @@ async fn store(
     body: &mut Body,
     metadata: Metadata,
     condition: Option<Condition>,
-) -> S3Result<Option<Written>> {
+) -> S3Result<Option<ObjectInfo>> {
     let options = PutOptions { key: caller.key.clone(), condition, metadata, ..Default::default() };
-    let result = caller.client.put(bucket, name, &mut *body, options).await;
+    let result = caller.client.put_and_describe((bucket, name), &mut *body, options).await;
     match mem::replace(&mut body.order, Order::Any) {
         Order::Overtaken => return Ok(None),
         Order::Next(permit) if result.is_ok() => permit.committed(),
