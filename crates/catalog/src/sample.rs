@@ -90,7 +90,7 @@ impl Sample {
             checksum: rand::random(),
             modified_ms,
             brief: true,
-            ..Receipt::lasting(&key, Stamp(0))
+            ..Receipt::lasting(&key, Stamp(0), 0)
         };
         let record =
             Record::new(&key, &receipt, Layout { extents, ..Layout::default() }, None, None);
@@ -111,7 +111,7 @@ impl Sample {
             version: Version(1),
             modified_ms,
             brief: true,
-            ..Receipt::lasting(&key, Stamp(0))
+            ..Receipt::lasting(&key, Stamp(0), 0)
         };
         let record = Record::new(&key, &receipt, Layout::default(), Some(metadata), None);
         (NamePosition::new(self.map.partitions, BUCKET_ID, name).object(), format::encode(&record))

@@ -19,7 +19,7 @@ pub(crate) struct Command {
     /// That range's, by the sender's map. It is 0 for the records that belong to no range.
     #[prost(message, required, tag = "2")]
     pub(crate) epoch: Epoch,
-    /// The sender's wall clock. It is only shown to people, as the time of a change.
+    /// The sender's wall clock. It is shown as the time of a change, and can delay a purge.
     #[prost(uint64, tag = "3")]
     pub(crate) sent_ms: u64,
     #[prost(

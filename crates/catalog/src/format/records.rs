@@ -117,6 +117,7 @@ pub(crate) struct Receipt {
     pub(crate) size: u64,
     #[prost(fixed64, tag = "6")]
     pub(crate) checksum: u64,
+    /// The sender's wall clock at the commit.
     #[prost(uint64, tag = "7")]
     pub(crate) modified_ms: u64,
     /// Its key is dated, and so can be refused once this is gone. That may then be soon.
@@ -141,8 +142,8 @@ pub(crate) struct Receipt {
 
 impl Receipt {
     /// A success that is kept for the whole retention, even if its key is dated.
-    pub(crate) fn lasting(key: &WriteKey, stamp_ms: Stamp) -> Self {
-        Self { stamp_ms, issued_ms: key.issued_ms, ..Self::default() }
+    pub(crate) fn lasting(key: &WriteKey, stamp_ms: Stamp, modified_ms: u64) -> Self {
+        Self { stamp_ms, modified_ms, issued_ms: key.issued_ms, ..Self::default() }
     }
 
     pub(crate) fn key_date(&self) -> Option<u64> {

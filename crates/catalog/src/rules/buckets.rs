@@ -131,9 +131,7 @@ fn decide(
     request: u64,
     outcome: Outcome,
 ) -> Reply {
-    let (outcome, modified_ms) = (outcome.into(), view.sent_ms);
-    let receipt =
-        Receipt { request, outcome, modified_ms, ..Receipt::lasting(key, view.stamp_ms()) };
+    let receipt = Receipt { request, outcome: outcome.into(), ..view.lasting_receipt(key) };
     view.put(Space::BucketReceipt.suffixed(name, &key.digest()), &receipt);
     Reply::Decided(receipt)
 }

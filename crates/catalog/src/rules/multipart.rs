@@ -65,7 +65,7 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
     let record =
         Multipart { id, stamp_ms, generation, for_put, metadata, tag, ..Default::default() };
     view.put(at.multipart(id), &record);
-    let receipt = Receipt { request, multipart: Some(id), ..Receipt::lasting(&key, stamp_ms) };
+    let receipt = Receipt { request, multipart: Some(id), ..view.lasting_receipt(&key) };
     view.put(at.receipt(&key.digest()), &receipt);
     if let Some(put_key) = put_key.filter(|key| key.is_dated()) {
         // The parts may take hours, and the completion still needs the key.
@@ -82,7 +82,7 @@ pub(super) fn abort(view: &mut View<'_>, command: &AbortMultipart) -> Result<Rep
         }
         let record = open(view, at, *id)?;
         end(view, at, record, Vec::new());
-        view.put(at.receipt(&key.digest()), &Receipt::lasting(key, view.stamp_ms()));
+        view.put(at.receipt(&key.digest()), &view.lasting_receipt(key));
     }
     Ok(Reply::DONE)
 }

@@ -62,7 +62,12 @@ impl Purgeable {
 
     pub(crate) fn is_due(&self, limits: &PurgeLimits, age: Duration, wall_ms: u64) -> bool {
         let (is_soon, date_ms) = match self {
-            Self::Receipt(it) => (it.brief, it.key_date().max(it.upload_date())),
+            Self::Receipt(it) => {
+                // Nothing refuses a chosen key once its receipt has gone, so that waits for the
+                // wall clocks too, in case the monotonic ones are fast.
+                let committed_ms = it.key_date().is_none().then_some(it.modified_ms);
+                (it.brief, it.key_date().max(it.upload_date()).max(committed_ms))
+            }
             // Earlier uploads are refused with it. One that has no checkpoint can bear that, since
             // its client still has every byte, and sends it again.
             Self::Fence(it) if !it.brief => {

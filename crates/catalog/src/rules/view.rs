@@ -8,7 +8,7 @@ use crate::evaluate::{Context, Effect, Keys};
 use crate::format::commands::WriteKey;
 use crate::format::guard::Guard;
 use crate::format::keys::{self, NamePosition, Space};
-use crate::format::records::{BucketState, Counter};
+use crate::format::records::{BucketState, Counter, Receipt};
 use crate::{Error, Result, format};
 
 /// Reads keys as they were before the command, and gathers the command's effects.
@@ -90,6 +90,11 @@ impl<'a> View<'a> {
     /// The stamp for the records that this command writes.
     pub(super) fn stamp_ms(&self) -> Stamp {
         self.guard.stamp_ms(self.context.clock)
+    }
+
+    /// See [`Receipt::lasting`].
+    pub(super) fn lasting_receipt(&self, key: &WriteKey) -> Receipt {
+        Receipt::lasting(key, self.stamp_ms(), self.sent_ms)
     }
 
     /// Fails if the shard is too full to take more records.

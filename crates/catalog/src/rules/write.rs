@@ -159,7 +159,7 @@ fn store(
         return Ok(keep(view, intent, receipt));
     }
     view.need_room()?;
-    (receipt.modified_ms, receipt.tag) = (view.sent_ms, content.tag.clone().map(Box::new));
+    receipt.tag = content.tag.clone().map(Box::new);
     if let Some(part) = intent.part {
         multipart::store_part(view, intent, part, content)?;
         return Ok(keep(view, intent, receipt));
@@ -203,8 +203,7 @@ fn new_receipt(view: &View<'_>, intent: &Intent) -> Receipt {
     let brief = intent.key.is_dated();
     // Once a dated key is refused, so is every attempt that has it.
     let started_ms = intent.upload.filter(|_| !brief).map(|upload| upload.started_ms);
-    let (stamp_ms, request, issued_ms) = (view.stamp_ms(), intent.request, intent.key.issued_ms);
-    Receipt { stamp_ms, request, brief, issued_ms, started_ms, ..Receipt::default() }
+    Receipt { request: intent.request, brief, started_ms, ..view.lasting_receipt(&intent.key) }
 }
 
 /// Gives a receipt a record of its own.

@@ -34,6 +34,13 @@ impl Keys for Store {
     }
 }
 
+/// Whether the keeper's last command would remove anything from `store`, at a leader with these clocks.
+fn purges(keeper: &Gateway, store: &mut Store, clock: Clock, wall_ms: u64) -> bool {
+    let context = Context { clock, wall_ms, is_full: false };
+    let effects = evaluate(&keeper.tap.last_command(), store, &context).effects;
+    effects.iter().any(|effect| matches!(effect, Effect::Delete(_)))
+}
+
 /// Its key and its upload are dated 1970, as those of a gateway that has lost the time would be.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p3_g_a_result_is_kept_for_its_time_however_old_its_dates_are() {
@@ -68,15 +75,31 @@ async fn p3_g_the_leader_purges_only_what_both_its_clocks_call_old() {
     let is_purged = async || (keeper.purge(retention).await.unwrap().receipts > 0).then_some(());
     eventually_some("the receipt is purged", is_purged).await;
 
-    let mut removes = |now_ms, wall_ms| {
-        let context = Context { clock: Clock { now_ms, ..committed }, wall_ms, is_full: false };
-        let effects = evaluate(&keeper.tap.last_command(), &mut store, &context).effects;
-        effects.iter().any(|effect| matches!(effect, Effect::Delete(_)))
-    };
+    let mut removes =
+        |now_ms, wall_ms| purges(&keeper, &mut store, Clock { now_ms, ..committed }, wall_ms);
     let later_ms = committed.stamp_ms() + 500;
     assert!(removes(later_ms, now_ms()));
     assert!(!removes(before.now_ms + 499, u64::MAX), "a fast wall clock does not shorten the wait");
     assert!(!removes(later_ms, issued_ms + 499), "keys of that date may be in use");
+}
+
+/// The shard's clock is given a reading far ahead, as it would have if every member's ran fast.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_g_fast_monotonic_clocks_alone_do_not_purge_the_result_of_a_chosen_key() {
+    let world = World::on(Shards::start(1, 1)).await;
+    let keeper = world.gateway();
+    keeper.purge_all().await;
+    let before_ms = now_ms();
+    keeper.remove("a", key("chosen")).await.unwrap();
+    let (mut store, committed) = (Store(world.rows(0, 0..0x80).await), world.clock(0).await);
+    let wait = Duration::from_millis(500);
+    let retention = Retention { brief: wait, lasting: wait };
+    let is_purged = async || (keeper.purge(retention).await.unwrap().receipts > 0).then_some(());
+    eventually_some("the receipt is purged", is_purged).await;
+
+    let clock = Clock { now_ms: committed.now_ms + 1_000_000, ..committed };
+    assert!(purges(&keeper, &mut store, clock, now_ms()));
+    assert!(!purges(&keeper, &mut store, clock, before_ms + 499));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
