@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from unittest import mock
 from xml.etree import ElementTree
@@ -147,6 +148,25 @@ class Refusals(RawCase):
             maker.create_bucket(Bucket=f"{self.bucket}-public", ACL="public-read")
         with self.refused(404, "NoSuchBucket"):
             self.s3.list_objects_v2(Bucket=f"{self.bucket}-public")
+
+    def test_p2_a_multi_delete_that_loses_its_bucket_midway_says_what_it_deleted(self):
+        names = [*self.names(), *(f"absent/{it}" for it in range(990))]
+        objects = "".join(f"<Object><Key>{it}</Key></Object>" for it in names)
+        request = ("POST", "?delete", f"<Delete>{objects}</Delete>".encode())
+        # Each round is a race, and the bucket can go only once the request has deleted "a".
+        for _ in range(100):
+            self.put("a")
+            with ThreadPoolExecutor(1) as pool:
+                deleting = pool.submit(self.signed, *request)
+                while self.signed("DELETE", "")[0] == 409 and not deleting.done():
+                    pass
+                status, xml = deleting.result()
+            self.signed("PUT", "")
+            self.assertEqual(status, 200, xml)
+            self.assertIn(b"<Deleted><Key>a</Key>", xml)
+            if b"NoSuchBucket" in xml:
+                return
+        self.fail("the bucket never went in time")
 
     def test_a_name_in_cdata_is_not_taken_for_a_shorter_one(self):
         doom = b"<Delete><Object><Key>a<![CDATA[&b]]></Key></Object></Delete>"
