@@ -13,7 +13,9 @@ access key cannot take all of that memory.
 
 **Test.** `test_p5_g_chunks_that_are_half_sent_do_not_wait_for_each_other`, in
 `testing/interop/test_memory.py`. Without the fix: `BrokenPipeError`, as the front gave a put up.
-`test_p2_c_signed_chunks_are_saved_only_if_every_signature_is_right` guards the new decoder. The
+`test_p2_c_signed_chunks_are_saved_only_if_every_signature_is_right` guards the new decoder: with its
+check of signatures taken out, `200 != 403`.
+`test_p5_one_key_cannot_take_all_the_memory_for_documents`, with no limit for a key, got `SlowDown`. The
 script that first showed it, `honest-chunked-uploads-deadlock.py`, now exits with 0.
 
 **Attempt to break it.** The new decoder was given signed bodies, with and without a trailer, cut at

@@ -12,8 +12,8 @@ bucket for none.
 
 **Test.** `test_a_form_does_all_that_it_says_or_nothing`, in `testing/interop/test_refusals.py`.
 Without the fix: `a has other bytes`. And
-`test_p2_a_bucket_that_could_not_be_published_is_not_made`: `ClientError not raised`. The
-multi-delete's race has no test. The script that first showed it, `refused-request-takes-effect.py`,
+`test_p2_a_bucket_that_could_not_be_published_is_not_made`: `ClientError not raised`. And
+`test_p2_a_multi_delete_that_loses_its_bucket_midway_says_what_it_deleted`: `404 != 200`. The script that first showed it, `refused-request-takes-effect.py`,
 now exits with 0.
 
 **Attempt to break it.** Forms with a relative `redirect`, with a control character in their

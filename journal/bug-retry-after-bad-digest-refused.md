@@ -15,7 +15,7 @@ not the key's result, so its retry succeeds. Only a committed body gives `KeyReu
 `testing/interop/test_repeats.py`. Without the fix it got 400 for 200. For a pipe that differs, Go's
 `TestP3dAPipeThatDiffersFromACheckpointLeavesItsKeyUsable` got `the idempotency key was used for
 another request`, and Rust has `p3_d_a_pipe_that_differs_from_a_checkpoint_leaves_its_key_usable`,
-which was run only with the fix. The script that first showed it,
+which got `left: Err(KeyReused)`. The script that first showed it,
 `retry-after-bad-digest-refused.py`, now exits with 0.
 
 **Attempt to break it.** Bodies of 70 MiB were damaged as a part, under a SHA-256, twice in a row,

@@ -20,8 +20,8 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 
 | | Closed | What is left, and why |
 |---|---|---|
-| X1 | [One fast clock](bug-fast-leader-forgets-receipts.md) takes about two seconds off a wait at most. | Fast clocks on most members, or on a single server. Wall clocks may be wrong too, so nothing is then known to measure time. |
-| X2 | [A slow clock on the machine that restores](bug-restore-with-a-slow-clock.md) is refused. | A restore undoes later writes because it is told to. If all the clocks that it asks are slow, or a gateway dated a key ahead after the backup, only the lost catalog knew of that key. |
+| X1 | [One fast clock](bug-fast-leader-forgets-receipts.md) takes about two seconds off a wait at most. [No number of fast clocks](bug-fast-clocks-forget-a-chosen-key.md) purges a receipt early while the wall clocks are right. | Fast clocks on most members, or on a single server, shorten the other waits, and a receipt's if wall clocks are wrong too. That entry shows that no node can tell a run in which all clocks are fast from a right one. |
+| X2 | [A slow clock on the machine that restores](bug-restore-with-a-slow-clock.md) is refused. [A library's key names its restore](bug-slow-gateway-refuses-writes-after-a-restore.md), so no clock lets it apply twice. | A restore undoes later writes, and the receipts of chosen keys, because it is told to. Versions still rest on its clock. Restore one backup twice, on empty members whose clocks all show the same time as before: the second restore has exactly the inputs of the first, so it cannot number its versions above those that followed the first. The same goes for the dates of keys that name no origin. |
 | X3 | [A crowded machine](bug-one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bug-two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
 | X13 | A write [honours its key or refuses it](bug-idempotency-key-not-honoured.md), and the copy of a part refuses it. | With no key, a repeat is byte for byte a new request, and promise 3 is about keys. |
 | X22 | A shard of three rides out [a clean restart or a failed sync](bug-three-down-after-one-restart.md) beside a dead member. | After a crash it waits, since that disk may be an old copy. To serve then would break promise 10. |
