@@ -16,6 +16,8 @@ type statter interface{ Stat() (fs.FileInfo, error) }
 type watchedFile struct {
 	file   statter
 	before fs.FileInfo
+	// isSlice says that the body is only some of the file, the rest of which may change.
+	isSlice bool
 }
 
 // section is a part of a source that is being watched already.
@@ -28,10 +30,17 @@ func watchFile(body any) watchedFile {
 	switch body := body.(type) {
 	case section:
 		return body.watched
+	case *io.SectionReader:
+		outer, _, _ := body.Outer()
+		if _, isPart := outer.(section); !isPart {
+			watched := watchFile(outer)
+			watched.isSlice = true
+			return watched
+		}
 	case statter:
 		// A source that cannot be described is still held to its length.
 		if before, err := body.Stat(); err == nil && before.Mode().IsRegular() {
-			return watchedFile{body, before}
+			return watchedFile{file: body, before: before}
 		}
 	}
 	return watchedFile{}
@@ -48,10 +57,11 @@ func (w watchedFile) expectUnchanged(ctx context.Context, sent checksum.Prefix, 
 	if err != nil {
 		return fmt.Errorf("reading the source: %w", err)
 	}
-	if now.Size() != w.before.Size() || !now.ModTime().Equal(w.before.ModTime()) || wasTouched(w.before, now) {
+	hasMoved := now.Size() != w.before.Size() || !now.ModTime().Equal(w.before.ModTime()) || wasTouched(w.before, now)
+	if hasMoved && !w.isSlice {
 		return ErrFileChanged
 	}
-	if now.Size() == 0 { // so says what is in /proc, which is made anew for each reader
+	if w.before.Size() == 0 { // so says what is in /proc, which is made anew for each reader
 		return nil
 	}
 	var found checksum.Prefix

@@ -93,6 +93,9 @@ func TestP2cAnEditThatMovesNoTimeIsNotSaved(t *testing.T) {
 		for _, put := range []func(timeless) error{
 			func(f timeless) error { return errorOf(s.Put(t.Context(), s.bucket, "a", f, nil)) },
 			func(f timeless) error { return errorOf(s.PutParallel(t.Context(), s.bucket, "a", f, size, nil)) },
+			func(f timeless) error {
+				return errorOf(s.Put(t.Context(), s.bucket, "a", io.NewSectionReader(f, 0, size-1), nil))
+			},
 		} {
 			file := must(os.Create(path))
 			must(0, file.Truncate(size))

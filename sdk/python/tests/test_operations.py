@@ -2,6 +2,7 @@
 
 import array
 import asyncio
+import codecs
 import inspect
 import itertools
 import mmap
@@ -249,3 +250,10 @@ def test_p2_c_an_edit_that_moves_no_time_is_not_saved_torn(client, bucket, how):
             file.seek(skipped)
             upload(file)
         assert client.get(bucket, "a") == body[skipped:]
+
+
+def test_a_decoder_is_not_taken_for_its_file(client, bucket, tmp_path):
+    (path := tmp_path / "a").write_text("é", "latin-1")
+    with codecs.EncodedFile(path.open("rb"), "utf-8", "latin-1") as file:
+        client.put(bucket, "a", file)
+    assert client.get(bucket, "a") == "é".encode()

@@ -1,11 +1,12 @@
 """The blocking client."""
 
+import inspect
 import io
 import os
 import zlib
 from collections.abc import Iterator
 from contextlib import closing
-from typing import IO, Self, Unpack, cast
+from typing import IO, Any, Self, Unpack, cast
 
 from . import _core
 from ._core import (
@@ -194,8 +195,10 @@ def _pieces(file: IO[bytes]) -> Iterator[bytes]:
 
 def _stamp(file: IO[bytes]) -> tuple[int, int] | None:
     """Its size and time, unless it is a pipe or a decoder, or is in /proc and says it is empty."""
-    raw = getattr(file, "raw", file)
-    if not isinstance(raw, io.FileIO) or not raw.seekable():
+    # A decoder may pass on every other attribute of its file, and `tempfile` wraps even this one.
+    reader: Any = getattr(inspect.unwrap(file.read), "__self__", None)
+    raw = reader.raw if type(reader) in (io.BufferedReader, io.BufferedRandom) else reader
+    if type(raw) is not io.FileIO or not raw.seekable():
         return None
     file.flush()
     found = os.fstat(raw.fileno())
