@@ -359,6 +359,8 @@ def test_p2_c_a_cached_file_is_saved_only_by_a_block_that_ends_well(fs, bucket, 
         files[0].write(b"new")
     with pytest.raises(RuntimeError, match="cached"):
         cached.open(path, mode, compression="gzip")
+    with pytest.raises(RuntimeError, match="cached"):
+        fsspec.open(url, mode, compression="gzip").open()
     assert fs.ls(bucket) == []
     with pytest.raises(FileNotFoundError):
         cached.open(path)
@@ -369,3 +371,26 @@ def test_p2_c_a_cached_file_is_saved_only_by_a_block_that_ends_well(fs, bucket, 
         file.write(data)
     cached.pipe_file(f"{bucket}/b", b"new")
     assert fs.cat(f"{bucket}/*") == {f"{bucket}/a": b"new", f"{bucket}/b": b"new"}
+
+
+def test_p2_c_two_caches_save_only_a_block_that_ends_well(fs, bucket):
+    url = f"simplecache::filecache::kh://{bucket}/a"
+    with pytest.raises(ZeroDivisionError), fsspec.open(url, "wb"):
+        raise ZeroDivisionError
+    with pytest.raises(RuntimeError, match="cached"):
+        fsspec.open(url, "wb").open().close()
+    assert fs.ls(bucket) == []
+    with fsspec.open(url, "wb") as file:
+        file.write(b"new")
+    assert fs.cat(f"{bucket}/a") == b"new"
+
+
+def test_p2_c_an_archive_is_not_left_to_a_finalizer(fs, bucket):
+    with pytest.raises(ValueError, match="open file"):
+        fsspec.open(f"zip://a::kh://{bucket}/a", "wb", zip={"mode": "w"})
+    with fs.open(f"{bucket}/a", "wb") as file:
+        archive = fsspec.filesystem("zip", fo=file, mode="w")
+        archive.pipe_file("a", b"new")
+        archive.close()
+    with fsspec.open(f"zip://a::kh://{bucket}/a") as file:
+        assert file.read() == b"new"

@@ -153,6 +153,46 @@ def test_p2_c_a_close_from_another_job_is_refused(client, old, wrap):
                 job()
 
 
+@pytest.mark.parametrize(
+    "end",
+    [
+        "atexit.register(writer.close)",
+        "weakref.finalize(set(), writer.close)",
+        "class Job:\n def __del__(_): writer.close()\nJob()",
+        "class Job:\n def __del__(_): writer.__exit__(None, None, None)\nJob()",
+    ],
+)
+def test_p2_c_a_finalizer_does_not_save(old, end):
+    script = f"import atexit, keelhaul, weakref\nwriter = keelhaul.Client().writer(*{old})\n{end}"
+    command = [sys.executable, "-c", script]
+    done = subprocess.run(command, capture_output=True, check=False, timeout=TIMEOUT_S)
+    assert b"a finalizer cannot tell" in done.stderr
+
+
+def test_p2_c_an_exception_that_a_wrapper_sets_aside_aborts(client, old):
+    class Failing(io.BufferedWriter):
+        def write(self, data):
+            try:
+                if data in (b"fails", b"recovers"):
+                    raise ZeroDivisionError
+            except ZeroDivisionError as error:
+                kept.append(error)
+                if data == b"fails":
+                    raise
+            return super().write(data)
+
+    kept = []
+    file = io.TextIOWrapper(Failing(client.writer(*old)))
+    with pytest.raises(RuntimeError, match="wrapper has failed"), file:
+        file.write("fails")
+    # An exception that has been handled is no failure, even if it is kept.
+    with io.TextIOWrapper(Failing(client.writer(old[0], "sound"))) as file:
+        with contextlib.suppress(ZeroDivisionError):
+            file.buffer.write(b"fails")
+        file.write("recovers")
+    assert client.get(old[0], "sound") == b"recovers"
+
+
 def test_another_thread_can_still_save(client, bucket):
     def block(writer):
         with writer:

@@ -1,10 +1,11 @@
-"""A job raises, one wrapper hides that from the writer, and the half that was written is saved.
+"""Native code in one wrapper raises, another hides that, and the half that was written is saved.
 
-Each failing job has a twin that ends well. The writer is told just the same by both.
+The failing job has a twin that ends well. The writer is told just the same by both.
 """
 
 import contextlib
 import io
+import mmap
 import sys
 import traceback
 
@@ -14,35 +15,23 @@ scene.use_python_sdk()
 import keelhaul
 
 
-class Buffer(io.BufferedWriter):
-    """Its failure stands for a signal that comes between two wrappers, during the last flush."""
-
-    def write(self, data):
-        if data == b"tail":
-            raise ZeroDivisionError
-        return super().write(data)
-
-
-class Owner(io.BufferedIOBase):
-    """It only writes to its file and closes it, as pandas and pyarrow do."""
+class Stage(io.BufferedIOBase):
+    """A buffer whose `write` is native, and fails if it is full. Like pandas, it closes its file."""
 
     def __init__(self, file):
-        self.file = file
+        self.file, self.held = file, mmap.mmap(-1, len("half"))
+        self.write = self.held.write
 
     def writable(self):
         return True
 
-    def write(self, data):
-        if data == b"tail":
-            raise ZeroDivisionError
-        return self.file.write(data) if data else 0
-
     def close(self):
         super().close()
+        self.file.write(self.held[:])
         self.file.close()
 
 
-def calls_of(client, name, middle, tail):
+def calls_of(client, name, tail):
     """Runs a job. Gives each call on its writer, with the stack and the exception in sight."""
     calls = []
 
@@ -55,7 +44,7 @@ def calls_of(client, name, middle, tail):
 
     writer = client.writer("b", name)
     writer.__class__ = Recorded
-    with contextlib.suppress(ZeroDivisionError), io.TextIOWrapper(middle(writer)) as file:
+    with contextlib.suppress(ValueError), io.TextIOWrapper(Stage(writer)) as file:
         file.write("half")
         file.flush()
         file.write(tail)
@@ -64,13 +53,10 @@ def calls_of(client, name, middle, tail):
 
 def scenario(cluster):
     client = keelhaul.Client()
-    for middle in [Buffer, Owner]:
-        jobs = {f"failed/{middle.__name__}": "tail", f"sound/{middle.__name__}": ""}
-        failed, sound = (calls_of(client, name, middle, tail) for name, tail in jobs.items())
-        print(f"{middle.__name__}: {[name for name, _, _ in failed]}")
-        print(f"  The sound twin's calls are {'the same' if failed == sound else 'different'}.")
-    if saved := cluster.names("failed/"):
-        return f"jobs that raised have saved {saved}"
+    failed, sound = (calls_of(client, *job) for job in [("failed", "tail"), ("sound", "")])
+    print(f"The calls of the two jobs are {'the same' if failed == sound else 'different'}.")
+    if "failed" in cluster.names():
+        return "a job that raised has saved half its output"
 
 
 scene.main(scenario)

@@ -5,18 +5,23 @@ pass on nothing of it. So this looks for the exception where it can still be see
 `close` from a place where it could not be.
 """
 
+import gc
 import inspect
 import opcode
 import sys
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextvars import ContextVar
-from types import FrameType
+from itertools import pairwise
+from types import FrameType, TracebackType
+from typing import TypeVar
 
 _ENDING_A_FAILED_BLOCK = opcode.opmap["WITH_EXCEPT_START"]
 
 _probe: ContextVar[None] = ContextVar("keelhaul_probe")
+
+_Kind = TypeVar("_Kind")
 
 Sighting = tuple[BaseException, int]
 """An exception, and the id of the frame whose `with` block it is ending, or else 0."""
@@ -36,6 +41,10 @@ class Lookout:
         """Why a `close` that is under way must not save."""
         if (error := self._first_new(_sightings())) is not None:
             return error
+        if _has_set_aside_exception():
+            return RuntimeError("a wrapper has failed, and has closed its file all the same")
+        if self._opener.finalizer != finalizer():
+            return RuntimeError("a finalizer cannot tell whether the job has ended well")
         if self.is_vouched_for or self._opener.is_current():
             return None
         return self._first_new(self._opener.handling()) or RuntimeError(
@@ -54,7 +63,7 @@ class _Job:
 
     def __init__(self) -> None:
         self._token, self._call = _probe.set(None), _call_in_pool()
-        self._thread = threading.current_thread()
+        self._thread, self.finalizer = threading.current_thread(), finalizer()
 
     def is_current(self) -> bool:
         # A native library, such as Arrow, passes its files among threads that run no Python job.
@@ -90,6 +99,51 @@ def _call_in_pool() -> object:
             case "multiprocessing.pool", "worker":
                 return frame.f_locals.get("job"), frame.f_locals.get("i")
     return None
+
+
+def finalizer() -> int | None:
+    """Names the finalizer or exit handler that is running. These run however a job has ended."""
+    for frame in callers():
+        name = frame.f_code.co_qualname
+        if name.endswith("__del__") or name == "finalize.__call__":
+            return id(frame)
+    main = threading.main_thread()
+    return 0 if threading.get_ident() == main.ident and not main.is_alive() else None
+
+
+def _has_set_aside_exception() -> bool:
+    """`TextIOWrapper.close` holds its flush's exception in C, while it closes what is under it.
+
+    If Python code raised that, its traceback ends in a frame that the closing one has called.
+    """
+    # That frame refers to its caller, so the heap need be searched only if a count is unusual.
+    counted = [(it, sys.getrefcount(it)) for it in callers()]
+    closing = [
+        frame
+        for (inner, _), (frame, count) in pairwise(counted)
+        if inner.f_code.co_name == "close" and count > counted[0][1]
+    ]
+    # Among them is this function's own frame, which would keep them all until a collection.
+    del counted
+    left = [it for it in _holders(FrameType, closing) if _raised(it)]
+    traces = _holders(TracebackType, left)
+    # It is no longer set aside once it has reached the caller, or another has taken its place.
+    over = [it.tb_next for it in _holders(TracebackType, traces)]
+    later = _holders(BaseException, _holders(BaseException, traces))
+    over += [it.__context__.__traceback__ for it in later if it.__context__ is not None]
+    return any(it not in over for it in traces)
+
+
+def _holders(kind: type[_Kind], held: Sequence[object]) -> list[_Kind]:
+    return [it for it in gc.get_referrers(*held) if isinstance(it, kind)] if held else []
+
+
+def _raised(ended: FrameType) -> bool:
+    """Whether a plain function ended with an exception, which its caller could have got."""
+    code = ended.f_code
+    is_resumable = code.co_flags & (inspect.CO_GENERATOR | inspect.CO_COROUTINE)
+    has_returned = opcode.opname[code.co_code[ended.f_lasti]].startswith("RETURN")
+    return not (is_resumable or has_returned or code.co_name == "__del__")
 
 
 def callers() -> Iterator[FrameType]:

@@ -11,7 +11,7 @@ from collections import Counter
 from contextlib import aclosing, suppress
 from functools import partial
 from glob import has_magic
-from itertools import islice, takewhile
+from itertools import dropwhile, takewhile
 from pathlib import Path
 
 from fsspec import asyn
@@ -26,7 +26,7 @@ from fsspec.spec import AbstractBufferedFile
 from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound, Writer
 from ._core import Options, create_folder
 from ._native import AbortsOnError
-from ._unwinding import callers, given_to_exit
+from ._unwinding import callers, finalizer, given_to_exit
 
 _WRITING = frozenset(Options.__slots__)
 _UNVOUCHED = (
@@ -53,6 +53,9 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         super().__init__(**options)
         tuning = {"label": label, "connections": connections, "memory": memory, "timeout": timeout}
         self.client = AsyncClient(config, profile=profile, **tuning)
+        # Not methods of the class, which a cache on top of a cache would call unbound.
+        self.put = partial(self._upload_if_whole, self._put)
+        self.put_file = partial(self._upload_if_whole, self._put_file)
         _Codec.register()
 
     @property
@@ -168,18 +171,19 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
     async def _pipe_file(self, path, value, mode="overwrite", **options):
         await self.client.put(*self._split(path), value, **_writing(options, mode))
 
-    def put(self, lpath, *arguments, **options):
+    def _upload_if_whole(self, upload, lpath, *arguments, **options):
         """fsspec's caches write to a local file, and `put` it however its job has ended."""
-        frames = list(takewhile(_is_of_fsspec, islice(callers(), 1, None)))
+        frames = _callers_in_fsspec()
         is_cached = any(it.f_globals["__name__"] == CachingFileSystem.__module__ for it in frames)
         try:
             if is_cached:
                 _expect_block_ended_well(frames)
-            return asyn.sync(self.loop, self._put, lpath, *arguments, **options)
+            return asyn.sync(self.loop, upload, lpath, *arguments, **options)
         except BaseException:
             # Or else the cache would give it to readers, as if it had been saved.
-            for path in lpath if is_cached else []:
-                Path(path).unlink(missing_ok=True)
+            if is_cached:
+                for path in lpath if isinstance(lpath, list) else [lpath]:
+                    Path(path).unlink(missing_ok=True)
             raise
 
     async def _put(
@@ -379,6 +383,8 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             return _File(self, path, mode, block_size or "default", **options)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"an object cannot be opened with the mode {mode!r}")
+        if any(it.f_code.co_qualname == "ZipFileSystem.__init__" for it in _callers_in_fsspec()):
+            raise ValueError("zip:// would save only when it is collected: give it an open file")
         # This tells early. The condition is what makes it safe.
         if mode == "xb" and self.exists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
@@ -468,7 +474,7 @@ class _Codec:
 
         if isinstance(file, LocalTempFile) and _is_ours(file.fs):
             # These return only the codec, whose `close` would leave the cached file open and unsaved.
-            names = {it.f_code.co_qualname for it in islice(callers(), 3)}
+            names = {it.f_code.co_qualname for it in _callers_in_fsspec()}
             if names & {"AbstractFileSystem.open", "OpenFile.open"}:
                 file.discard()
                 raise RuntimeError(_UNVOUCHED)
@@ -535,19 +541,29 @@ async def _expect_own_places(sources, dest, expand, is_file):
     _expect_apart([it for it in pairs if counts[it[1]] > 1 and await is_file(it[0])])
 
 
-def _is_of_fsspec(frame):
-    return frame.f_globals.get("__name__", "").startswith("fsspec.")
+def _callers_in_fsspec():
+    """The frames between this package and the application, innermost first."""
+
+    def is_in(package):
+        return lambda frame: frame.f_globals.get("__name__", "").startswith(f"{package}.")
+
+    return list(takewhile(is_in("fsspec"), dropwhile(is_in("keelhaul"), callers())))
 
 
 def _expect_block_ended_well(frames):
     """The one sign that a cached file is whole is that its `with` block is ending cleanly."""
-    exits = ("LocalTempFile.__exit__", "OpenFile.__exit__")
-    ending = next((it for it in frames if it.f_code.co_qualname in exits), None)
-    if ending is None:
+    has_ended_well = False
+    for frame in frames:
+        if frame.f_code.co_qualname in ("LocalTempFile.__exit__", "OpenFile.__exit__"):
+            for error, _ in given_to_exit(frame):
+                error.add_note("A cached file was closed meanwhile, and is not saved.")
+                raise error
+            has_ended_well = True
+        # One cache may hand a file to the next in a block of its own, which is no sign.
+        elif frame.f_code.co_name in ("commit", "commit_many", "complete"):
+            has_ended_well = False
+    if not has_ended_well or finalizer() is not None:
         raise RuntimeError(_UNVOUCHED)
-    for error, _ in given_to_exit(ending):
-        error.add_note("A cached file was closed meanwhile, and is not saved.")
-        raise error
 
 
 def _is_ours(fs):
