@@ -61,4 +61,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | Harnesses fail on a kill that the test did not send, and on a panic of raft-engine that reports neither a failed call nor damage. The audit's scenarios fail on a crash | These only add checks. Two tests say that they kill nodes by a command of their own. |
 | The simulator's test that a success before the sync is caught tries all fourteen seeds of the short run, and not only the first six | Not reviewed yet. Any change to the source gives each seed another history, and two more messages in a handshake left none of the six with a power cut that loses data. Of seeds 0 to 39, 22 caught the defect, among them 19, which has some 200 power cuts. The claim is still that the short run notices. |
 | [The wait until a gateway has stopped working on stalled requests](bug-test-of-unread-lists-times-out-under-load.md) has its two minutes anew whenever a request ends | Not reviewed yet. It only sets the scene, and its limit was one on the machine's speed. The load and every check are the same, and a gateway that neither ends a request nor comes to rest still fails. |
-| [Four assertions of a certain `BucketNotFound` or `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, `client/bad_input.rs`, `client/multipart.rs` and Go's `faults_test.go` | They required the bug. Each now expects the same certain failure from a key that is bound or known to be new, and the same cause from the chosen key. **Not yet checked by someone else.** |
+| [Four assertions of a certain `BucketNotFound` or `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, `client/bad_input.rs`, `client/multipart.rs` and Go's `faults_test.go` | They required the bug. Each now expects the same certain failure from a key that is bound or known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. **Not yet checked by someone else.** |

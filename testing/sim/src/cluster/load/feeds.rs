@@ -142,7 +142,7 @@ impl<'a> Reader<'a> {
 async fn answer<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
     loop {
         match call().await {
-            Err(error) if !error.is_lasting() || error.kind() == ErrorKind::StorageFull => {
+            Err(error) if !error.is_lasting() || error.cause_kind() == ErrorKind::StorageFull => {
                 sleep(RACE).await;
             }
             result => return result,
