@@ -18,8 +18,10 @@ compared, since they also show a writer that has only paused.
 bytes: <nil>`, and `test_p2_c_an_edit_that_moves_no_time_is_not_saved_torn` printed `assert 435 <= 1`. The
 script exits with 0.
 
-**Attempt to break it.** Of eleven ways to upload a file, one still saved a mix: Go's `Put` of an `io.SectionReader`. And
-Python's `put` took a decoder for its file, and said that it had changed. Both were mended, and have tests.
+**Attempt to break it.** Files of 200 KB, 9 MiB and 130 MiB in memory were edited through a mapping
+all the while, and sent in eleven ways, from the commands, Python, fsspec, Go and its CDK. Only Go's
+`Put` of an `io.SectionReader` saved a mix. And Python's `put` falsely refused a decoder that passes
+its file's attributes on. Both were mended, and pass now. No file that was left alone was refused.
 
 **Cost.** Each file is read twice, and `mv` reads it three times. With a debug build on a busy machine,
 `cp` of 256 MiB from the page cache took 0.62 s of CPU in place of 0.53 s, and 2,000 files of 4 KiB took

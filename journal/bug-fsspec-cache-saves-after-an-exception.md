@@ -14,9 +14,10 @@ object. A codec that would leave a cached file open is refused.
 **Test.** `test_p2_c_a_cached_file_is_saved_only_by_a_block_that_ends_well` failed for both caches, in both
 modes. The script, unchanged, no longer lists `cache`.
 
-**Attempt to break it.** A sound write through two caches died with an `AttributeError`. That was mended, and is
-`test_p2_c_two_caches_save_only_a_block_that_ends_well`. The other jobs that failed behind a cache saved nothing, but for
-[`zip://`](bug-python-close-from-another-job.md), and no file of the user's was removed.
+**Attempt to break it.** Failed jobs wrote through each cache, with a codec, through two caches, a
+`DirFileSystem` and an `ExitStack`, and none was saved. But `zip://` saved one, with or without a
+cache, and a sound write through two caches now crashed. Both were mended. No file of the caller's
+own was removed.
 
 **Cost.** Through a cache, these now raise `RuntimeError`: a bare `close()`, which is how pandas writes, a text
 file from the cache's own `open`, `open_files`, and a transaction. They need `with fsspec.open(...)`, or no

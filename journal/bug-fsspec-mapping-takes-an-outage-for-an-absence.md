@@ -13,6 +13,8 @@ none of whose methods is changed. Our own `get_mapper` is gone.
 **Test.** `test_nor_does_a_mapping_that_fsspec_makes_itself` failed for all three kinds of URL. The script
 exits with 0.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** With the catalog paused, eleven operations were tried on eight mappings:
+plain, behind each cache, through `dir://`, pickled, copied and made by hand. None reported an
+absence. Only `getitems` gave a short answer, when it had been told to omit what fails.
 
 **Cost.** We set one attribute on a class of fsspec's. An application's own subclass of `FSMap` is left as it is.

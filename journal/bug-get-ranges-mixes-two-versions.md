@@ -10,8 +10,9 @@ different versions.
 **Test.** `p4_e_all_the_ranges_of_one_call_are_of_one_version` printed `left: [1, 1, 1, 1, 1, 1, 1, 1,
 1, 1, 2, 2]`. The patch's test passes.
 
-**Attempt to break it.** Only read. Every range but the first waits for the first one's head and
-names its version, and a failed first get leaves the choice to the next. The crate's `BufReader`
-still makes unrelated gets, which [no store can pin](inherited-behaviour.md).
+**Attempt to break it.** Three tasks asked for distant ranges while the object was replaced by
+others of two sizes, or deleted, and gateways and the catalog were paused or killed. Each of the
+1,860 calls that succeeded gave one version. The crate's `BufReader` still makes unrelated gets,
+which [no store can pin](inherited-behaviour.md).
 
 **Cost.** A call with several distant ranges takes one more round trip.

@@ -11,7 +11,9 @@ the cluster says that there is none, the list fails.
 
 **Test.** `TestP4aOpenDoesNotTakeAnErrorForAnAbsence` printed `an object that exists: open a: file does not exist`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An object was opened 1,200 times, by `Open`, `fs.Stat`, `fs.ReadFile` and
+`fs.Sub`, with and without a prefix, while the first request had under 0.6 ms. It was found 84
+times, and never denied.
 
 **Cost.** `Open` of a missing name takes one more request. The driver knows that function by name. If a name is both an
 object and a folder, which `io/fs` cannot express, a failed look still opens the folder.

@@ -41,7 +41,12 @@ outcome`; and S3's `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_tak
 `StorageFull` and `SourceChanged` have only a unit test. The script that showed it exited with 0,
 unchanged. Four assertions [had required the bug](changing-fault-tests.md#later-changes).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An earlier put waited in a paused gateway, for a bucket that was deleted or
+had never been made, and came from a command, from Python or through S3. No resend of its own kind
+was told of a certain failure and then overtaken, where five of six had been. A command's resend
+after Python's call still exited with 3, as above. Of 13 keyed S3 writes that met a missing bucket
+or object, none got a 4xx and later took effect. Bound keys met no false refusal in five generations
+of a bucket, with two shards added, a narrow token and a parallel put.
 
 **Cost.** The first use of a chosen key on a missing bucket or a full cluster now reads "the outcome is
 unknown", followed by the cause, and through S3 it is a 500. A command with a key makes one more

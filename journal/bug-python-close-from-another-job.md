@@ -15,10 +15,10 @@ opens and closes its files on such threads.
 old object replaced. `test_another_thread_can_still_save` is its control. The script, unchanged, no longer
 lists `thread`. pandas wrote CSV and Parquet files, and `pyarrow.dataset` wrote 20 partitions.
 
-**Attempt to break it.** 36 kinds of job were run, failing and sound. Failed ones were still saved by a `close` from `atexit`,
-`weakref.finalize` or an owner's `__del__`, which is also how `zip://` ends a URL's file. Those are now refused too:
-`test_p2_c_a_finalizer_does_not_save` found the old object replaced, and `test_p2_c_an_archive_is_not_left_to_a_finalizer` printed
-`DID NOT RAISE ValueError`. Run again, no failed job was saved.
+**Attempt to break it.** Closes from a thread, a copied context, a pool of one worker and a loop's
+callbacks saved no failed job. But one from `atexit`, `weakref.finalize` or a `__del__` did. That
+was mended, and those now save nothing. A close from `sys.excepthook` or a signal's handler still
+saved.
 
 **Cost.** A sound job that hands `close` to another thread or task, as with `asyncio.to_thread(writer.close)`,
 now gets a `RuntimeError`, and must call `commit()`. So must one that leaves its `close` to a finalizer, whose error

@@ -22,7 +22,10 @@ a part of the request that its key is compared with, or are the request's own pa
 `testing/interop/test_repeats.py`. Without the fix all three of its cases failed, the part's with
 `{} != {'x-amz-checksum-crc32': 'jNwWgw=='}`. The script that showed it exited with 0, unchanged.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** 106 parts and puts were repeated at another front: with each of five
+algorithms or none, three sizes, and after a completion, an abort or a replacement. The completions
+were repeated too. Every answer had the first one's status, ETag and checksums. Before the fix, 42
+differed.
 
 **Cost.** The answer to a put or a part that has a tag, and the receipt of such a part, are longer by
 the tag: some 40 to 80 bytes from the S3 front. Puts with no tag are as they were.

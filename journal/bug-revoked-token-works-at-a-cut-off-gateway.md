@@ -28,7 +28,10 @@ succeeded, and a gateway takes the token` without the fix. The other three tests
 `security/revoking.rs`, for a paused and a dead gateway, an unlisted one and the operator's own token,
 failed too. The script now exits with 0.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Tokens and subjects were revoked while a gateway was cut off from the root,
+from its peer too, in one direction, paused, restarted or dead. In all 14 runs, either no gateway
+took the token afterwards, or the command failed and named that gateway. The case in the last
+sentence below was found by reading, and is not covered by those runs.
 
 **Cost.** While any gateway is down, `admin revoke` fails after five seconds, though the revocation is
 in force wherever it can be. Gateways must reach each other's ports, as the guide to planning already

@@ -22,7 +22,10 @@ requests from either side of a restore can be the same bytes, so nothing else is
 Go's part left out, `TestO73AKeyIsGoodOnlyUnderTheRestoreThatItFollows` printed `the idempotency key has
 expired`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Forty keys that were dated 50 minutes ahead were used after a backup, and
+sent again after the restore and a new shard. All got `KeyExpired`, where before the fix all undid a
+later write. A client whose gateway slept through the restore had 15 new puts refused in the first
+0.4 s after it woke, and none before the fix.
 
 **Cost.** A library's key is 2 bytes longer, or 9 after a restore, and Go's `Key` has a field more to
 keep. A gateway that was left running through a restore, against the runbook, tells the old origin

@@ -12,6 +12,9 @@ folder, or until it has stopped.
 **Test.** `starting_a_node_that_refuses_its_folder_fails_though_it_could_not_have_served` printed ``it has refused its folder, and
 `cluster start` succeeded``, in three runs of three.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** With the cluster down, a storage node and a member were started 24 times on
+another's folder or a foreign one, and the command always failed. On sound and empty folders it
+succeeded at once. But when another process had the node's port, it took that for the node, and
+exited with 0 in 8 starts of 12.
 
 **Cost.** The commands wait for a node's recovery, for at most ten seconds. A node that fails later than that is still not reported.

@@ -12,6 +12,6 @@ it doing so steadily, at 12 to 50 a second on that machine, which took longer th
 
 **Test.** The same one. [The change](changing-fault-tests.md) is recorded.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Only read: the wait ends, and no check has changed.
 
 **Cost.** None.

@@ -37,7 +37,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | Change | Why it is as strict |
 |---|---|
 | [The tests of parked streams](bug-parked-upload-test-fails-now-and-then.md) measure more streams, with the allocator's caches off | The limit and the measure are the same. With less noise, a stream that is over the limit can no longer pass by luck. The caches hid part of the cost, so the mean is higher without them. |
-| The test of [a `close` that a failing task sends to a thread](bug-python-close-from-another-job.md) accepts a `RuntimeError`, and its sound job calls `commit` | Such a `close` is now refused whether or not the task has failed. The old object must still be there after both failing jobs. |
+| The test of [a `close` that a failing task sends to a thread](bug-python-close-from-another-job.md) accepts a `RuntimeError`, and its sound job calls `commit` | Such a `close` is now refused whether or not the task has failed. The old object must still be there after both failing jobs. A second reader agrees that it is as strict about what is saved. It no longer promises that a sound job's `close` on a thread saves, which is the fix's cost. |
 | The script of [an exception that a writer cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) keeps only the case of two wrappers | It was first run unchanged, and listed only that case. The other two are now in the ordinary suite. That case was then mended for a wrapper in Python, which is in the ordinary suite too, so the script's wrapper is now native. It has gained a twin that ends well. |
 | [The checker's reference](bug-checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |
 | [Harnesses fail on a panic or a crash](bug-tests-pass-though-a-node-panics.md). Three tests say that their node is to stop, and five start their front through the lab | These only add checks. No assertion or limit changed. |
@@ -57,8 +57,8 @@ Each was made with the fix that it links to, and checked by someone else.
 | Five mutants follow their rewritten source: `evaluates-at-once`, `tick-at-election`, `one-full-disk`, `no-leader-in-full-shard` and `full-disk-is-final` | By reading, each still plants the defect that its `meaning` names, and none has more seeds. The reader did not run them. |
 | The audit's restore scene puts clocks right first (`313c73c`), and afterwards its native client dates keys as the gateways say (`72ebe04`) | Both were only read, and no assertion changed. **The first was too lax.** Only a catalog member whose clock is over a minute ahead stops a restore, but it reset every node but the sleeping gateway. So the restore and the load after it no longer met a wrong keeper, a slow member or another wrong gateway. It now resets only those members, as the review asked. The second follows O-16, and leaves the key from before the restore with its date. It takes the latest time of all gateways, so only the other clients would show one gateway that tells too early a time. |
 | The audit's claim that [a removed log](bug-removed-log-file-stays-healthy.md) is noticed also accepts a member that has been refilled | The old claim was wrong: the member stopped serving, set its files aside and was ready again in 0.7 s, which a poll of the report can miss. The new one needs both events in the member's output after the removal, and a new log file, so a member that notices nothing still fails. A storage node never prints that line, so its claim is the same. It takes the member's word, and neither claim shows that the report was unhealthy during so short a refill. **As first written it could not run,** since it read `node.log`, which does not exist. The review mended that, and tried the function on the recorded output and five cases that must fail, but not on a cluster. |
-| The harness of the audit's misuse was split into `answers.py` and `runner.py`, and two scenarios of `disks.py` give their dead nodes up with `--give-up` | The split is as strict: the record and its checks moved word for word, the runner's limit is still 165 s, and the other four files changed only their imports. The flag is right where three nodes go, since a change may no longer lose objects without it. **It was too lax where two go,** which loses nothing and so must need no flag. Those two scenarios pass none again. **And no scenario could run,** nor could the recorder: since `12413eea` the Go puppet's reply had two more fields, which `clients.py` refused. The review mended that, and [ran them all](../docs/testing/audit.md#the-latest-runs). |
-| Harnesses fail on a kill that the test did not send, and on a panic of raft-engine that reports neither a failed call nor damage. The audit's scenarios fail on a crash | These only add checks. Two tests say that they kill nodes by a command of their own. |
+| The harness of the audit's misuse was split into `answers.py` and `runner.py`, and two scenarios of `disks.py` give their dead nodes up with `--give-up` | The split is as strict: the record and its checks moved word for word, the runner's limit is still 165 s, and the other four files changed only their imports. The flag is right where three nodes go, since a change may no longer lose objects without it. **It was too lax where two go,** which loses nothing and so must need no flag. Those two scenarios pass none again. **And no scenario could run,** nor could the recorder: since `12413eea` the Go puppet's reply had two more fields, which `clients.py` refused. The review mended that, and [ran them all](../docs/testing/audit.md#the-latest-runs). A further reader agrees with both mendings. |
+| Harnesses fail on a kill that the test did not send, and on a panic of raft-engine that reports neither a failed call nor damage. The audit's scenarios fail on a crash | These only add checks. Two tests say that they kill nodes by a command of their own. A second reader found no check that was removed. |
 | The simulator's test that a success before the sync is caught tries all fourteen seeds of the short run, and not only the first six | Not reviewed yet. Any change to the source gives each seed another history, and two more messages in a handshake left none of the six with a power cut that loses data. Of seeds 0 to 39, 22 caught the defect, among them 19, which has some 200 power cuts. The claim is still that the short run notices. |
-| [The wait until a gateway has stopped working on stalled requests](bug-test-of-unread-lists-times-out-under-load.md) has its two minutes anew whenever a request ends | Not reviewed yet. It only sets the scene, and its limit was one on the machine's speed. The load and every check are the same, and a gateway that neither ends a request nor comes to rest still fails. |
-| [Four assertions of a certain `BucketNotFound` or `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, `client/bad_input.rs`, `client/multipart.rs` and Go's `faults_test.go` | They required the bug. Each now expects the same certain failure from a key that is bound or known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. **Not yet checked by someone else.** |
+| [The wait until a gateway has stopped working on stalled requests](bug-test-of-unread-lists-times-out-under-load.md) has its two minutes anew whenever a request ends | A second reader agrees. It only sets the scene, and its limit was one on the machine's speed. The load and every check are the same, and a gateway that neither ends a request nor comes to rest still fails. |
+| [Four assertions of a certain `BucketNotFound` or `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, `client/bad_input.rs`, `client/multipart.rs` and Go's `faults_test.go` | They required the bug. Each now expects the same certain failure from a key that is bound or known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. A second reader compared each with the old one, and found none laxer: an unknown outcome must still carry its exact cause. |
