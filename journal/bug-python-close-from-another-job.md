@@ -20,6 +20,11 @@ callbacks saved no failed job. But one from `atexit`, `weakref.finalize` or a `_
 was mended, and those now save nothing. A close from `sys.excepthook` or a signal's handler still
 saved.
 
+**Since then.** The hook counts as a finalizer too. `zip://` ends a URL's file in its own finalizer, so it is refused
+when it is opened. Without these mendings `test_p2_c_a_finalizer_does_not_save` found the old object replaced, and
+`test_p2_c_an_archive_is_not_left_to_a_finalizer` printed `DID NOT RAISE ValueError`. A signal's handler that calls
+`close` still saves: no exception has been raised, so that is taken for the caller's word.
+
 **Cost.** A sound job that hands `close` to another thread or task, as with `asyncio.to_thread(writer.close)`,
 now gets a `RuntimeError`, and must call `commit()`. So must one that leaves its `close` to a finalizer, whose error
-Python only prints. `zip://` refuses a URL for writing when it is opened, but behind a cache only in its finalizer.
+Python only prints. `zip://` refuses a URL for writing when it is opened.

@@ -12,9 +12,10 @@ job](bug-python-close-from-another-job.md), and [fsspec's caches](bug-fsspec-cac
 frame has called. `close` looks for one, and then aborts and raises `RuntimeError`.
 `test_p2_c_an_exception_that_a_wrapper_sets_aside_aborts` found the old object replaced without that.
 
-**Attempt to break it.** The first proof here used a wrapper in Python, and the search for its traceback refuted it.
+**Attempt to break it.** The first proof here used a wrapper in Python, and the search for its traceback refuted it. The present one was accepted.
 
-**Cost.** If something else refers to the closing frame, as a kept exception does, `close` searches the heap up to five times.
+**Cost.** If something else refers to the closing frame, as a kept exception does, `close` searches the heap up to five times. A handled
+exception that is kept with its traceback trimmed can make it refuse a sound job.
 
 **Why the rest cannot be mended.** Native code leaves no frame and no traceback. That includes a signal that a
 `BufferedWriter` notices. The test runs twins: one job whose last write fails in a native buffer, and one that had

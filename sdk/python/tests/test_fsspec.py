@@ -386,8 +386,9 @@ def test_p2_c_two_caches_save_only_a_block_that_ends_well(fs, bucket):
 
 
 def test_p2_c_an_archive_is_not_left_to_a_finalizer(fs, bucket):
-    with pytest.raises(ValueError, match="open file"):
-        fsspec.open(f"zip://a::kh://{bucket}/a", "wb", zip={"mode": "w"})
+    for layer in ["", "simplecache::"]:
+        with pytest.raises(ValueError, match="open file"):
+            fsspec.open(f"zip://a::{layer}kh://{bucket}/a", "wb", zip={"mode": "w"})
     with fs.open(f"{bucket}/a", "wb") as file:
         archive = fsspec.filesystem("zip", fo=file, mode="w")
         archive.pipe_file("a", b"new")

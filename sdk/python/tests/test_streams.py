@@ -158,6 +158,7 @@ def test_p2_c_a_close_from_another_job_is_refused(client, old, wrap):
     [
         "atexit.register(writer.close)",
         "weakref.finalize(set(), writer.close)",
+        "import sys; sys.excepthook = lambda *_: writer.close(); 1 / 0",
         "class Job:\n def __del__(_): writer.close()\nJob()",
         "class Job:\n def __del__(_): writer.__exit__(None, None, None)\nJob()",
     ],

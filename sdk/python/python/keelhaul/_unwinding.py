@@ -103,9 +103,10 @@ def _call_in_pool() -> object:
 
 def finalizer() -> int | None:
     """Names the finalizer or exit handler that is running. These run however a job has ended."""
+    hook = getattr(sys.excepthook, "__code__", None)
     for frame in callers():
         name = frame.f_code.co_qualname
-        if name.endswith("__del__") or name == "finalize.__call__":
+        if name.endswith("__del__") or name == "finalize.__call__" or frame.f_code is hook:
             return id(frame)
     main = threading.main_thread()
     return 0 if threading.get_ident() == main.ident and not main.is_alive() else None

@@ -65,6 +65,17 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             self._pid, self._loop = os.getpid(), asyn.get_loop()
         return self._loop
 
+    @classmethod
+    def _strip_protocol(cls, path):
+        # This is all that we hear of a file that is opened behind a cache.
+        for frame in _callers_in_fsspec():
+            is_archive = frame.f_code.co_qualname == "ZipFileSystem.__init__"
+            if is_archive and frame.f_locals["mode"] != "r":
+                raise ValueError(
+                    "zip:// would save only when it is collected: give it an open file"
+                )
+        return super()._strip_protocol(path)
+
     def _split(self, path):
         bucket, _, name = self._strip_protocol(path).lstrip("/").partition("/")
         return bucket, name
@@ -383,8 +394,6 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             return _File(self, path, mode, block_size or "default", **options)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"an object cannot be opened with the mode {mode!r}")
-        if any(it.f_code.co_qualname == "ZipFileSystem.__init__" for it in _callers_in_fsspec()):
-            raise ValueError("zip:// would save only when it is collected: give it an open file")
         # This tells early. The condition is what makes it safe.
         if mode == "xb" and self.exists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
