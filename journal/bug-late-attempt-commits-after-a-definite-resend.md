@@ -23,13 +23,18 @@ something into its request that it had read from the cluster.
 - The commands must exit with 3 for a missing bucket. So they first read the bucket's generation, and
   *bind* their key to it, or to none (O-72). The commit checks that, and nothing is recorded, so writes
   to missing buckets fill no shard. A copy's missing source bucket is now its key's result, as a missing
-  source always was.
+  source always was. At first the libraries still called that unknown, for ever. The answer now says
+  that it is a result: without that, `test_p3_a_a_copy_from_a_missing_bucket_has_a_result` got `500 != 404`.
 - A gateway that finds a bucket deleted looks the key up once more. The bucket could have been open,
   and the write committed, between its first look and its read of the bucket.
 
 **What is left.** A command's binding does not stop a library's unbound call with the same identity and
 key. By the argument above nothing can, while the exit code must be 3 and a client need not bind. The
-command's message says that the outcome is unknown in that case.
+command's message says that the outcome is unknown in that case, but a script that reads only the code
+is misled, so this stays a known issue, with
+`testing/known-bugs/clients/librarys-call-commits-after-a-commands-exit-3.py`. Our own libraries could
+bind every chosen key, at the cost of a read of the root shard for each client and bucket. That has not
+been tried, and would not cover other clients.
 
 **Test.** Without the fix, `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit`
 printed `"bucket not found", and then Ok(Written { version: 1, ...`;

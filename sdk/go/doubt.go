@@ -24,7 +24,9 @@ func (i impossible) Unwrap() error { return i.error }
 func (o *operation) hadNoEffect(err error) bool {
 	var code Code
 	if answer, ok := err.(*verdict); ok {
-		code = answer.code
+		if code = answer.code; code == ErrBucketNotFound && answer.foundNothing {
+			return true
+		}
 	}
 	switch code {
 	case ErrConditionFailed, ErrNotFound, ErrBucketExists, ErrBucketNotEmpty:

@@ -171,6 +171,8 @@ type verdict struct {
 	code       Code
 	reason     string
 	retryAfter time.Duration
+	// foundNothing, with ErrBucketNotFound, says that it is a copy's result (O-71).
+	foundNothing bool
 }
 
 func (v *verdict) Error() string {
@@ -187,7 +189,7 @@ func interpret(err error) error {
 	if closed, ok := errors.AsType[*mux.Closed](err); ok {
 		var failure pb.Failure
 		_ = proto.Unmarshal(closed.Payload, &failure) // the code alone decides (O-11)
-		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond}
+		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing}
 	}
 	switch {
 	case errors.Is(err, mux.ErrStalled):

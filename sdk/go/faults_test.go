@@ -330,5 +330,6 @@ func TestP2eAnObstacleThatCanPassSaysNothingOfAnEarlierCall(t *testing.T) {
 		}
 	}
 	expectFailure(t, errorOf(s.PutBytes(ctx, "nowhere", "a", nil, nil)), keelhaul.ErrBucketNotFound)
+	expectFailure(t, errorOf(s.Copy(ctx, s.bucket, "b", "nowhere", "a", &keelhaul.CopyOptions{Key: key})), keelhaul.ErrBucketNotFound)
 	expectFailure(t, s.Multipart("nowhere", "a", upload.ID()).Abort(ctx, &keelhaul.AbortOptions{Key: key}), keelhaul.ErrBucketNotFound)
 }

@@ -63,6 +63,13 @@ class Repeats(RawCase):
                 repeat()
         self.assertEqual(self.names(), ["renamed"])
 
+    def test_p3_a_a_copy_from_a_missing_bucket_has_a_result(self):
+        later = f"{self.bucket}-later"
+        repeat = self.first(404, "PUT", "/copy", b"", {"x-amz-copy-source": f"{later}/source"})
+        self.s3.create_bucket(Bucket=later)
+        self.s3.put_object(Bucket=later, Key="source", Body=b"x")
+        repeat()
+
     def test_p3_a_write_that_could_not_honour_a_key_refuses_it(self):
         self.put("a", b"old")
         upload = self.s3.create_multipart_upload(**self.at("b"))["UploadId"]

@@ -42,6 +42,9 @@ pub enum Error {
     /// A copy's source was missing. This is its recorded result.
     #[error("the source of the copy was not found")]
     SourceNotFound,
+    /// The same, for want of its bucket.
+    #[error("the bucket of the copy's source was not found")]
+    SourceBucketNotFound,
     /// The key has a receipt for another request, or for other bytes.
     #[error("the idempotency key was used for a different request")]
     KeyReused,
@@ -96,6 +99,9 @@ impl From<Error> for keelhaul_model::Error {
             Error::ConditionFailed => return ErrorKind::ConditionFailed.into(),
             Error::NothingToTest => {
                 return Self { found_nothing: true, ..ErrorKind::ConditionFailed.into() };
+            }
+            Error::SourceBucketNotFound => {
+                return Self { found_nothing: true, ..ErrorKind::BucketNotFound.into() };
             }
             Error::KeyReused => return ErrorKind::KeyReused.into(),
             Error::KeyExpired => return ErrorKind::KeyExpired.into(),

@@ -87,6 +87,7 @@ impl Doubt {
                 // Of all writes, only a copy can end with `NotFound`.
                 Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => Word::Result,
                 Kind::BucketExists | Kind::BucketNotEmpty => Word::Result,
+                Kind::BucketNotFound if error.found_nothing => Word::Result,
                 // The key's result is looked for before any of these is given.
                 Kind::UploadNotFound => Word::Never,
                 Kind::BucketNotFound if self.ends_with_bucket || key.is_bound() => Word::Never,

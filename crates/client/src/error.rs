@@ -68,7 +68,7 @@ impl Error {
 
     /// Whether a write's condition was false because there was no object, when it was first tested.
     pub fn found_nothing(&self) -> bool {
-        self.found_nothing
+        self.found_nothing && self.kind == ErrorKind::ConditionFailed
     }
 
     /// Whether the write may have taken effect, or may yet. To find out, send it again with the

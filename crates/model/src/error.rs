@@ -21,7 +21,7 @@ pub struct Error {
     pub reason: String,
     /// The least time to wait before another attempt.
     pub retry_after: Duration,
-    /// A write's condition was false because there was no object.
+    /// A write's condition was false because there was no object, or a copy's source has no bucket.
     pub found_nothing: bool,
 }
 

@@ -220,7 +220,7 @@ impl Write {
     pub async fn refuse(&self, refusal: Refusal) -> Result<Written> {
         let outcome = match refusal {
             Refusal::SourceNotFound => Outcome::SourceNotFound,
-            Refusal::BucketNotFound => Outcome::BucketNotFound,
+            Refusal::BucketNotFound => Outcome::SourceBucketNotFound,
             Refusal::ConditionFailed => Outcome::ConditionFailed,
         };
         self.written(self.finish(WriteStep::Refuse(outcome.into()), || true).await?)

@@ -174,6 +174,7 @@ impl Receipt {
             Ok(Outcome::ConditionFailed) if self.found_nothing => Err(Error::NothingToTest),
             Ok(Outcome::ConditionFailed) => Err(Error::ConditionFailed),
             Ok(Outcome::SourceNotFound) => Err(Error::SourceNotFound),
+            Ok(Outcome::SourceBucketNotFound) => Err(Error::SourceBucketNotFound),
             Ok(Outcome::BucketExists) => Err(Error::BucketExists),
             Ok(Outcome::BucketNotFound) => Err(Error::BucketNotFound),
             Ok(Outcome::BucketNotEmpty) => Err(Error::BucketNotEmpty),
@@ -193,6 +194,7 @@ pub(crate) enum Outcome {
     BucketNotEmpty = 5,
     /// None yet.
     Reserved = 6,
+    SourceBucketNotFound = 7,
 }
 
 /// Keeps a deleted object's version from being used again.

@@ -255,6 +255,7 @@ type Failure struct {
 	// The least time to wait before another attempt.
 	RetryAfterMs uint32 `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With ConditionFailed, from a write: it was for want of any object that its condition was false.
+	// With BucketNotFound, from a copy: the bucket is its source's, and this is its key's result.
 	FoundNothing  bool `protobuf:"varint,3,opt,name=found_nothing,json=foundNothing,proto3" json:"found_nothing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
