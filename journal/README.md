@@ -352,7 +352,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A full gateway ended uploads that were under way](bug-full-gateway-ends-long-uploads.md)
 - [Links that were dialled late took the pages of admitted streams](bug-links-take-the-pages-of-admitted-streams.md)
 - [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
-- [Sockets that are never read starve their own tenant's other connections](bug-unread-sockets-starve-their-own-tenant.md) (open)
+- [Downloads on sockets that were never read starved their own tenant](bug-unread-sockets-starve-their-own-tenant.md)
+- [Credit that is never given back starves its own tenant](bug-unanswered-take-backs-starve-their-own-tenant.md) (open)
 - [A shard that has gone back in time can go unnoticed](bug-old-shard-goes-unnoticed.md) (open)
 - [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)
 - [A stranger could ask a gateway which nodes it could not reach](bug-strangers-can-question-a-gateway.md)

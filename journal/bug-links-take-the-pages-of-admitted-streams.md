@@ -16,6 +16,8 @@ no answer` without the fix.
 
 **Attempt to break it.** A shard and 15 storage nodes were added while stalled streams filled a
 gateway of 32 MiB. All 96 admitted uploads were saved, and none of 4,323 small gets failed.
+`p5_g_nodes_that_are_added_to_a_full_gateway_share_the_links_that_it_has_paid_for` keeps a smaller
+scene of that kind.
 
 **Cost.** 320 KiB for each storage node and 160 KiB for each catalog member are no longer free for
 streams while those links are idle, up to half of the budget. They count as overhead in the metrics.

@@ -24,7 +24,7 @@ never read and with endless lists and reads of settings. Another tenant's list, 
 pages, since the keeper's report needed one. The script is right on the release program.
 
 That is mended: the links to keepers now have a budget of their own, and take turns, two at a time
-(`s_7_a_keeper_is_asked_though_unread_downloads_hold_every_page`). Tried again, the status came in
+(`s_7_a_keeper_is_asked_though_unread_connections_hold_every_page`). Tried again, the status came in
 0.1 s beside each kind of unread download, and twelve operators at once were all answered.
 
 **Cost.** `Hello` has a new field, which an older gateway ignores. A gateway sets aside 5% of 1 GiB, or

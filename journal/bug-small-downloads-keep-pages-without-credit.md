@@ -16,7 +16,7 @@ the pages are free` without the fix.
 
 **Attempt to break it.** Forty connections asked for small downloads, large ones and lists, and
 never read their sockets, with and without a gateway full of slots. Another tenant was always
-served. But that tenant's own large download, on a good connection, got no page, which is [an open
+served. But that tenant's own large download, on a good connection, got no page, which was [another
 bug](bug-unread-sockets-starve-their-own-tenant.md). The script is right on the release program.
 
 **Cost.** A small download whose client took its credit back is asked for again. To make room for the

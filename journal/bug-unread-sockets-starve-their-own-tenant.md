@@ -1,21 +1,27 @@
-# Sockets that are never read starve their own tenant's other connections
-
-**Status:** open.
+# Downloads on sockets that were never read starved their own tenant
 
 **How it showed.** On a gateway of 64 MiB, forty connections asked for large downloads, read nothing,
 and kept sending pings. A download of the same tenant, on a connection that was read well, got no byte.
-That breaks P5.g and P5.i. Small downloads, and another tenant, were served. It was found in trying to
-break [the fix for small downloads](bug-small-downloads-keep-pages-without-credit.md).
+That breaks P5.g and P5.i. It was found in trying to break
+[the fix for small downloads](bug-small-downloads-keep-pages-without-credit.md).
 
-**Cause.** Blocks that have credit wait for their socket, and nothing takes them back. Each such
+**Cause.** Blocks that had credit waited for their socket, and nothing took them back. Each such
 connection kept about 650 KB, and together they filled the budget up to the ceiling for first pages.
-The reserve above that is only for a tenant that holds few pages.
 
-**Fix.** None has been tried. While others wait for pages, the gateway could close a connection whose
-socket has taken no byte for some seconds. That must not end a connection on a link that is only slow.
-Better, it could treat such a socket as having no credit: its downloads would drop their queued blocks, as
-they do after a take-back, and read them again when it drains. `s_7_a_keeper_is_asked_…` would then need
-another way to hold every page. Today each such connection is closed after 40 s, but a client can dial again.
+**Fix.** While anybody waits for memory, a gateway applies the rule for idle credit to the blocks that
+wait for a socket: if for two ticks they would last it two seconds, they count as having no credit. Their
+downloads drop them, as after a take-back. There is no new timer or band. If all then read again at
+once, a socket that trickled would keep as much as before. So they take turns, and a turn is given only
+when the socket has taken everything, until it is no longer what holds them back. A small download
+sends its answer after its blocks while memory is short, so that it too can read them again.
 
-**Test.** `testing/known-bugs/transport/unread-sockets-starve-their-own-tenant.py`, which is expected to
-fail.
+**Test.** `p5_g_p5_i_sockets_that_are_not_read_leave_their_own_tenant_its_pages` printed `pages came only
+when a connection was closed` without the fix. `p5_g_downloads_on_a_slow_link_all_end_while_others_wait_for_memory`
+guards the other side. The script now exits with 0. The same connections can still keep
+[the credit of uploads](bug-unanswered-take-backs-starve-their-own-tenant.md).
+
+**Attempt to break it.** None yet.
+
+**Cost.** While memory is short, some blocks for a slow link are read from storage twice. A small
+download that was answered just before the shortage began may end as `Busy`. Each block that is sent
+adds to one more counter, and each small download reads one.

@@ -63,6 +63,7 @@ impl Config {
         keelhaul_mux::Config {
             max_streams: self.max_streams,
             drain_timeout: self.drain_timeout.0,
+            sheds_backlog: true,
             ..Default::default()
         }
     }

@@ -142,11 +142,13 @@ impl<'a> Download<'a> {
                     _ => self.forward().await?,
                 }
             }
-            // After the CLOSE, blocks that lose their credit could no longer be dropped.
+            // After the CLOSE, blocks that lose their credit could not be read again. While memory is
+            // short, those on a slow link do lose it, and every attempt would end as busy.
+            let may_close = self.is_small && !self.call.gateway.node.budget().has_waiters();
             tokio::select! {
                 biased;
                 stranded = stream.stranded() => stranded.map_err(gone)?,
-                () = async {}, if self.is_small => return Ok(()),
+                () = async {}, if may_close => return Ok(()),
                 flushed = stream.flushed() => return flushed.map_err(gone),
             }
             self.drop_read_ahead();
@@ -240,7 +242,7 @@ impl<'a> Download<'a> {
         }
     }
 
-    /// The client has taken its credit back. What was read against it can be read again.
+    /// The client has taken its credit back, or its socket is too slow. What was read can be read again.
     fn drop_read_ahead(&mut self) {
         let bytes = self.call.stream.retract();
         self.call.gateway.metrics.dropped_read_ahead.inc_by(bytes);

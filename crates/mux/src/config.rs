@@ -23,6 +23,9 @@ pub struct Config {
     pub max_window: u32,
     /// The most that a server's opening allowance grows to, on a connection that keeps using it.
     pub opening_allowance: u32,
+    /// Whether blocks that wait long for the socket count as having no credit while others wait for
+    /// memory. It is for a server whose streams can fetch their blocks again, and whose peers may be rude.
+    pub sheds_backlog: bool,
     /// While streams are open, how long the peer may be quiet before it is pinged. Shorter notices a
     /// dead peer sooner, and wakes both ends of a connection whose streams are all stalled more often.
     pub ping_after: Duration,
@@ -48,6 +51,7 @@ impl Default for Config {
             first_window: 16,
             max_window: 1024,
             opening_allowance: 128,
+            sheds_backlog: false,
             ping_after: Duration::from_secs(1),
             ping_every: Duration::from_secs(5),
             dead_after: Duration::from_secs(10),

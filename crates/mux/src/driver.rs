@@ -2,11 +2,11 @@
 
 use std::future::poll_fn;
 use std::hash::{BuildHasher, RandomState};
-use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
+use std::{io, mem};
 
 use bytes::Bytes;
 use keelhaul_wire::{Code, Frame, StreamId};
@@ -32,6 +32,8 @@ pub(crate) struct Driver<M> {
     peer_credit: u64,
     batch: Batch,
     batch_size: BatchSize,
+    /// The socket has refused bytes, and the state has yet to hear of it.
+    was_blocked: bool,
     /// Added to every wait for the timer. Connections that were dialled together would otherwise
     /// wake together for ever, and small requests would queue behind each burst.
     skew: Duration,
@@ -51,6 +53,7 @@ impl<M> Driver<M> {
             peer_credit: 0,
             batch: Batch::default(),
             batch_size,
+            was_blocked: false,
             skew,
             _charge: charge,
         }
@@ -104,6 +107,9 @@ impl<M> Driver<M> {
             // What came before the end of the socket still counts: it may be an answer.
             let more_to_read = read?.is_ready();
             let can_write = flushed?.is_ready();
+            if mem::take(&mut self.was_blocked) {
+                state.on_blocked();
+            }
             if has_fired {
                 state.on_timer(Instant::now())?;
             }
@@ -143,7 +149,9 @@ impl<M> Driver<M> {
 
     /// Is ready when the last batch has gone to the kernel, and the next has been given its size.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.socket.poll_flush(cx))?;
+        let flushed = self.socket.poll_flush(cx);
+        self.was_blocked |= flushed.is_pending();
+        ready!(flushed)?;
         self.batch_size.flushed();
         if self.batch.limit != self.batch_size.bytes() {
             self.batch.limit = self.batch_size.bytes();

@@ -25,6 +25,8 @@ pub(crate) struct Stream<B> {
     pub(crate) note: Option<Box<Bytes>>,
     /// Blocks waiting for credit or for the socket, with their checksums.
     pub(crate) blocks: VecDeque<(u32, B)>,
+    /// Those blocks count as having no credit, until they have been retracted or have left.
+    pub(crate) is_shed: bool,
     /// Blocks that the application would add, given credit.
     pub(crate) expected: u32,
     /// Written once `blocks` is empty.
@@ -60,6 +62,7 @@ impl<B> Stream<B> {
             head: None,
             note: None,
             blocks: VecDeque::new(),
+            is_shed: false,
             expected: 0,
             last: None,
             in_control_queue: false,
@@ -69,6 +72,15 @@ impl<B> Stream<B> {
 
     pub(crate) fn credit(&self) -> u64 {
         self.outflow.as_ref().map_or(0, |flow| flow.window.available())
+    }
+
+    /// How many of the queued blocks are worth keeping.
+    pub(crate) fn covered(&self) -> usize {
+        if self.is_shed { 0 } else { self.credit().min(self.blocks.len() as u64) as usize }
+    }
+
+    pub(crate) fn is_stranded(&self) -> bool {
+        self.covered() < self.blocks.len()
     }
 
     pub(crate) fn sent(&self) -> u64 {

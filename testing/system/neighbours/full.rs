@@ -13,13 +13,15 @@ use keelhaul_lab::one_minute::{eventually, eventually_some};
 use keelhaul_lab::{Cluster, MIB};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::object::request::Operation;
-use keelhaul_model::object::{Get, List};
+use keelhaul_model::object::{Get, List, Put};
 use keelhaul_mux::{CONNECTION_BYTES, ClientStream, Code, Connection, Credit, Error, Open};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::memory::resident;
-use crate::peer::{LARGE, Peer, SMALL, SMALL_BLOCKS, Upload, Valve, body, get, put, request};
+use crate::peer::{
+    LARGE, Peer, SMALL, SMALL_BLOCKS, Upload, Valve, body, get, put, request, stored,
+};
 use crate::rude::STREAMS_PER_CONNECTION;
 
 const BUDGET: usize = 32 * MIB;
@@ -135,6 +137,18 @@ impl Scene {
     /// Asks for `name` on every slot of a connection whose socket is not read. The client's
     /// credit is then idle, and if it `takes_credit_back`, it soon does.
     async fn leave_unread(&self, name: &str, takes_credit_back: bool) -> Option<Unread> {
+        self.open_unread(|connection| {
+            let credit = match takes_credit_back {
+                true => Credit::Window,
+                false => Credit::Exactly(connection.account().try_lease(SMALL_BLOCKS as u32)?),
+            };
+            Some(request(Operation::Get(get(name)), credit))
+        })
+        .await
+    }
+
+    /// Fills every slot of a connection whose socket is not read.
+    async fn open_unread(&self, open: impl Fn(&Connection) -> Option<Open>) -> Option<Unread> {
         let (connection, valve) = self.owner.dial_with_valve().await?;
         let waiting = || request(Operation::Get(get(LARGE)), Credit::None);
         let opens =
@@ -152,11 +166,7 @@ impl Scene {
         valve.set_open(false);
         let mut streams = Vec::new();
         while connection.free_slots() > 0 {
-            let credit = match takes_credit_back {
-                true => Credit::Window,
-                false => Credit::Exactly(connection.account().try_lease(SMALL_BLOCKS as u32)?),
-            };
-            streams.push(connection.open(request(Operation::Get(get(name)), credit)).await.ok()?);
+            streams.push(connection.open(open(&connection)?).await.ok()?);
         }
         let mut heartbeat = JoinSet::new();
         heartbeat.spawn(async move {
@@ -236,6 +246,15 @@ async fn bytes_of(stream: &ClientStream) -> Result<usize, Error> {
     Ok(bytes)
 }
 
+/// As many as a small object has.
+async fn first_blocks(stream: &ClientStream) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    for _ in 0..SMALL_BLOCKS {
+        bytes.extend_from_slice(&stream.recv().await?.expect("a block"));
+    }
+    Ok(bytes)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_g_p5_i_a_gateway_that_is_filled_in_any_two_ways_serves_the_others() {
     use Way::*;
@@ -279,11 +298,16 @@ async fn s_7_an_operator_is_served_though_their_own_tenant_has_filled_the_gatewa
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn s_7_a_keeper_is_asked_though_unread_downloads_hold_every_page() {
+async fn s_7_a_keeper_is_asked_though_unread_connections_hold_every_page() {
     let scene = Scene::new(3).await;
     let mut held = Vec::new();
+    // Each is given credit that its client never sees, and so cannot give back.
+    let upload = |_: &Connection| {
+        let put = Operation::Put(Put { resume: false, ..put("unsent") });
+        Some(Open { body: vec![scene.owner.block(0)], ..request(put, Credit::None) })
+    };
     eventually("no page is left", async || {
-        held.extend(join_all((0..24).map(|_| scene.leave_unread(LARGE, false))).await);
+        held.extend(join_all((0..24).map(|_| scene.open_unread(upload))).await);
         // Their lookups fill the budget too, but only for a moment.
         sleep(Duration::from_secs(2)).await;
         let used = scene.metric("memory_granted_bytes") + scene.metric("memory_overhead_bytes");
@@ -295,6 +319,64 @@ async fn s_7_a_keeper_is_asked_though_unread_downloads_hold_every_page() {
     scene.farm.admin(&["apply", scene.farm.dir()]);
     let left = scene.metric("open_requests");
     assert!(left >= unread, "the answers came only after an unread connection was closed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_p5_i_sockets_that_are_not_read_leave_their_own_tenant_its_pages() {
+    let scene = Scene::new(3).await;
+    for name in [LARGE, SMALL] {
+        let connection = scene.restart().await;
+        let unread = join_all((0..16).map(|_| scene.leave_unread(name, false))).await;
+        let unread = Vec::from_iter(unread.into_iter().flatten());
+        // By now they have all been looked up, and have asked for pages.
+        sleep(Duration::from_secs(2)).await;
+        let download = read_all(&connection, Operation::Get(get(LARGE)));
+        assert_eq!(in_time("a download that is read", download).await, MIB);
+
+        unread.iter().for_each(|it| it.valve.set_open(true));
+        let right = stored(name);
+        let streams = unread.iter().flat_map(|it| &it.streams);
+        let outcomes = async { Ok(join_all(streams.map(first_blocks)).await) };
+        for outcome in in_time("a download that is read late", outcomes).await {
+            match outcome {
+                Ok(bytes) => assert!(bytes == right[..bytes.len()], "{name} has other bytes"),
+                Err(Error::Closed { code: Code::BUSY, .. }) if name == SMALL => {}
+                Err(error) => panic!("pages came only when a connection was closed: {error}"),
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_downloads_on_a_slow_link_all_end_while_others_wait_for_memory() {
+    let scene = Scene::new(3).await;
+    let (connection, valve) = scene.owner.dial_with_valve().await.unwrap();
+    let open = || {
+        let credit = Credit::Exactly(connection.account().try_lease(SMALL_BLOCKS as u32).unwrap());
+        connection.open(request(Operation::Get(Get { wait_ms: u32::MAX, ..get("late") }), credit))
+    };
+    let streams = try_join_all((0..32).map(|_| open())).await.unwrap();
+    let (rival, mut held) = (scene.owner.dial().await.unwrap(), Vec::new());
+    eventually("the slots have nearly run out", async || {
+        held.push(scene.fill(Way::Slots).await);
+        scene.metric("memory_overhead_bytes") > BUDGET / 100 * 71
+    })
+    .await;
+    let mut waiting = JoinSet::new();
+    for rival in vec![rival; STREAMS_PER_CONNECTION] {
+        let open = request(Operation::Get(get(LARGE)), Credit::None);
+        waiting.spawn(async move { rival.open(open).await });
+    }
+    eventually("somebody waits for memory", async || scene.metric("memory_waiters") > 0).await;
+
+    valve.set_open(false);
+    scene.farm.put("late", &stored(SMALL)).await;
+    eventually("blocks are dropped", async || scene.metric("dropped_read_ahead_bytes_total") > 0)
+        .await;
+    valve.pass_a_block_every(Duration::from_millis(100));
+    for bytes in in_time("a download", try_join_all(streams.iter().map(first_blocks))).await {
+        assert!(bytes == stored(SMALL));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -365,6 +447,21 @@ async fn p5_g_long_uploads_go_on_and_resume_on_a_full_gateway() {
     drop(held);
     scene.farm.assert_holds("long", &body(70)).await;
     scene.farm.assert_holds("resumed", &body(30)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_nodes_that_are_added_to_a_full_gateway_share_the_links_that_it_has_paid_for() {
+    let scene = Scene::new(3).await;
+    let connection = scene.restart().await;
+    let uploads = begin_uploads(&connection, 64).await;
+    let held = [scene.fill(Way::Slots).await, scene.fill(Way::Connections).await];
+    scene.farm.cluster.run(&["cluster", "add", scene.farm.dir(), "storage", "--count=9"]);
+    let uploads = uploads.into_iter().map(|upload| finish(&scene.owner, upload, 3));
+    in_time("an upload", try_join_all(uploads)).await;
+    let download = read_all(&connection, Operation::Get(get(LARGE)));
+    assert_eq!(in_time("a download", download).await, MIB);
+    drop(held);
+    scene.farm.assert_holds("upload-0", &body(3)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

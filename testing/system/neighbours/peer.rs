@@ -40,8 +40,8 @@ impl Peer {
         if client.list_page(BUCKET, &Default::default()).await.is_err() {
             client.create_bucket(BUCKET).await.unwrap();
         }
-        for (name, size) in [(LARGE, MIB), (SMALL, SMALL_BLOCKS * BLOCK_SIZE)] {
-            client.put(BUCKET, name, random_bytes(1, size), Default::default()).await.unwrap();
+        for name in [LARGE, SMALL] {
+            client.put(BUCKET, name, stored(name), Default::default()).await.unwrap();
         }
         let authority = files::read(&farm.cluster.dir().join("ca.pem")).unwrap();
         let tls = tls::client_config(&Trust::from_pem(authority.as_bytes()).unwrap(), None);
@@ -78,6 +78,11 @@ impl Peer {
         let checksum = BlockPosition { salt: 0, offset }.checksum(&page);
         page.into_block(checksum)
     }
+}
+
+/// What one of the two objects holds.
+pub(crate) fn stored(name: &str) -> Bytes {
+    random_bytes(1, if name == LARGE { MIB } else { SMALL_BLOCKS * BLOCK_SIZE })
 }
 
 fn body_at(offset: u64) -> [u8; BLOCK_SIZE] {
@@ -149,9 +154,10 @@ impl Upload {
     }
 }
 
-/// Relays one connection, and can stop passing on what the gateway sends.
+/// Relays one connection, and can slow or stop passing on what the gateway sends.
 pub(crate) struct Valve {
-    is_open: watch::Sender<bool>,
+    /// How long each block's worth takes, or `None` while nothing passes.
+    pace: watch::Sender<Option<Duration>>,
     _relay: JoinSet<()>,
 }
 
@@ -159,7 +165,7 @@ impl Valve {
     async fn before(gateway: SocketAddr) -> (Self, SocketAddr) {
         let listener = TcpListener::bind(("127.0.0.1", 0)).await.unwrap();
         let address = listener.local_addr().unwrap();
-        let ((is_open, mut opened), mut relay) = (watch::channel(true), JoinSet::new());
+        let ((pace, mut paced), mut relay) = (watch::channel(Some(Duration::ZERO)), JoinSet::new());
         relay.spawn(async move {
             let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
             let socket = TcpSocket::new_v4().unwrap();
@@ -169,19 +175,27 @@ impl Valve {
             let down = async {
                 let mut buffer = vec![0; BLOCK_SIZE];
                 while let Ok(read @ 1..) = from_gateway.read(&mut buffer).await
-                    && opened.wait_for(|is_open| *is_open).await.is_ok()
+                    && let Ok(Some(pace)) = paced.wait_for(Option::is_some).await.map(|it| *it)
                     && to_client.write_all(&buffer[..read]).await.is_ok()
-                {}
+                {
+                    if !pace.is_zero() {
+                        tokio::time::sleep(pace * read as u32 / BLOCK_SIZE as u32).await;
+                    }
+                }
             };
             tokio::select! {
                 () = down => {}
                 _ = tokio::io::copy(&mut from_client, &mut to_gateway) => {}
             }
         });
-        (Self { is_open, _relay: relay }, address)
+        (Self { pace, _relay: relay }, address)
     }
 
     pub(crate) fn set_open(&self, is_open: bool) {
-        self.is_open.send_replace(is_open);
+        self.pace.send_replace(is_open.then_some(Duration::ZERO));
+    }
+
+    pub(crate) fn pass_a_block_every(&self, time: Duration) {
+        self.pace.send_replace(Some(time));
     }
 }

@@ -121,7 +121,7 @@ impl Metrics {
             ("downloaded", "Verified bytes queued for clients", &self.downloaded),
             (
                 "dropped_read_ahead",
-                "Bytes dropped as credit was taken back",
+                "Bytes dropped as credit was taken back, or a socket was too slow",
                 &self.dropped_read_ahead,
             ),
         ] {

@@ -259,7 +259,8 @@ impl Budget {
         self.room(Purpose::Surplus)
     }
 
-    pub(crate) fn has_waiters(&self) -> bool {
+    /// Whether anybody is waiting for memory.
+    pub fn has_waiters(&self) -> bool {
         self.0.waiting.load(SeqCst) > 0
     }
 

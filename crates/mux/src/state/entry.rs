@@ -5,6 +5,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use keelhaul_wire::{Connection, StreamId};
 
+use super::backlog::Turn;
 use super::receiver::Receiver;
 use crate::budget::{Account, Block, Charge};
 use crate::{Error, Label, Repeatable, StreamSnapshot};
@@ -33,6 +34,7 @@ pub(crate) struct Entry {
     pub(super) declines_body: bool,
     /// It has been answered, and ends as busy if its queued blocks lose their credit.
     pub(super) yields_blocks: bool,
+    pub(super) turn: Turn,
 
     /// These four are boxed, since a stream that is parked has none of them.
     pub(super) head: Option<Box<Bytes>>,
@@ -67,6 +69,7 @@ impl Entry {
             is_starving: false,
             declines_body: false,
             yields_blocks: false,
+            turn: Turn::First,
             head: None,
             note: None,
             trailer: None,

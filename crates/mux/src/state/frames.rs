@@ -141,6 +141,7 @@ impl State {
         if let End::Server(server) = &mut self.wire {
             server.tick(shortage);
         }
+        self.tick_backlog(shortage);
         if self.wire.is_pinging() && !was_pinging {
             self.liveness.pinged(now);
         }
@@ -170,6 +171,7 @@ impl State {
                 // Their slots came free too late for this batch.
                 self.wakers.due.push(cx.waker().clone());
             }
+            self.offer_turn(!batch.is_empty(), cx);
         }
         self.wakers.driver = Some(cx.waker().clone());
     }

@@ -7,6 +7,7 @@
 //! The protocol's rules and the credit policy are `keelhaul-wire`'s. What is here joins them to the
 //! budget, and to the tasks that wait.
 
+mod backlog;
 mod end;
 mod entry;
 mod frames;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use self::backlog::Backlog;
 pub(crate) use self::end::Signals;
 use self::end::{ClientEnd, End};
 use self::entry::Entry;
@@ -55,6 +57,7 @@ pub(crate) struct State {
     /// Boxed, because half of a table's buckets may be empty.
     streams: FxHashMap<StreamId, Box<Entry>>,
     supply: Supply,
+    backlog: Backlog,
     pub(crate) liveness: Liveness,
     ticked_at: Instant,
     /// What the peer said in its GOAWAY.
@@ -105,6 +108,7 @@ impl Shared {
         let (wire, now) = (end(&account), Instant::now());
         let mut state = State {
             supply: Supply::new(wire.side(), account.clone(), config),
+            backlog: Backlog::new(config),
             wire,
             streams: FxHashMap::default(),
             liveness: Liveness::new(config, now),
@@ -267,8 +271,8 @@ impl State {
     }
 
     fn stream(&mut self, id: StreamId) -> Option<StreamState<'_>> {
-        let Self { wire, streams, supply, wakers, .. } = self;
-        Some(StreamState { id, entry: streams.get_mut(&id)?, wire, supply, wakers })
+        let Self { wire, streams, supply, backlog, wakers, .. } = self;
+        Some(StreamState { id, entry: streams.get_mut(&id)?, wire, supply, backlog, wakers })
     }
 
     fn lose(&mut self, loss: Loss) {
@@ -310,6 +314,7 @@ impl State {
     fn retire(&mut self, id: StreamId) {
         if self.streams.get(&id).is_some_and(|entry| entry.holders == 0) && !self.wire.is_open(id) {
             let is_reserved = self.streams.remove(&id).is_some_and(|entry| entry.is_reserved);
+            self.backlog.forget(id);
             if let End::Server(server) = &mut self.wire {
                 server.slots.vacate(is_reserved);
                 self.wakers.wake_driver();

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use keelhaul_wire::{Code, Event, Side, StreamId};
 
 use super::Wakers;
+use super::backlog::Backlog;
 use super::end::End;
 use super::entry::{Entry, Interest};
 use super::receiver::Receiver;
@@ -27,6 +28,7 @@ pub(crate) struct StreamState<'a> {
     pub(crate) entry: &'a mut Entry,
     pub(super) wire: &'a mut End,
     pub(super) supply: &'a mut Supply,
+    pub(super) backlog: &'a mut Backlog,
     pub(super) wakers: &'a mut Wakers,
 }
 
@@ -54,8 +56,7 @@ impl StreamState<'_> {
                 entry.note = Some(Box::new(note));
                 Interest::Note
             }
-            Event::CreditChanged { .. } if entry.yields_blocks => return self.yield_stranded(),
-            Event::CreditChanged { .. } => Interest::Write,
+            Event::CreditChanged { .. } => return self.on_credit_changed(),
             Event::Wanted { .. } if entry.declines_body => return,
             Event::Wanted { blocks, answered, .. } => {
                 let receiver = entry.receiver_under(&self.supply.account);
@@ -186,11 +187,20 @@ impl StreamState<'_> {
         if !block.is_empty() && !self.wire.send(self.id, block.checksum(), block) {
             return Err(Error::Finished);
         }
+        self.use_turn();
         self.wakers.wake_driver();
         Ok(())
     }
 
+    pub(super) fn on_credit_changed(&mut self) {
+        match self.entry.yields_blocks {
+            true => self.yield_stranded(),
+            false => self.entry.wake(Interest::Write, &mut self.wakers.due),
+        }
+    }
+
     pub(super) fn on_block_sent(&mut self) {
+        self.backlog.on_sent();
         if self.entry.is_awaited(Interest::Write) && self.queued() <= self.entry.low_water {
             self.entry.wake(Interest::Write, &mut self.wakers.due);
         }
@@ -211,15 +221,16 @@ impl StreamState<'_> {
         self.entry.check_open()?;
         let credit = u32::try_from(self.wire.credit(self.id)).unwrap_or(u32::MAX);
         let queued = self.queued();
-        if queued > credit && ahead == 0 {
+        if queued > 0 && ahead == 0 && self.wire.is_stranded(self.id) {
             return Poll::Ready(Ok(0));
         }
         let senders = self.wire.sending_streams().max(1) as u32;
-        let backlog = (BACKLOG / senders).clamp(STREAM_BACKLOG.0, STREAM_BACKLOG.1);
+        let share = if self.backlog.has_turns() { 0 } else { BACKLOG / senders };
+        let backlog = share.clamp(STREAM_BACKLOG.0, STREAM_BACKLOG.1);
         let taken = queued.saturating_add(promised);
         let room = credit.saturating_add(ahead).min(backlog).saturating_sub(taken);
         // Waiting until half the backlog has gone keeps the pieces large.
-        if room > 0 && queued <= backlog / 2 {
+        if room > 0 && queued <= backlog / 2 && self.ask_for_turn() {
             return Poll::Ready(Ok(room));
         }
         if credit == 0 {
@@ -236,7 +247,7 @@ impl StreamState<'_> {
 
     pub(crate) fn poll_stranded(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Error>> {
         self.entry.check_open()?;
-        if u64::from(self.queued()) > self.wire.credit(self.id) {
+        if self.wire.is_stranded(self.id) {
             return Poll::Ready(Ok(()));
         }
         self.wait_until_empty(cx)

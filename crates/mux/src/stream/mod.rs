@@ -108,8 +108,9 @@ impl Stream {
     /// credit and this stream's part of the socket, less `promised` blocks that the caller is
     /// already fetching. If credit is what is missing, the peer is asked for it.
     ///
-    /// Returns zero only when queued blocks lack credit, as they do after a take-back. Then
-    /// either [`retract`](Self::retract) them, or wait until they are [`flushed`](Self::flushed).
+    /// Returns zero only when queued blocks lack credit, as they do after a take-back or when they
+    /// are [shed](crate::Config::sheds_backlog). Then either
+    /// [`retract`](Self::retract) them, or wait until they are [`flushed`](Self::flushed).
     pub async fn room(&self, promised: u32) -> Result<u32, Error> {
         poll_fn(|cx| self.with(|state| state.poll_room(cx, promised, 0))).await
     }

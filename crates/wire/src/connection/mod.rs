@@ -134,6 +134,7 @@ impl<B> Connection<B> {
     pub fn send(&mut self, id: StreamId, checksum: u32, block: B) -> bool {
         let accepted = self.change(id, |stream| {
             stream.expected = stream.expected.saturating_sub(1);
+            stream.is_shed &= !stream.blocks.is_empty();
             stream.accepts_blocks().then(|| stream.blocks.push_back((checksum, block)))
         });
         accepted.flatten().is_some()
@@ -149,12 +150,23 @@ impl<B> Connection<B> {
         short.unwrap_or(false)
     }
 
+    /// Has the blocks that are queued count as having no credit, because the socket is too slow for
+    /// them. They still leave if it gets to them before they are [retracted](Self::retract).
+    pub fn shed(&mut self, id: StreamId) {
+        self.streams.entry(id).and_modify(|stream| stream.is_shed = true);
+    }
+
+    /// Whether some of the stream's queued blocks have no credit.
+    pub fn is_stranded(&self, id: StreamId) -> bool {
+        self.streams.get(&id).is_some_and(|stream| stream.is_stranded())
+    }
+
     /// Takes back the queued blocks that there is no credit for.
     pub fn retract(&mut self, id: StreamId) -> impl Iterator<Item = B> + use<B> {
         let uncovered = self.change(id, |stream| {
             // With the last frame queued, a shorter body would pass for the whole.
-            let covered = if stream.accepts_blocks() { stream.credit() } else { u64::MAX };
-            stream.blocks.split_off(covered.min(stream.blocks.len() as u64) as usize)
+            let kept = if stream.accepts_blocks() { stream.covered() } else { stream.blocks.len() };
+            stream.blocks.split_off(kept)
         });
         uncovered.into_iter().flatten().map(|(_, block)| block)
     }
@@ -182,8 +194,7 @@ impl<B> Connection<B> {
     /// the error `code` instead. Returns whether it did.
     pub fn give_up_stranded(&mut self, id: StreamId, code: Code) -> bool {
         assert!(code != Code::OK, "a body that has lost blocks must not pass for whole");
-        let is_stranded = |it: &Stream<B>| it.is_closing() && it.blocks.len() as u64 > it.credit();
-        let gives_up = self.streams.get(&id).is_some_and(|it| is_stranded(it));
+        let gives_up = self.streams.get(&id).is_some_and(|it| it.is_closing() && it.is_stranded());
         if gives_up {
             self.change(id, |stream| {
                 stream.blocks.clear();

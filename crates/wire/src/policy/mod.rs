@@ -4,15 +4,18 @@
 //! a stream's blocks, an [`AllowanceController`] for the blocks that ride in an opening frame, and a
 //! [`SlotController`] for streams. A controller holds no memory and reads no clock. Its caller tells
 //! it what has happened, and calls its `tick` once every [`TICK`]. It answers with the credit that
-//! is due, of which the caller grants as much as it has memory for.
+//! is due, of which the caller grants as much as it has memory for. A [`BacklogController`] applies
+//! the same rule for idle credit to the blocks that a sender has queued for its socket.
 
 mod allowance;
+mod backlog;
 mod slots;
 mod window;
 
 use std::time::Duration;
 
 pub use self::allowance::AllowanceController;
+pub use self::backlog::BacklogController;
 pub use self::slots::{SlotController, SlotDemand};
 pub use self::window::{Bounds, Occupancy, WindowController};
 

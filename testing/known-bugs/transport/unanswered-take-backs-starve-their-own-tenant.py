@@ -1,11 +1,12 @@
-"""Connections that are never read keep pages that their tenant's other connections need.
+"""Connections that never answer a take-back keep the credit that their tenant's other connections need.
 
-Forty connections ask for large downloads, read nothing, and send pings so that they stay open. A
-download of the same tenant, on a connection that is read well, then gets no page. The control is
-that download before they ask.
+Forty connections begin uploads, ask for credit, read nothing, and send pings so that they stay open. A
+download of the same tenant, on a connection that is read well, then gets no page until they are closed.
+The control is that download before they ask.
 """
 
 import contextlib
+import os
 import sys
 import threading
 import time
@@ -49,7 +50,8 @@ def scene(cleanup):
         unread.append(connection)
     for connection in unread:
         while connection.opened < connection.slots:
-            connection.open("get", LARGE, credit=600)
+            connection.open("put", {1: "video", 2: "unsent", 3: {1: os.urandom(16)}})
+            connection.want(connection.opened, 16)
     time.sleep(4)
     note(f"% in pages, % in overhead, waiters: {farm.budget()}")
     return [] if download(sound) else ["a download on a connection that is read gets no page"]
