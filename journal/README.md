@@ -283,6 +283,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [On a full cluster, the repeat of a saved put got `StorageFull`](bug-full-cluster-denies-a-saved-write.md)
 - [The report told the operator to wipe a new shard that was well](bug-fresh-shard-is-reported-as-used.md)
 - [Deletes of names that did not exist filled a full shard's disks](bug-deletes-of-nothing-stop-a-full-shard.md)
+- [Deleted buckets left rows in the catalog without bound](bug-deleted-buckets-leave-rows-without-bound.md)
 - [After the override two cluster maps had one epoch](bug-override-forks-the-cluster-map.md)
 - [A restore left lost objects that nobody could delete](bug-restore-leaves-records-with-no-bucket.md)
 - [A restore with a slow clock let a retry apply twice](bug-restore-with-a-slow-clock.md)

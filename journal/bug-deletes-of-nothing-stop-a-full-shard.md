@@ -13,7 +13,8 @@ At first the keeper still noted the chunks of each refused put. A full shard now
 orphan, so those stay on the storage nodes until it has room.
 
 **Test.** `p1_e_nothing_that_a_tenant_sends_makes_a_full_shard_fuller`, which without the fix
-printed "left: Ok(None)". The script passes.
+printed "left: Ok(None)". Without the rule for orphans' notes, its last comparison of rows fails. The
+script passes.
 
 **Attempt to break it.** 50,280 refused puts took a full store from 2.9 MB to 65 MB, through the
 keeper's notes. After the mending above, 33,240 left it at 2.9 MB. The script is right on the release

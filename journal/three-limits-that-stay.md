@@ -19,8 +19,8 @@ the bucket in its cache, and a process may be paused for any time, so no wait ma
 The record lets a later bucket of that name keep its versions rising and its receipts. The rows grow
 with the number of *names*, since a name that is used again uses its rows again. A full shard makes no
 new bucket, so they cannot take its reserve. P2.f promises that objects' bytes are reclaimed, and
-tenants have no share of the catalog in any case. But no delete frees this room. Only a restore does,
-so give `manage` only to those who may fill the catalog.
+tenants have no share of the catalog in any case. But no delete frees this room, so each tenant's
+names [are now counted, and bounded](bug-deleted-buckets-leave-rows-without-bound.md).
 
 **A damaged record's blocks stay until the node starts again.** The record is the only list of its
 chunk's blocks, and blocks say nothing of whose they are. To free them by what a damaged record says

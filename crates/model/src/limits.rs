@@ -54,3 +54,7 @@ pub const SETTINGS_LEASE: std::time::Duration = std::time::Duration::from_millis
 
 /// The largest roster, as JSON: enough for ten thousand nodes.
 pub const MAX_ROSTER_BYTES: usize = 1 << 20;
+
+/// How many names one tenant's buckets may ever have had (O-50). Each leaves a few rows in the catalog
+/// for good, so more lets a tenant take more room that no delete frees.
+pub const MAX_BUCKET_NAMES: u64 = 100_000;

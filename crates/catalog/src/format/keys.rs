@@ -80,6 +80,8 @@ pub(crate) enum Space {
     Bucket = b'B',
     /// By tenant and name: the record of a bucket that was deleted.
     FormerBucket = b'F',
+    /// By tenant: how many names its buckets have had.
+    BucketNames = b'N',
     /// By tenant and name: a bucket's settings.
     Settings = b'S',
     /// By tenant, name and the digest of the idempotency key.

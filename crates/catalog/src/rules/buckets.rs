@@ -4,14 +4,15 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use keelhaul_model::limits::MAX_BUCKET_NAMES;
 use keelhaul_model::object::BucketSettings;
 
 use super::view::View;
-use crate::Result;
 use crate::format::commands::{BeginBucketDelete, BucketRequest, DecideBucketDelete, WriteKey};
 use crate::format::keys::{LAST_BUCKET_ID, Space};
 use crate::format::records::{Bucket, BucketState, Counter, DELETE_BUCKET, Outcome, Receipt};
 use crate::format::replies::Reply;
+use crate::{Error, Result};
 use keelhaul_model::BucketId;
 
 pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Reply> {
@@ -26,6 +27,7 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
     let record = match view.get(&Space::FormerBucket.key(name))? {
         Some(former) => former,
         None => {
+            count_name(view, name)?;
             let id = view.count(&LAST_BUCKET_ID)?.saturating_add(1);
             view.put(LAST_BUCKET_ID, &Counter { value: id });
             Bucket { id: BucketId(id), ..Bucket::default() }
@@ -36,6 +38,20 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
         &Bucket { created_ms: view.sent_ms, has_feed: *has_feed, ..record },
     );
     Ok(decide(view, name, key, request.creation(), Outcome::Done))
+}
+
+/// Counts a new name against its tenant. The count never falls, so a repeat meets the same refusal.
+fn count_name(view: &mut View<'_>, name: &[u8]) -> Result<()> {
+    let tenant = name.split_inclusive(|byte| *byte == 0).next().unwrap_or_default();
+    let key = Space::BucketNames.key(tenant);
+    let used = view.count(&key)?;
+    if used >= MAX_BUCKET_NAMES {
+        return Err(Error::Invalid(format!(
+            "this tenant's buckets have had {MAX_BUCKET_NAMES} names, so it can only use those again"
+        )));
+    }
+    view.put(key, &Counter { value: used + 1 });
+    Ok(())
 }
 
 /// Gives the delete's result, or else the bucket's record. If no delete has marked that, the sender

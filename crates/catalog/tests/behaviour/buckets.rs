@@ -1,9 +1,10 @@
 //! Making and deleting buckets, with stale caches, races and crashes.
 
 use keelhaul_catalog::{BucketName, Error};
+use keelhaul_model::limits::MAX_BUCKET_NAMES;
 use keelhaul_model::object::List;
 
-use crate::harness::{BUCKET, World, key, new_key};
+use crate::harness::{BUCKET, Shards, World, key, new_key};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn buckets_belong_to_tenants() {
@@ -227,4 +228,28 @@ async fn p3_e_a_key_is_looked_up_after_its_bucket_has_been_seen_to_be_gone() {
         resend == first || matches!(resend, Err(Error::Unavailable(_) | Error::Unknown(_))),
         "{resend:?}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_50_the_rows_that_a_tenants_deleted_buckets_leave_are_bounded() {
+    // The stored count of a tenant that has two names left: format 1, and field 1.
+    let mut count = vec![1];
+    prost::encoding::uint64::encode(1, &(MAX_BUCKET_NAMES - 2), &mut count);
+    let mut shards = Shards::start(0, 1);
+    shards.add(|store| store.load([("Nrude\0".into(), count.clone().into())]).unwrap());
+    let world = World::on(shards).await;
+    let gateway = world.gateway();
+    let make = async |tenant, name| {
+        gateway.buckets().create(BucketName { tenant, name }, new_key()).await.map(drop)
+    };
+    for name in ["a", "b", "a"] {
+        make("rude", name).await.unwrap();
+        gateway.buckets().delete(BucketName { tenant: "rude", name }, new_key()).await.unwrap();
+    }
+    let before = world.rows(0, b'A'..b'[').await;
+    let refused = make("rude", "c").await;
+    assert!(matches!(refused, Err(Error::Invalid(_))), "one more name gave {refused:?}");
+    assert_eq!(world.rows(0, b'A'..b'[').await, before);
+    make("rude", "b").await.unwrap();
+    make("ruder", "c").await.unwrap();
 }
