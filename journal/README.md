@@ -357,6 +357,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Credit that is never given back starves its own tenant](bug-unanswered-take-backs-starve-their-own-tenant.md) (open)
 - [A shard that has gone back in time can go unnoticed](bug-old-shard-goes-unnoticed.md) (open)
 - [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)
+- [A gateway that is removed while it is cut off misses revocations](bug-removed-gateway-misses-a-revocation.md) (open)
 - [A stranger could ask a gateway which nodes it could not reach](bug-strangers-can-question-a-gateway.md)
 - [A catalog member holds more than its budget and its cache](bug-member-outgrows-its-budget.md) (open)
 ### In the clients and commands

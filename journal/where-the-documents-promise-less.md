@@ -56,4 +56,4 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 | X20 | 12, 73 | A storage node's index and a member's cache are outside the budget. Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". It is [an open bug](bug-member-outgrows-its-budget.md). |
 | X24 | 94 | Damage that nothing has read cannot be known. But the loss of every copy of an upload that is under way escapes one pass of the audit, and need not. **Not reproduced:** in the one scene that was tried, which paused a gateway before its commit and emptied every disk, the put did not commit. |
 | X25 | 100 | The keeper may miss a shard that has gone back by a second or two. It takes two old disks, as in X3. It is [an open bug](bug-old-shard-goes-unnoticed.md), and wider than the documents say. |
-| X27 | 125 | A gateway that was cut off from the root shard did not learn of a revocation. [That is fixed](bug-revoked-token-works-at-a-cut-off-gateway.md). A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |
+| X27 | 125 | A gateway that was cut off from the root shard did not learn of a revocation. [That is fixed](bug-revoked-token-works-at-a-cut-off-gateway.md), but for one that is [removed meanwhile](bug-removed-gateway-misses-a-revocation.md). A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |

@@ -60,8 +60,9 @@ fn a_seed_always_gives_the_same_trace_and_tracing_changes_nothing() {
 #[test]
 fn a_success_before_the_sync_is_caught() {
     let is_caught = |seed| report(&simulate(seed, "error", "no-sync"))["violation"].is_array();
-    // The short run as a whole must notice. Only about half of all histories can.
-    assert!(ONCE_FAILED.iter().copied().chain(FIXED).any(is_caught));
+    // About half of all histories can notice. Over a sixth of the short run must.
+    let catching = ONCE_FAILED.iter().copied().chain(FIXED).filter(|seed| is_caught(*seed));
+    assert_eq!(catching.take(3).count(), 3);
 }
 
 #[test]
