@@ -91,11 +91,15 @@ fn starting_a_node_that_refuses_its_folder_fails_though_it_could_not_have_served
     let [own, other] = ["catalog-0-0", "catalog-0-1"].map(|name| cluster.node(name).data_dir);
     fs::remove_dir_all(&own).unwrap();
     fs::rename(other, own).unwrap();
-    // The command used to win a race with the node only now and then.
-    for _ in 0..30 {
-        let has_succeeded = cluster.try_start_node("catalog-0-0");
-        cluster.wait_stopped("catalog-0-0");
-        assert!(!has_succeeded, "it has refused its folder, and `cluster start` succeeded");
+    let _squatter = std::net::TcpListener::bind(cluster.node("catalog-0-2").address).unwrap();
+    for (name, reason) in [("catalog-0-0", "refused its folder"), ("catalog-0-2", "lost its port")]
+    {
+        // The command used to win a race with the node only now and then.
+        for _ in 0..30 {
+            let has_succeeded = cluster.try_start_node(name);
+            cluster.wait_stopped(name);
+            assert!(!has_succeeded, "it has {reason}, and `cluster start` succeeded");
+        }
     }
 }
 

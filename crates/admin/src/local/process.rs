@@ -1,6 +1,7 @@
 //! Finds a process again from a file, without mistaking a zombie or a reused pid for it.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
@@ -10,6 +11,8 @@ use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
 const EXITING: u64 = 0x4;
 /// SIGKILL in a mask of signals.
 const KILL_BIT: u64 = 1 << 8;
+/// `TCP_LISTEN`, as a state in `/proc/PID/net/tcp`.
+const LISTENING: &str = "0A";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {
@@ -62,6 +65,22 @@ impl PidFile {
             kill_process(pid, signal).ok();
         }
     }
+}
+
+/// Whether this process listens on `port`. A connection would not show whose socket it had reached.
+pub(super) fn listens(pid: i32, port: u16) -> bool {
+    let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let files = Vec::from_iter(files.filter_map(|file| fs::read_link(file.path()).ok()));
+    let port = format!(":{port:04X}");
+    let is_own = |line: String| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, address, _, LISTENING, _, _, _, _, _, inode, ..] => {
+            address.ends_with(&port) && files.contains(&format!("socket:[{inode}]").into())
+        }
+        _ => false,
+    };
+    let tables = ["tcp", "tcp6"].map(|table| File::open(format!("/proc/{pid}/net/{table}")));
+    let lines = |table| BufReader::new(table).lines().map_while(Result::ok);
+    tables.into_iter().flatten().flat_map(lines).any(is_own)
 }
 
 /// Clears away this process's children that have ended.

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -13,7 +12,7 @@ use keelhaul_model::ShardId;
 use keelhaul_node::Role;
 use serde::Serialize;
 
-use super::process::{PidFile, State};
+use super::process::{PidFile, State, listens};
 use super::wait;
 use crate::deploy::{self, Node, Topology};
 use crate::timers::{ANSWER_TIMEOUT, REFRESH};
@@ -230,13 +229,9 @@ impl Unit {
 
     /// Whether it runs, and may yet refuse its data folder. It listens once it has accepted that.
     pub(super) fn is_opening_its_folder(&self) -> bool {
-        let listens = || {
-            let mut addresses = self.address.to_socket_addrs().into_iter().flatten();
-            addresses.any(|address| TcpStream::connect_timeout(&address, REFRESH).is_ok())
-        };
-        matches!(self.role, Role::Storage | Role::Catalog)
-            && matches!(self.pid.state(), State::Running(_))
-            && !listens()
+        let port = self.address.rsplit(':').next().and_then(|port| port.parse().ok());
+        let (State::Running(pid), Some(port)) = (self.pid.state(), port) else { return false };
+        matches!(self.role, Role::Storage | Role::Catalog) && !listens(pid, port)
     }
 
     pub(super) fn expect_running(&self) -> anyhow::Result<()> {
