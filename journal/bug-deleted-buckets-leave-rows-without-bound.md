@@ -12,7 +12,9 @@ A tenant could go on until the shard was full, and no delete would free that roo
 **Test.** `o_50_the_rows_that_a_tenants_deleted_buckets_leave_are_bounded` printed `one more name gave
 Ok(())` without the limit. It starts from a stored count that is two short of it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, 100,800 buckets were made through two gateways at once,
+and exactly 100,000 succeeded. A repeat then still got its result, a delete freed no name, the
+deleted name could be used again, and another tenant was not stopped.
 
 **Cost.** A tenant that gives each job a bucket with a new name is stopped after 100,000 jobs, and must
 use names again or move to another tenant. The root shard has one more row for each tenant. Old data

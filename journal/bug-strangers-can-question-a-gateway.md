@@ -14,7 +14,9 @@ a stranger cannot make the search for a path costly.
 **Test.** `s_2_only_a_keeper_can_question_a_gateway_and_only_a_gateway_can_tell_it_of_a_revocation`
 printed `one who is no keeper was told {"probe":...}` without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** The keeper's question and the news of a revocation were each sent with no
+certificate, a foreign one, and those of four roles. Only a keeper had its question answered, and
+only a gateway its news.
 
 **Cost.** Each handshake with a gateway has two more short messages, and no more round trips. A client
 that shows a certificate of another authority is now refused.

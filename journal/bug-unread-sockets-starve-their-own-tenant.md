@@ -20,7 +20,10 @@ when a connection was closed` without the fix. `p5_g_downloads_on_a_slow_link_al
 guards the other side. The script now exits with 0. The same connections can still keep
 [the credit of uploads](bug-unanswered-take-backs-starve-their-own-tenant.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Beside forty connections that read nothing, or 200 KB a second, a download
+of the same tenant took 0.1 s, where it had waited over 25 s. A coded cluster's gateway of 32 MiB
+then served 14 `cp -r` and 32 ranges over links of 250 KB/s, while unread connections came and went.
+It dropped 58 MB of blocks, and every byte arrived right. Both ran on a debug build.
 
 **Cost.** While memory is short, some blocks for a slow link are read from storage twice. A small
 download that was answered just before the shortage began may end as `Busy`. Each block that is sent
