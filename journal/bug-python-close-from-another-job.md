@@ -25,6 +25,14 @@ when it is opened. Without these mendings `test_p2_c_a_finalizer_does_not_save` 
 `test_p2_c_an_archive_is_not_left_to_a_finalizer` printed `DID NOT RAISE ValueError`. A signal's handler that calls
 `close` still saves: no exception has been raised, so that is taken for the caller's word.
 
+The test for an exit handler asked whether the main thread was alive, and a Ctrl-C within that call makes Python mark
+it as ended. Every later save through a cache was then refused, as was the `close` of any open writer. It now reads a flag. Without that,
+`test_ctrl_c_in_a_close_does_not_end_the_main_thread` printed `RuntimeError: a finalizer cannot tell`.
+
+On Python 3.14 two calls on one worker of a pool counted as one job, and the second one's `close` saved: the pool has
+gained another method named `run`. The call is now found by its full name. That was shown, and mended, with the writer
+and the pool's own classes in Pyodide, which has no threads and no native client. The suite itself has run only on 3.11.
+
 **Cost.** A sound job that hands `close` to another thread or task, as with `asyncio.to_thread(writer.close)`,
 now gets a `RuntimeError`, and must call `commit()`. So must one that leaves its `close` to a finalizer, whose error
 Python only prints. `zip://` refuses a URL for writing when it is opened.

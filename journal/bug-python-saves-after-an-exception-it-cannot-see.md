@@ -13,9 +13,13 @@ frame has called. `close` looks for one, and then aborts and raises `RuntimeErro
 `test_p2_c_an_exception_that_a_wrapper_sets_aside_aborts` found the old object replaced without that.
 
 **Attempt to break it.** The first proof here used a wrapper in Python, and the search for its traceback refuted it. The present one was accepted.
+The search then refused sound jobs: a retry loop had kept one exception and raised another, which the job had handled. Now a traceback
+counts only if its function ended where it was raised, or by raising one again. Without that,
+`test_a_retry_that_gave_up_does_not_abort_a_job_that_carried_on` printed `RuntimeError: a wrapper has failed`.
 
 **Cost.** If something else refers to the closing frame, as a kept exception does, `close` searches the heap up to five times. A handled
-exception that is kept with its traceback trimmed can make it refuse a sound job.
+exception that is kept with its traceback trimmed can make it refuse a sound job. So can one that a function has kept, if a
+later one has left that function through a `finally` or a bare `raise`.
 
 **Why the rest cannot be mended.** Native code leaves no frame and no traceback. That includes a signal that a
 `BufferedWriter` notices. The test runs twins: one job whose last write fails in a native buffer, and one that had

@@ -194,6 +194,22 @@ def test_p2_c_an_exception_that_a_wrapper_sets_aside_aborts(client, old):
     assert client.get(old[0], "sound") == b"recovers"
 
 
+def test_a_retry_that_gave_up_does_not_abort_a_job_that_carried_on(client, bucket):
+    def attempt():
+        try:
+            return 1 // 0
+        except ZeroDivisionError as error:
+            kept.append(error)
+        raise TimeoutError
+
+    kept = []
+    with io.TextIOWrapper(client.writer(bucket, "a")) as file:
+        with contextlib.suppress(TimeoutError):
+            attempt()
+        file.write("whole")
+    assert client.get(bucket, "a") == b"whole"
+
+
 def test_another_thread_can_still_save(client, bucket):
     def block(writer):
         with writer:
@@ -270,6 +286,23 @@ def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(clien
         finally:
             sys.settrace(None)
     assert point > 10 and {it.info.size for it in client.list(bucket)} == {8}
+
+
+def test_ctrl_c_in_a_close_does_not_end_the_main_thread(client, bucket):
+    def interrupt(frame, *_):
+        if frame.f_globals is vars(threading) and next(steps) == point:
+            raise KeyboardInterrupt
+        return interrupt
+
+    for point in range(30):
+        writer, steps = client.writer(bucket, "a"), itertools.count()
+        with writer, contextlib.suppress(KeyboardInterrupt):
+            sys.settrace(interrupt)
+            try:
+                writer.close()
+            finally:
+                sys.settrace(None)
+    assert threading.main_thread().is_alive()
 
 
 def test_a_handler_can_still_save(client, bucket):

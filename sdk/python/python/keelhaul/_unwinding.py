@@ -18,6 +18,8 @@ from types import FrameType, TracebackType
 from typing import TypeVar
 
 _ENDING_A_FAILED_BLOCK = opcode.opmap["WITH_EXCEPT_START"]
+# The end of a `finally`, and a bare `raise`. Neither adds to the traceback.
+_RAISING_AGAIN = [bytes([opcode.opmap[it], 0]) for it in ("RERAISE", "RAISE_VARARGS")]
 
 _probe: ContextVar[None] = ContextVar("keelhaul_probe")
 
@@ -93,8 +95,8 @@ def _is_native(thread: threading.Thread) -> bool:
 def _call_in_pool() -> object:
     """The standard library's pools run all of a thread's calls in one context."""
     for frame in callers():
-        match frame.f_globals.get("__name__"), frame.f_code.co_name:
-            case "concurrent.futures.thread", "run" if "self" in frame.f_locals:
+        match frame.f_globals.get("__name__"), frame.f_code.co_qualname:
+            case "concurrent.futures.thread", "_WorkItem.run":
                 return weakref.ref(frame.f_locals["self"])
             case "multiprocessing.pool", "worker":
                 return frame.f_locals.get("job"), frame.f_locals.get("i")
@@ -108,8 +110,9 @@ def finalizer() -> int | None:
         name = frame.f_code.co_qualname
         if name.endswith("__del__") or name == "finalize.__call__" or frame.f_code is hook:
             return id(frame)
-    main = threading.main_thread()
-    return 0 if threading.get_ident() == main.ident and not main.is_alive() else None
+    # Not `is_alive`: a Ctrl-C within that marks the main thread as ended, for good.
+    is_exiting = vars(threading)["_SHUTTING_DOWN"]
+    return 0 if is_exiting and threading.get_ident() == threading.main_thread().ident else None
 
 
 def _has_set_aside_exception() -> bool:
@@ -126,8 +129,7 @@ def _has_set_aside_exception() -> bool:
     ]
     # Among them is this function's own frame, which would keep them all until a collection.
     del counted
-    left = [it for it in _holders(FrameType, closing) if _raised(it)]
-    traces = _holders(TracebackType, left)
+    traces = list(filter(_may_have_left, _holders(TracebackType, _holders(FrameType, closing))))
     # It is no longer set aside once it has reached the caller, or another has taken its place.
     over = [it.tb_next for it in _holders(TracebackType, traces)]
     later = _holders(BaseException, _holders(BaseException, traces))
@@ -139,12 +141,12 @@ def _holders(kind: type[_Kind], held: Sequence[object]) -> list[_Kind]:
     return [it for it in gc.get_referrers(*held) if isinstance(it, kind)] if held else []
 
 
-def _raised(ended: FrameType) -> bool:
-    """Whether a plain function ended with an exception, which its caller could have got."""
-    code = ended.f_code
-    is_resumable = code.co_flags & (inspect.CO_GENERATOR | inspect.CO_COROUTINE)
-    has_returned = opcode.opname[code.co_code[ended.f_lasti]].startswith("RETURN")
-    return not (is_resumable or has_returned or code.co_name == "__del__")
+def _may_have_left(trace: TracebackType) -> bool:
+    """Whether a plain function may have ended with this exception, and did not just keep it."""
+    code, last = trace.tb_frame.f_code, trace.tb_frame.f_lasti
+    if code.co_flags & (inspect.CO_GENERATOR | inspect.CO_COROUTINE) or code.co_name == "__del__":
+        return False
+    return trace.tb_lasti == last or code.co_code[last : last + 2] in _RAISING_AGAIN
 
 
 def callers() -> Iterator[FrameType]:
