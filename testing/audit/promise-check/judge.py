@@ -536,6 +536,7 @@ class Judge:
         for read in self.looks[name]:
             self.judge_read(read, states, call, during)
         self.judge_feed(name, states, changes, call)
+        self.judge_copies_that_gave_way(name, states)
 
         for it, at, cause in place(calls, 2 * len(states)):
             it.earliest = at
@@ -566,6 +567,18 @@ class Judge:
                 f"an object went, and no delete was under way: {changes[at // 2 - 1]} of {name[:30]!r}",
             )
             blind = [it for it in blind if it is not match]
+
+    def judge_copies_that_gave_way(self, name, states):
+        """A copy onto itself that was superseded at rest must have met a change of its name."""
+        writers = [it.writer for it in states[1:] if it.writer]
+        for line in (it for write in self.writes[name] for it in write.lines):
+            is_at_rest = line["start"] > self.lines["stop"][0]["end"]
+            if is_at_rest and line["code"] == "Superseded" and line.get("source") == name:
+                has_met = any(
+                    it.id != line["id"] and it.start < line["end"] and line["start"] < it.end
+                    for it in writers
+                )
+                self.check([34], has_met, "a copy onto itself gave way to nothing", line)
 
     def judge_read(self, read, states, call, during):
         what, through = (

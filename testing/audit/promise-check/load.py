@@ -722,12 +722,14 @@ class Load:
         """Sends each write that is in doubt again, until it has its result."""
 
         async def one(write):
-            for _ in range(3):
-                if (
-                    write.result is None
-                    and (await self.attempt(write, 15))["code"] == "UploadNotFound"
-                ):
+            tries = 3
+            while tries and write.result is None:
+                code = (await self.attempt(write, 15))["code"]
+                if code == "UploadNotFound":
                     write.in_doubt = False
+                # A copy onto itself gives way to the other resends (O-44). The judge sees that one came.
+                has_given_way = code == "Superseded" and write.source == write.name
+                tries -= not has_given_way or write.attempts > 30
             return write.result or not write.in_doubt
 
         doubts = [

@@ -158,9 +158,9 @@ def ask_who_is_down(nemesis):
 
     def is_named():
         report.update(nemesis.farm.report())
-        down = {it["name"] for it in report.get("nodes", []) if not it["up"]}
+        down = {it["address"] for it in report.get("nodes", []) if not it["up"]}
         problems = " ".join(report["problems"])
-        return down == {node.name} and (node.name in problems or node.address in problems)
+        return down == {node.address} and (node.name in problems or node.address in problems)
 
     nemesis.claim([103], until(is_named, 20), f"it is not named alone: {report['problems']}")
     nemesis.claim([94], not report["healthy"], "it is healthy with a node down")

@@ -20,13 +20,16 @@ class Restore:
         keeper = self.farm.nodes["keeper-0"].home / "config.toml"
         self.file = [self.farm.root / "backup", "--keeper-config", keeper]
         shell(self.farm.program, "catalog", "backup", *self.file)
-        self.late_put = {1: "settings", 2: "after-the-backup", 3: new_key()}
+        # A gateway whose clock is ahead would give a library the second key.
+        keys = [new_key(), new_key() | {2: int(time.time() + 1800) * 1000, 4: 0}]
+        self.late_puts = [{1: "settings", 2: "after-the-backup", 3: it} for it in keys]
         time.sleep(2)
 
     async def before(self):
         native = Native(self.scene)
         await (link := await native.link({})).call("create_bucket", {1: LATER, 2: new_key(), 3: 1})
-        await link.put(self.late_put, b"bytes")
+        for put in self.late_puts:
+            await link.put(put, b"bytes")
         self.cursor = decode(await link.page("watch", {1: self.scene["bucket"], 4: 1}))[2]
         for gateway in self.scene["gateways"]:
             await (await native.link({"via": gateway})).put(
@@ -96,8 +99,9 @@ class Restore:
                 if not nemesis.claim([101], is_back, f"an object is not back: {put['name']!r}"):
                     break
         link = await native.link({"via": gateway})
-        code = await code_of(link.put(self.late_put, b"bytes"), 60)
-        nemesis.claim([3, 101], code != "OK", "a key from before the restore was applied again")
+        for put in self.late_puts:
+            code = await code_of(link.put(put, b"bytes"), 60)
+            nemesis.claim([3, 101], code != "OK", "a key from before the restore was applied again")
         code = await code_of(link.page("watch", {1: self.scene["bucket"], 3: self.cursor}), 60)
         is_refused = code in ("CursorExpired", "Invalid")
         nemesis.claim([65], is_refused, f"a cursor from before the restore got {code}")

@@ -161,13 +161,17 @@ def info(data):
 
 
 class Dates:
-    """How far ahead of the true time keys are dated. After a restore the gateways may skip dates."""
+    """How far ahead of the true time keys are dated. After a restore the gateways may skip dates.
 
-    ahead_ms = 0
+    Keys name their origin (O-73) only after a restore. Until then they are those of an older client.
+    """
+
+    ahead_ms, origin = 0, None
 
 
 def new_key(dated=True):
-    return {1: os.urandom(16), 2: int(time.time() * 1000) + Dates.ahead_ms if dated else None}
+    date = {2: int(time.time() * 1000) + Dates.ahead_ms, 4: Dates.origin}
+    return {1: os.urandom(16)} | (date if dated else {})
 
 
 class Error(Exception):
@@ -288,6 +292,7 @@ class Connection:
             self.close()
             raise Error(CODES.get(int.from_bytes(payload[4:6]), "NoDial"), definite=True)
         self.ahead_ms = decode(payload).get(2, 0) - int(time.time() * 1000)
+        Dates.origin = decode(payload).get(10) or Dates.origin
         self.task = asyncio.create_task(self.serve())
         return self
 
