@@ -70,4 +70,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | The harness of the audit's misuse was split into `answers.py` and `runner.py`, and two scenarios of `disks.py` give their dead nodes up with `--give-up` | The split is as strict: the record and its checks moved word for word, the runner's limit is still 165 s, and the other four files changed only their imports. The flag is right where three nodes go, since a change may no longer lose objects without it. **It was too lax where two go,** which loses nothing and so must need no flag. Those two scenarios pass none again. **And no scenario could run,** nor could the recorder: since `12413eea` the Go puppet's reply had two more fields, which `clients.py` refused. The review mended that, and [ran them all](../docs/testing/audit.md#the-latest-runs). |
 | Harnesses fail on a kill that the test did not send, and on a panic of raft-engine that reports neither a failed call nor damage. The audit's scenarios fail on a crash | These only add checks. Two tests say that they kill nodes by a command of their own. |
 | The simulator's test that a success before the sync is caught needs three of the short run's fourteen seeds to catch it, and not one of the first six | The first version, which asked for one of fourteen, was **too lax**, and the review asked for this share. Any change to the source gives each seed another history, and two more messages in a handshake left none of the six with a power cut that loses data. Of seeds 0 to 39, 22 caught the defect, and of the fourteen, ten. The claim is still that the short run notices. The review accepts this version. |
-| `s_7_a_keeper_is_asked_…` holds every page with the credit of uploads, since [unread downloads](bug-unread-sockets-starve-their-own-tenant.md) no longer can | A second reader agrees, by reading. The old scene required the bug. It has as many unread connections, must fill the same 87% of the budget, and makes the same checks. It was not run without the budget for keepers. |
+| `s_7_a_keeper_is_asked_…` holds every page with the credit of uploads, since [unread downloads](bug-unread-sockets-starve-their-own-tenant.md) no longer can | A second reader agrees, by reading. The old scene required the bug. It has as many unread connections, must fill the same 87% of the budget, and makes the same checks. Without the budget for keepers it still prints `the answers came only after an unread connection was closed`. |
