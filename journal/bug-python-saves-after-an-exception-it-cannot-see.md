@@ -12,10 +12,14 @@ job](bug-python-close-from-another-job.md), and [fsspec's caches](bug-fsspec-cac
 frame has called. `close` looks for one, and then aborts and raises `RuntimeError`.
 `test_p2_c_an_exception_that_a_wrapper_sets_aside_aborts` found the old object replaced without that.
 
-**Attempt to break it.** The first proof here used a wrapper in Python, and the search for its traceback refuted it. The present one was accepted.
-The search then refused sound jobs: a retry loop had kept one exception and raised another, which the job had handled. Now a traceback
-counts only if its function ended where it was raised, or by raising one again. Without that,
-`test_a_retry_that_gave_up_does_not_abort_a_job_that_carried_on` printed `RuntimeError: a wrapper has failed`.
+**Attempt to break it.** The first proof here used a wrapper in Python, and the search for its
+traceback refuted it. The present one was accepted. The search then refused sound jobs: a retry loop
+had kept one exception and raised another, which the job had handled. Now a traceback counts only if
+its function ended where it was raised, or by raising one again. Without that,
+`test_a_retry_that_gave_up_does_not_abort_a_job_that_carried_on` printed `RuntimeError: a wrapper
+has failed`. The mended search was then tried on 18 ways of raising in a wrapper, such as through
+`with`, `finally`, `except*` and an `ExitStack`. It missed only a wrapper that removes its
+exception's traceback, which leaves as little as native code does.
 
 **Cost.** If something else refers to the closing frame, as a kept exception does, `close` searches the heap up to five times. A handled
 exception that is kept with its traceback trimmed can make it refuse a sound job. So can one that a function has kept, if a

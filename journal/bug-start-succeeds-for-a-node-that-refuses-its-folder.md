@@ -16,6 +16,6 @@ folder, or until it has stopped.
 another's folder or a foreign one, and the command always failed. On sound and empty folders it
 succeeded at once. But when another process had the node's port, it took that for the node, and
 exited with 0 in 8 starts of 12. It now looks among the sockets of the node's own process, and the
-test has that case too.
+test has that case too. The same twelve starts now all fail.
 
 **Cost.** The commands wait for a node's recovery, for at most ten seconds. A node that fails later than that is still not reported.
