@@ -1,5 +1,6 @@
 //! A cluster, a client, and a record of what the client was told is saved.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Mutex;
@@ -16,33 +17,39 @@ use crate::{Builder, Cluster, MIB, random_bytes, wait_until};
 pub const BUCKET: &str = "media";
 
 /// A cluster with one gateway and a client, for tests that block.
-pub struct Harness {
+pub struct Harness<C = Cluster> {
     /// It has the owner's token.
     pub client: Client,
     /// On which the client runs.
     pub runtime: Runtime,
-    cluster: Cluster,
+    cluster: C,
     /// Each object's seed and size.
     saved: Mutex<BTreeMap<String, (u64, usize)>>,
     seeds: AtomicU64,
 }
 
-impl Deref for Harness {
+impl<C: Borrow<Cluster>> Deref for Harness<C> {
     type Target = Cluster;
 
     fn deref(&self) -> &Cluster {
-        &self.cluster
+        self.cluster.borrow()
     }
 }
 
 impl Harness {
     /// Starts the cluster, and makes the bucket.
     pub fn start(builder: Builder) -> Self {
-        let cluster = builder.gateways(1).start();
+        Self::on(builder.gateways(1).start())
+    }
+}
+
+impl<C: Borrow<Cluster> + Sync> Harness<C> {
+    /// Makes the bucket in a cluster that runs already, such as a [`Lab`](crate::Lab)'s.
+    pub fn on(cluster: C) -> Self {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(2).enable_all().build().expect("a runtime");
         let client = runtime.block_on(async {
-            let config = Config::load(cluster.client_config()).expect("client.toml");
+            let config = Config::load(cluster.borrow().client_config()).expect("client.toml");
             let client = Client::new(config).expect("a client");
             client.create_bucket(BUCKET).await.expect("a bucket");
             client

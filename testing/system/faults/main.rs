@@ -9,6 +9,7 @@ mod growth;
 mod seals;
 mod serve;
 mod sick;
+mod sick_under_load;
 mod tools;
 
 use std::time::Duration;

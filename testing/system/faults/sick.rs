@@ -8,7 +8,7 @@ use keelhaul_lab::harness::{has_problem, is_whole};
 use keelhaul_lab::{Cluster, Lab, Loss, random_bytes, wait_until};
 use serde_json::Value;
 
-const SICK: &str = "storage-0";
+pub(crate) const SICK: &str = "storage-0";
 
 fn with_storage(nodes: usize, test: impl FnOnce(&Lab) + Send) {
     let builder = Cluster::builder().gateways(1).catalog_shards(1).storage(nodes);
@@ -34,12 +34,20 @@ fn change(lab: &Lab, verb: &str, arguments: &[&str]) {
     lab.run(&[&["cluster", verb, &lab.dir().to_string_lossy()], arguments].concat());
 }
 
-fn warns(status: &Value, kind: &str) -> bool {
+/// Drains a node. The command would wait for ever, so this gives up in its place.
+pub(crate) fn drain(lab: &Lab, name: &str) {
+    let mut command = lab.command();
+    let mut draining = command.args(["cluster", "drain"]).arg(lab.dir()).arg(name).spawn().expect("keelhaul");
+    lab.wait_status("the drain has ended", |_| draining.try_wait().is_ok_and(|it| it.is_some()));
+    assert!(draining.wait().is_ok_and(|status| status.success()), "the drain failed");
+}
+
+pub(crate) fn warns(status: &Value, kind: &str) -> bool {
     let mut warnings = status["warnings"].as_array().into_iter().flatten();
     warnings.any(|it| it["kind"] == kind && it["node"] == SICK)
 }
 
-fn chunks_on(status: &Value, name: &str) -> Option<u64> {
+pub(crate) fn chunks_on(status: &Value, name: &str) -> Option<u64> {
     status["nodes"].as_array()?.iter().find(|node| node["name"] == name)?["chunks"].as_u64()
 }
 
@@ -53,19 +61,19 @@ fn leader(lab: &Lab) -> String {
     found.expect("a leader")
 }
 
-/// Cuts the sick node's power when it is dropped. Nothing else ends a process that waits for its disk.
-struct PowerCut<'a>(&'a Lab);
+/// Cuts these nodes' power when it is dropped. Nothing else ends a process that waits for its disk.
+pub(crate) struct PowerCut<'a>(pub(crate) &'a Lab, pub(crate) &'a [&'a str]);
 
 impl Drop for PowerCut<'_> {
     fn drop(&mut self) {
-        self.0.cut_power(&[SICK], Loss::All);
+        self.0.cut_power(self.1, Loss::All);
     }
 }
 
 #[test]
 fn p1_c_a_node_whose_disk_hangs_is_named_and_replaced() {
     with_storage(5, |lab| {
-        let _ending = PowerCut(lab);
+        let _ending = PowerCut(lab, &[SICK]);
         lab.disk(SICK).set_delay(Duration::from_secs(3600));
         fill(lab, "new");
         lab.wait_status("it is replaced", |status| {

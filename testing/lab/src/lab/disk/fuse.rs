@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use fuser::{
     BsdFileFlags, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
-    INodeNo, LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    INodeNo, LockOwner, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
     ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, TimeOrNow,
     WriteFlags,
 };
@@ -42,6 +42,7 @@ pub(super) struct State {
 pub(super) struct Faults {
     pub(super) delay: Duration,
     pub(super) is_full: bool,
+    pub(super) is_read_only: bool,
     pub(super) syncs_fail: bool,
 }
 
@@ -90,16 +91,22 @@ impl State {
     }
 
     fn create(&mut self, parent: INodeNo, name: &OsStr, new: Inode) -> Result<FileAttr, Errno> {
+        self.allow_change()?;
         self.find_space()?;
         let number = self.image.create(parent.0, name, new)?;
         self.hand_out(number)
     }
 
     fn write(&mut self, number: u64, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        self.allow_change()?;
         if !self.image.file(number)?.is_allocated(offset..offset + bytes.len() as u64) {
             self.find_space()?;
         }
         self.image.file(number).map(|file| file.write(offset, bytes))
+    }
+
+    fn allow_change(&self) -> Result<(), Errno> {
+        if self.faults.is_read_only { Err(Errno::EROFS) } else { Ok(()) }
     }
 
     fn find_space(&self) -> Result<(), Errno> {
@@ -151,6 +158,9 @@ impl Server {
         let state = self.state.clone();
         self.after(SYNC_TIME, move || {
             let mut state = state.lock();
+            if let Err(error) = state.allow_change() {
+                return reply.error(error);
+            }
             let works = !state.is_unplugged && !state.faults.syncs_fail;
             if !state.is_unplugged {
                 finish(&mut state, works);
@@ -225,8 +235,11 @@ impl Filesystem for Server {
         }
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.opened(FileHandle(0), KEEP_CACHE);
+    fn open(&self, _: &Request, _: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        match self.state.lock().allow_change() {
+            Err(error) if flags.acc_mode() != OpenAccMode::O_RDONLY => reply.error(error),
+            _ => reply.opened(FileHandle(0), KEEP_CACHE),
+        }
     }
 
     fn link(&self, _: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -236,7 +249,8 @@ impl Filesystem for Server {
     }
 
     fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        answer(reply, self.state.lock().image.remove(parent.0, name));
+        let mut state = self.state.lock();
+        answer(reply, state.allow_change().and_then(|()| state.image.remove(parent.0, name)));
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -247,7 +261,8 @@ impl Filesystem for Server {
         &self, _: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr,
         _: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
-        answer(reply, self.state.lock().image.rename((parent.0, name), (new_parent.0, new_name)));
+        let (mut state, from, to) = (self.state.lock(), (parent.0, name), (new_parent.0, new_name));
+        answer(reply, state.allow_change().and_then(|()| state.image.rename(from, to)));
     }
 
     fn readdir(
@@ -296,7 +311,7 @@ impl Filesystem for Server {
         let mode = FallocateFlags::from_bits_retain(mode.cast_unsigned());
         let mut state = self.state.lock();
         let space = state.find_space();
-        answer(reply, state.image.file(inode.0).and_then(|file| {
+        answer(reply, state.allow_change().and_then(|()| state.image.file(inode.0)).and_then(|file| {
             if mode.contains(FallocateFlags::PUNCH_HOLE) {
                 file.punch(offset..offset + length);
                 return Ok(());

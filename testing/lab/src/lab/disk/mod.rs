@@ -87,6 +87,11 @@ impl Disk {
         self.with(|state| state.faults.is_full = is_full);
     }
 
+    /// Refuses every change, as a file system does that has been remounted after an error.
+    pub fn set_read_only(&self, is_read_only: bool) {
+        self.with(|state| state.faults.is_read_only = is_read_only);
+    }
+
     /// What a failed sync should have saved is lost, though the kernel's cache may still show it.
     pub fn fail_syncs(&self, fail: bool) {
         self.with(|state| state.faults.syncs_fail = fail);
