@@ -321,6 +321,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The cluster was healthy while no gateway could read anything](bug-healthy-while-gateways-cannot-read.md)
 - [A large cluster would have been unhealthy whenever groups moved](bug-large-cluster-is-unhealthy-while-groups-move.md)
 - [The audit began again with each leader](bug-audit-begins-again-with-each-leader.md)
+- [Two sick disks in one group kept its move from ever ending](bug-two-sick-disks-hold-up-a-move.md)
 
 ### In gateways and the S3 front
 

@@ -14,14 +14,15 @@ ending a move are as strict as before, and it keeps its chunks. A repair that is
 dropped when its group gets other members.
 
 **Test.** `p1_c_a_node_whose_disk_hangs_is_named_and_replaced` printed `gave up waiting until it is
-replaced`. `p1_h_a_seal_whose_sync_hangs_shows_in_the_status` guards the first half. Both scripts
+replaced`. `p1_h_a_seal_whose_sync_hangs_shows_in_the_status` guards the first half, and
+printed `left: (true, Good)` without it. Both scripts
 now exit with 0.
 
 **Attempt to break it.** Both scripts passed on the release program. A node was then held in every
 call on its folder, in its reads alone, and in its syncs while it had the last copies. Each time it
 was named and its chunks were copied, and in the first two it was removed with no flag. With two
-hung disks in one group every chunk became whole, but `apply` went on waiting. The runbook now says
-what to do then.
+hung disks in one group every chunk became whole, but `apply` went on waiting, which is
+[a bug of its own](bug-two-sick-disks-hold-up-a-move.md).
 
 **Cost.** Two short locks for each write, sync and uncached read. A disk that takes ten seconds over
 one call makes the cluster unhealthy meanwhile.

@@ -16,7 +16,7 @@ if it then cannot delete the folder.
 **Attempt to break it.** Both scripts passed on the release program. A node whose every call failed
 with `EIO` was then named, replaced and removed, with nothing lost. Two disks of one group that
 refused all writes had their chunks copied, but their move did not end, [as with two that
-hang](bug-hung-disk-is-never-repaired.md).
+hang](bug-two-sick-disks-hold-up-a-move.md).
 
 **Cost.** None. A node still does not start on a disk that is read-only, since it cannot make sure
 that what it finds is durable.

@@ -83,9 +83,10 @@ impl StorageAdmin {
         node: NodeId,
         group: GroupId,
         epoch: Epoch,
+        without_disk: bool,
     ) -> Result<(), Error> {
-        let groups = vec![GroupEpoch { group, epoch }];
-        self.ask(node, Operation::RaiseMinEpoch(RaiseMinEpoch { groups }), REQUEST_TIMEOUT).await
+        let raise = RaiseMinEpoch { groups: vec![GroupEpoch { group, epoch }], without_disk };
+        self.ask(node, Operation::RaiseMinEpoch(raise), REQUEST_TIMEOUT).await
     }
 
     pub(crate) async fn fetch(&self, node: NodeId, fetch: Fetch) -> Result<Fetched, Error> {

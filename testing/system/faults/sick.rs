@@ -30,6 +30,15 @@ fn fill(lab: &Lab, prefix: &str) {
     lab.run(&["cp", "-r", &folder.to_string_lossy(), &format!("kh://media/{prefix}/")]);
 }
 
+/// Reads back what [`fill`] saved.
+fn verify(lab: &Lab, prefix: &str) {
+    let folder = lab.dir().join("read");
+    lab.run(&["cp", "-r", &format!("kh://media/{prefix}/"), &folder.to_string_lossy()]);
+    for n in 0..200 {
+        assert!(fs::read(folder.join(n.to_string())).is_ok_and(|it| it == random_bytes(n, 5000)));
+    }
+}
+
 fn change(lab: &Lab, verb: &str, arguments: &[&str]) {
     lab.run(&[&["cluster", verb, &lab.dir().to_string_lossy()], arguments].concat());
 }
@@ -37,7 +46,8 @@ fn change(lab: &Lab, verb: &str, arguments: &[&str]) {
 /// Drains a node. The command would wait for ever, so this gives up in its place.
 pub(crate) fn drain(lab: &Lab, name: &str) {
     let mut command = lab.command();
-    let mut draining = command.args(["cluster", "drain"]).arg(lab.dir()).arg(name).spawn().expect("keelhaul");
+    let mut draining =
+        command.args(["cluster", "drain"]).arg(lab.dir()).arg(name).spawn().expect("keelhaul");
     lab.wait_status("the drain has ended", |_| draining.try_wait().is_ok_and(|it| it.is_some()));
     assert!(draining.wait().is_ok_and(|status| status.success()), "the drain failed");
 }
@@ -79,6 +89,19 @@ fn p1_c_a_node_whose_disk_hangs_is_named_and_replaced() {
         lab.wait_status("it is replaced", |status| {
             has_problem(status, "storage-0: its disk is failing") && is_whole(status)
         });
+    });
+}
+
+#[test]
+fn p1_c_a_hung_disk_and_a_read_only_one_that_share_groups_can_be_drained() {
+    with_storage(5, |lab| {
+        let _ending = PowerCut(lab, &[SICK]);
+        lab.disk(SICK).set_delay(Duration::from_secs(3600));
+        lab.disk("storage-1").set_read_only(true);
+        drain(lab, SICK);
+        drain(lab, "storage-1");
+        lab.cut_power(&[SICK, "storage-1", "storage-2", "storage-3"], Loss::All);
+        verify(lab, "old");
     });
 }
 

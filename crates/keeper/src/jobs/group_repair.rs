@@ -65,7 +65,7 @@ impl GroupRepair {
             }
         }
 
-        let Some(mut raised) = raised else { return Ok(whole && unheard.is_empty()) };
+        let Some((mut raised, sick)) = raised else { return Ok(whole && unheard.is_empty()) };
         raised.retain(|holder| !unheard.contains(holder));
         if !(whole && raised.can_finish_move()) {
             return Ok(false);
@@ -73,6 +73,7 @@ impl GroupRepair {
         crash_point("GroupCopied");
         self.retire_leavers().await?;
         crash_point("GroupRetired");
+        raised.retain(|holder| !sick.contains(&holder));
         // If this is cut short, the rest are strays, and get the same treatment again.
         let outsiders = ids(raised.leavers.iter().chain(&raised.strays));
         assert!(!members.iter().any(|it| outsiders.contains(it)), "a member would lose its chunks");
@@ -82,24 +83,27 @@ impl GroupRepair {
         Ok(raised.holders().count() == holders.len())
     }
 
-    /// Gives the survey of just the nodes that now refuse older epochs. A node whose disk is too sick
-    /// to record that is still worth copying from, but proves nothing.
-    async fn raise_min_epoch(&self) -> GroupSurvey {
-        let GroupSurvey { number, group, .. } = &self.group_survey;
-        let raise = async |holder: Holder| {
-            let raised =
-                self.keeper.storage.raise_min_epoch(holder.node, *number, group.epoch).await;
-            raised
-                .inspect_err(
-                    |error| tracing::warn!(group = %number, %error, "cannot raise an epoch"),
-                )
-                .ok()?;
-            Some(holder)
+    /// Gives the survey of just the nodes that now refuse older epochs, and those of them that are too
+    /// sick to record that. Such a node can still show that it holds nothing which the members lack. But
+    /// as a member it is no place to leave chunks, so there it is only copied from.
+    async fn raise_min_epoch(&self) -> (GroupSurvey, Vec<Holder>) {
+        let GroupSurvey { number, group, members, .. } = &self.group_survey;
+        let raise = async |holder: Holder, without_disk| {
+            let storage = &self.keeper.storage;
+            let raised = storage.raise_min_epoch(holder.node, *number, group.epoch, without_disk);
+            let warn = |error: &_| tracing::warn!(group = %number, %error, "cannot raise an epoch");
+            raised.await.inspect_err(warn).ok().map(|()| holder)
         };
-        let done = join_all(ids(self.group_survey.holders()).into_iter().map(raise)).await;
+        let holders = ids(self.group_survey.holders());
+        let durable = join_all(holders.iter().map(|&holder| raise(holder, false))).await;
+        let members = ids(members);
+        let rest =
+            holders.iter().filter(|&&it| !durable.contains(&Some(it)) && !members.contains(&it));
+        let sick = join_all(Vec::from_iter(rest.map(|&holder| raise(holder, true)))).await;
+        let sick = Vec::from_iter(sick.into_iter().flatten());
         let mut raised = self.group_survey.clone();
-        raised.retain(|holder| done.contains(&Some(holder)));
-        raised
+        raised.retain(|holder| durable.contains(&Some(holder)) || sick.contains(&holder));
+        (raised, sick)
     }
 
     /// Gives each of `members` these chunks, garbage aside.

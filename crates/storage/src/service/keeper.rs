@@ -36,9 +36,13 @@ impl StorageService {
             Operation::Find(Find { chunks }) => {
                 send_result(stream, Found { held: self.store.upkeep().find(&chunks) }).await
             }
-            Operation::RaiseMinEpoch(RaiseMinEpoch { groups }) => {
+            Operation::RaiseMinEpoch(RaiseMinEpoch { groups, without_disk }) => {
                 let epochs = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
-                Ok(self.store.upkeep().raise_min_epochs(epochs).await?)
+                match without_disk {
+                    true => self.store.upkeep().disown_seals(epochs),
+                    false => self.store.upkeep().raise_min_epochs(epochs).await?,
+                }
+                Ok(())
             }
             Operation::Remove(Remove { column, ids, only_damaged }) => {
                 let keys = ids.into_iter().map(|id| ChunkKey::try_from(Some(id)));

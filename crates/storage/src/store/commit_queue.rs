@@ -30,7 +30,7 @@ const MAX_BATCH_RECORDS: usize = 512;
 /// What a record needs until it is in the index or has failed. It travels with the record, so a
 /// caller that gives up releases nothing early.
 pub(super) struct HeldResources {
-    pub(super) _claim: Claim,
+    pub(super) claim: Claim,
     /// For a small chunk's data.
     pub(super) _memory: Option<Permit>,
     /// A large chunk's blocks.
@@ -178,8 +178,9 @@ impl Committer {
                 if let Some(slots) = held_resources.slots.take() {
                     slots.keep();
                 }
+                let outcome = outcome.clone().and_then(|()| held_resources.claim.confirm());
                 drop(held_resources);
-                let _ = done.send(outcome.clone());
+                let _ = done.send(outcome);
             }
         }
     }

@@ -25,6 +25,8 @@ struct State {
     /// changes, and a disk that was swapped for an older one has lost its minimum epochs too.
     map_epoch: Option<Epoch>,
     known: FxHashMap<GroupId, Epoch>,
+    /// Seals from before these epochs must fail, even those that were under way.
+    disowned_before: FxHashMap<GroupId, Epoch>,
     /// The group and epoch of each chunk that is being sealed.
     claims: FxHashMap<ChunkKey, (GroupId, Epoch)>,
 }
@@ -38,7 +40,8 @@ pub(super) struct Claim {
 impl Epochs {
     pub(super) fn new(min_epochs: &BTreeMap<GroupId, Epoch>) -> Self {
         let known = min_epochs.iter().map(|(&group, &epoch)| (group, epoch)).collect();
-        let state = State { map_epoch: None, known, claims: FxHashMap::default() };
+        let (disowned_before, claims) = Default::default();
+        let state = State { map_epoch: None, known, disowned_before, claims };
         Self { state: Mutex::new(state), released: Condvar::new() }
     }
 
@@ -86,6 +89,28 @@ impl Epochs {
         min_epochs.iter().for_each(|(&group, &epoch)| state.raise(group, epoch));
         let is_too_old = |(group, epoch): &(GroupId, Epoch)| min_epochs.get(group) > Some(epoch);
         self.released.wait_while(&mut state, |state| state.claims.values().any(is_too_old));
+    }
+
+    /// The same without waiting: those under way will not be [confirmed](Claim::confirm).
+    pub(super) fn disown(&self, group: GroupId, min_epoch: Epoch) {
+        let mut state = self.state.lock();
+        state.raise(group, min_epoch);
+        let before = state.disowned_before.entry(group).or_default();
+        *before = min_epoch.max(*before);
+    }
+}
+
+impl Claim {
+    /// Whether the seal may be answered as a success. Its chunk must be in the index by now, so that
+    /// whoever disowns it later finds it there.
+    pub(super) fn confirm(&self) -> Result<(), Error> {
+        let state = self.epochs.state.lock();
+        match state.claims.get(&self.key) {
+            Some((group, epoch)) if state.disowned_before.get(group) > Some(epoch) => {
+                state.check(*group, *epoch)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -152,6 +152,12 @@ impl Upkeep<'_> {
         self.0.blocking(move |core| core.raise_min_epochs(&by_group)).await
     }
 
+    /// Has every seal from before each group's epoch fail, for as long as this process lasts. It needs
+    /// nothing of the disk.
+    pub(crate) fn disown_seals(self, min_epochs: impl IntoIterator<Item = (GroupId, Epoch)>) {
+        min_epochs.into_iter().for_each(|(group, epoch)| self.0.core.epochs.disown(group, epoch));
+    }
+
     /// Durably records that this disk has served under a cluster map.
     pub(crate) async fn mark_served(self) -> Result<(), Error> {
         if self.0.core.superblock.lock().has_served {

@@ -119,8 +119,7 @@ impl Store {
         }
         let rows =
             staged.checksums.iter().map(|&checksum| Row { checksum, slot: HeapSlot::default() });
-        let held_resources =
-            HeldResources { _claim: claim, _memory: Some(staged.memory), slots: None };
+        let held_resources = HeldResources { claim, _memory: Some(staged.memory), slots: None };
         self.commit(Record::new(label, rows, staged.data), held_resources).await
     }
 
@@ -146,13 +145,12 @@ impl Store {
         if label.sealed().is_small() {
             // Copying it into its record is quicker than waiting for the heap to be synced.
             let (data, memory) = self.gather(label, &in_heap, held, &as_small(context)).await?;
-            let held_resources =
-                HeldResources { _claim: claim, _memory: Some(memory), slots: None };
+            let held_resources = HeldResources { claim, _memory: Some(memory), slots: None };
             self.commit(Record::new(label, rows, data), held_resources).await
         } else {
             // The blocks are durable before the record is written, so a record vouches for them.
             self.appender.sync(&held.slots).await?;
-            let held_resources = HeldResources { _claim: claim, _memory: None, slots: Some(held) };
+            let held_resources = HeldResources { claim, _memory: None, slots: Some(held) };
             self.commit(Record::new(label, rows, Vec::new()), held_resources).await
         }
     }

@@ -264,7 +264,10 @@ async fn the_keeper_lists_raises_epochs_removes_and_drops() {
     assert_eq!(last_page, InventoryPage { holdings: holdings[1000..].to_vec(), more: false });
 
     let groups = vec![GroupEpoch { group: GroupId(3), epoch: Epoch(2) }];
-    keeper.ask::<()>(Operation::RaiseMinEpoch(RaiseMinEpoch { groups })).await.unwrap();
+    keeper
+        .ask::<()>(Operation::RaiseMinEpoch(RaiseMinEpoch { groups, without_disk: false }))
+        .await
+        .unwrap();
     assert_eq!(keeper.put(&Sample::new(2000, 1)).await, Err(ErrorKind::StaleEpoch));
     assert_eq!(fetch(&keeper, &[&samples[0]], &[], Epoch(1)).await, [ErrorKind::StaleEpoch]);
 

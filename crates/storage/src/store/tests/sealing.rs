@@ -143,6 +143,20 @@ async fn raising_an_epoch_waits_for_seals_under_way_and_outlives_a_power_cut() {
 }
 
 #[tokio::test]
+async fn p1_c_a_seal_that_a_hung_disk_holds_up_fails_once_it_has_been_disowned() {
+    let (disk, store) = fresh();
+    let [early, late] = [1, 2].map(|number| Sample::new(number, KIB));
+    disk.stall_syncs(Some(".small"));
+    let mut sealing = pin!(early.put(&store, Epoch(1)));
+    assert!(poll!(&mut sealing).is_pending());
+    store.upkeep().disown_seals([(GroupId(0), Epoch(2))]);
+    disk.stall_syncs(None);
+    assert!(matches!(sealing.await, Err(Error::StaleEpoch { .. })));
+    assert!(matches!(late.put(&store, Epoch(1)).await, Err(Error::StaleEpoch { .. })));
+    early.put(&store, Epoch(2)).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_late_order_to_drop_a_group_spares_it() {
     let (disk, store) = fresh();
     let [first, mut elsewhere] = [1, 2].map(|number| Sample::new(number, KIB));
