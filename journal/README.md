@@ -322,6 +322,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A large cluster would have been unhealthy whenever groups moved](bug-large-cluster-is-unhealthy-while-groups-move.md)
 - [The audit began again with each leader](bug-audit-begins-again-with-each-leader.md)
 - [Two sick disks in one group kept its move from ever ending](bug-two-sick-disks-hold-up-a-move.md)
+- [A storage node did not start on a read-only disk](bug-no-start-on-a-read-only-disk.md)
 
 ### In gateways and the S3 front
 

@@ -18,5 +18,5 @@ with `EIO` was then named, replaced and removed, with nothing lost. Two disks of
 refused all writes had their chunks copied, but their move did not end, [as with two that
 hang](bug-two-sick-disks-hold-up-a-move.md).
 
-**Cost.** None. A node still does not start on a disk that is read-only, since it cannot make sure
-that what it finds is durable.
+**Cost.** None. That a node [did not start on such a disk](bug-no-start-on-a-read-only-disk.md) was
+mended later.

@@ -106,6 +106,21 @@ fn p1_c_a_hung_disk_and_a_read_only_one_that_share_groups_can_be_drained() {
 }
 
 #[test]
+fn p1_c_a_node_starts_on_a_read_only_disk_and_gives_the_last_copies() {
+    with_storage(3, |lab| {
+        lab.cut_power(&[SICK], Loss::All);
+        lab.disk(SICK).set_read_only(true);
+        ["storage-1", "storage-2"].iter().for_each(|name| lab.lose_disk(name));
+        lab.start_all();
+        lab.wait_status("it is named, and copied from", |status| {
+            has_problem(status, "storage-0: its disk is failing") && is_whole(status)
+        });
+        lab.kill(SICK);
+        verify(lab, "old");
+    });
+}
+
+#[test]
 fn p1_c_a_failing_disk_is_replaced_in_groups_that_are_moving() {
     with_storage(4, |lab| {
         lab.disk(SICK).fail_syncs(true);

@@ -9,6 +9,7 @@
 //!   syncs succeed.
 
 mod local;
+mod read_only;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(fuzzing, allow(dead_code))]
 pub(crate) mod simulated;
@@ -19,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use local::{FolderLock, LocalDisk};
+pub(crate) use read_only::ReadOnlyDisk;
 pub(crate) use timed::TimedDisk;
 
 /// A flat folder of files.

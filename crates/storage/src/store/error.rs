@@ -65,6 +65,8 @@ pub(crate) enum Error {
     Disk(Arc<io::Error>),
     #[error("this node's disk does not answer")]
     Hung,
+    #[error("this node's disk was read-only when it started")]
+    ReadOnly,
     #[error("the store is closed")]
     Closed,
 }
@@ -93,7 +95,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::NoMap => ErrorKind::Unavailable,
             Error::Busy(_) => ErrorKind::Busy,
             Error::Full => ErrorKind::StorageFull,
-            Error::Unsynced | Error::Disk(_) | Error::Hung => ErrorKind::Internal,
+            Error::Unsynced | Error::Disk(_) | Error::Hung | Error::ReadOnly => ErrorKind::Internal,
             Error::Closed => ErrorKind::Draining,
         };
         Self::new(kind, error.to_string())

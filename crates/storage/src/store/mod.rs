@@ -87,7 +87,7 @@ use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
 use self::upkeep::Upkeep;
-use crate::disk::{Disk, Stamp, TimedDisk};
+use crate::disk::{Disk, Mode, ReadOnlyDisk, Stamp, TimedDisk};
 use crate::timers::HUNG_AFTER;
 
 /// For small chunks that arrive whole, and wait in memory for their sync. Beyond it they go through
@@ -159,6 +159,9 @@ pub(crate) struct Store {
 struct Core {
     tuning: Tuning,
     disk_id: u64,
+    /// How the files that were there at the start are opened: [`Mode::ReadOnly`] if the disk took no
+    /// writes then.
+    access: Mode,
     superblock: Mutex<Superblock>,
     /// Of the superblock's file, as this process left it. It is unknown after a save has failed.
     superblock_stamp: Mutex<Option<Stamp>>,
@@ -187,23 +190,38 @@ struct Core {
 
 impl Store {
     /// Formats or recovers a folder. This blocks.
+    ///
+    /// A disk that takes no writes may have the last copy of a chunk, so it is opened to be read.
     pub(crate) fn open(disk: Arc<dyn Disk>, options: &Options<'_>) -> Result<Self, OpenError> {
-        patiently(|is_last| Self::try_open(Arc::clone(&disk), options, is_last))
+        let open = |disk: Arc<dyn Disk>, access| {
+            patiently(|is_last| Self::try_open(Arc::clone(&disk), access, options, is_last))
+        };
+        match open(Arc::clone(&disk), Mode::Existing) {
+            Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                tracing::error!(
+                    "the disk is read-only, so this node only reads until it is restarted"
+                );
+                open(Arc::new(ReadOnlyDisk(disk)), Mode::ReadOnly)
+            }
+            opened => opened,
+        }
     }
 
     /// What cannot be read is written off only in the last attempt.
     fn try_open(
         disk: Arc<dyn Disk>,
+        access: Mode,
         options: &Options<'_>,
         is_last: bool,
     ) -> Result<Self, OpenError> {
         let timed_disk = Arc::new(TimedDisk::new(disk));
         let disk: Arc<dyn Disk> = timed_disk.clone();
         let files: Vec<_> = disk.names()?.iter().filter_map(|name| FileId::parse(name)).collect();
-        let superblock = Superblock::claim(&*disk, options.cluster_id, options.node_name)?;
+        let superblock = Superblock::claim(&*disk, access, options.cluster_id, options.node_name)?;
         let core = Arc::new(Core {
             tuning: options.tuning,
             disk_id: superblock.disk_id,
+            access,
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
             watermarks: Mutex::new(superblock.watermarks.clone()),
             superblock: Mutex::new(superblock),
@@ -327,6 +345,15 @@ impl Drop for Store {
 impl Core {
     fn alone(&self) -> Result<MutexGuard<'_, bool>, Error> {
         Some(self.upkeep.lock()).filter(|is_allowed| **is_allowed).ok_or(Error::Closed)
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.access == Mode::ReadOnly
+    }
+
+    /// Guards the answers that vouch for the disk, even where they would need no write.
+    fn check_writable(&self) -> Result<(), Error> {
+        if self.is_read_only() { Err(Error::ReadOnly) } else { Ok(()) }
     }
 
     fn is_hung(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
@@ -14,7 +15,7 @@ use super::index::{Sealed, SegmentUse};
 use super::record;
 use super::salvage::{Salvage, is_damage};
 use super::segment::{self, Table};
-use crate::disk::Reach;
+use crate::disk::{File, Reach};
 
 /// Enough to keep a solid-state disk busy.
 const THREADS: usize = 8;
@@ -31,12 +32,14 @@ struct Findings {
 /// Unless it `accepts_losses`, it fails if any file cannot be read, and has then changed nothing.
 pub(super) fn recover(core: &Core, files: &[FileId], accepts_losses: bool) -> io::Result<()> {
     // The last process may have been killed between making or removing a file and syncing that.
-    core.files.disk.sync()?;
+    if !core.is_read_only() {
+        core.files.disk.sync()?;
+    }
     let (heap_files, segments): (Vec<FileId>, Vec<FileId>) =
         files.iter().partition(|id| id.kind == Kind::Heap);
     files.iter().for_each(|id| core.files.skip_past(id.number));
     for id in heap_files {
-        match core.files.writer(id).and_then(|file| Ok((file.size()?, file.footprint()?))) {
+        match open(core, id).and_then(|file| Ok((file.size()?, file.footprint()?))) {
             Ok((size, footprint)) => core.heap.adopt(id.number, size, footprint),
             // Its chunks are found to be damaged, as if it were gone.
             Err(error) if is_damage(&error) && accepts_losses => {
@@ -82,6 +85,10 @@ pub(super) fn recover(core: &Core, files: &[FileId], accepts_losses: bool) -> io
     Ok(())
 }
 
+fn open(core: &Core, id: FileId) -> io::Result<Arc<dyn File>> {
+    core.files.disk.open(&id.name(), core.access)
+}
+
 /// Keeps a segment from being compacted or removed. Its unreadable chunks are missing from the
 /// index, so repair replaces them. But the error may pass, and theirs may be the last copies.
 fn preserve(core: &Core, id: FileId) {
@@ -95,11 +102,13 @@ fn preserve(core: &Core, id: FileId) {
 }
 
 fn scan(core: &Core, id: FileId, findings: &Mutex<Findings>) -> io::Result<()> {
-    let file = core.files.writer(id)?;
+    let file = open(core, id)?;
     // What is found here counts as durable from now on. The first sync may only be passing on a
     // failure that the last process did not live to hear of; reading past the cache deals with that.
     // If syncs keep failing, the start does too. That is no damage, and must hide no chunk.
-    file.sync().or_else(|_| file.sync()).map_err(io::Error::other)?;
+    if !core.is_read_only() {
+        file.sync().or_else(|_| file.sync()).map_err(io::Error::other)?;
+    }
     let size = file.size()?;
     core.space.overdraw(size);
     let usage = SegmentUse { size, closed: true, ..SegmentUse::default() };
@@ -187,7 +196,7 @@ fn build_index(core: &Core, findings: Findings) -> io::Result<()> {
     }
     // Left alone, a second record would bring its chunk back after it had been deleted.
     for (id, entries) in duplicates {
-        if index.segments.get(&id).is_some_and(|usage| usage.live > 0) {
+        if index.segments.get(&id).is_some_and(|usage| usage.live > 0) && !core.is_read_only() {
             segment::kill(&*core.files.writer(id)?, entries)?;
         }
     }

@@ -63,10 +63,11 @@ impl Superblock {
     /// Reads the superblock and checks that it is this node's, or formats an empty folder.
     pub(super) fn claim(
         disk: &dyn Disk,
+        access: Mode,
         cluster_id: &str,
         node_name: &str,
     ) -> Result<Self, OpenError> {
-        let file = match disk.open(NAME, Mode::Existing) {
+        let file = match disk.open(NAME, access) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 check_empty(disk)?;
                 let (cluster_id, node_name) = (cluster_id.to_owned(), node_name.to_owned());
@@ -173,16 +174,16 @@ mod tests {
     use crate::disk::simulated::SimulatedDisk;
 
     fn claim(disk: &dyn Disk) -> Result<Superblock, OpenError> {
-        Superblock::claim(disk, "ours", "storage-0")
+        Superblock::claim(disk, Mode::Existing, "ours", "storage-0")
     }
 
     #[test]
     fn a_folder_serves_only_the_node_that_formatted_it() {
         let disk = SimulatedDisk::new(0);
         assert_eq!(claim(&disk).unwrap(), claim(&disk).unwrap());
-        let other = Superblock::claim(&disk, "theirs", "storage-0");
+        let other = Superblock::claim(&disk, Mode::Existing, "theirs", "storage-0");
         assert!(matches!(other, Err(OpenError::OtherCluster(id)) if id == "ours"));
-        let other = Superblock::claim(&disk, "ours", "storage-1");
+        let other = Superblock::claim(&disk, Mode::Existing, "ours", "storage-1");
         assert!(matches!(other, Err(OpenError::OtherNode(name)) if name == "storage-0"));
     }
 

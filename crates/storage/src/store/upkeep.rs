@@ -46,7 +46,7 @@ impl Upkeep<'_> {
             (digests.collect(), index.damage(MAX_DAMAGE_LISTED), index.live_bytes())
         };
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
-        let health = if has_failed || core.is_hung() {
+        let health = if has_failed || core.is_hung() || core.is_read_only() {
             Health::Failing
         } else if core.space.is_full() {
             Health::Full
@@ -236,6 +236,7 @@ impl Core {
     }
 
     fn raise_min_epochs(&self, min_epochs: &BTreeMap<GroupId, Epoch>) -> Result<(), Error> {
+        self.check_writable()?;
         self.epochs.shut_out(min_epochs);
         self.edit_superblock(|next| {
             for (&group, &epoch) in min_epochs {

@@ -176,6 +176,7 @@ impl Store {
     }
 
     fn claim(&self, label: &Label, epoch: Epoch) -> Result<Claim, Error> {
+        self.core.check_writable()?;
         self.core.epochs.claim(label.key, label.column.group(), epoch)
     }
 

@@ -291,6 +291,22 @@ async fn p1_c_a_disk_that_has_turned_read_only_can_be_listed_and_read() {
 }
 
 #[tokio::test]
+async fn p1_c_a_store_that_opens_on_a_read_only_disk_reads_and_vouches_for_nothing() {
+    let (disk, store) = fresh();
+    let samples = stock(&store, 400 * KIB).await;
+    let raise =
+        async |it: &Store| it.upkeep().raise_min_epochs([(Default::default(), Epoch(1))]).await;
+    raise(&store).await.unwrap();
+    disk.turn_read_only();
+    let store = cut_power(&disk, store);
+    samples[0].read_all(&store).await.unwrap();
+    assert_eq!(store.upkeep().status().health(), keelhaul_model::chunk::Health::Failing);
+    // Neither of these would have needed a write.
+    assert!(matches!(samples[0].seal(&store, Epoch(1)).await, Err(Error::ReadOnly)));
+    assert!(matches!(raise(&store).await, Err(Error::ReadOnly)));
+}
+
+#[tokio::test]
 async fn p1_h_an_old_copy_that_is_written_over_a_segment_is_noticed_though_commits_follow() {
     let (disk, store) = fresh();
     let samples = stock(&store, KIB).await;
