@@ -323,6 +323,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The audit began again with each leader](bug-audit-begins-again-with-each-leader.md)
 - [Two sick disks in one group kept its move from ever ending](bug-two-sick-disks-hold-up-a-move.md)
 - [A storage node did not start on a read-only disk](bug-no-start-on-a-read-only-disk.md)
+- [A storage node's index outgrew its memory budget](bug-index-outgrows-the-budget.md)
 
 ### In gateways and the S3 front
 

@@ -10,8 +10,8 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Who it is and where it listens. Its `memory` is for streams. The disk engine takes up to
-    /// 56 MiB more, and 48 bytes for each chunk.
+    /// Who it is and where it listens. Its `memory` is for streams, and up to half of it for the
+    /// index, at 49 bytes a chunk. The disk engine takes up to 56 MiB more.
     pub node: keelhaul_node::Config,
     /// Where it reads the cluster map.
     #[serde(default)]

@@ -28,7 +28,7 @@ use futures::future::OptionFuture;
 use keelhaul_catalog::Catalog;
 use keelhaul_env::net::TcpListener;
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_mux::Server;
+use keelhaul_mux::{Budget, Server};
 use keelhaul_node::{Node, Role, Shutdown};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -107,8 +107,8 @@ impl Storage {
         disk: Arc<dyn Disk>,
         tuning: Tuning,
     ) -> Result<Self, Error> {
-        let own = config.clone();
-        let store = on_folder(&config, move || open_store(&own, disk, tuning)).await?;
+        let (own, budget) = (config.clone(), node.budget().clone());
+        let store = on_folder(&config, move || open_store(&own, &budget, disk, tuning)).await?;
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);
@@ -210,12 +210,18 @@ async fn on_folder<T: Send + 'static>(
         .map_err(|reason| Error::Folder { path: config.data_dir.to_path_buf(), reason })
 }
 
-fn open_store(config: &Config, disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Store, OpenError> {
+fn open_store(
+    config: &Config,
+    budget: &Budget,
+    disk: Arc<dyn Disk>,
+    tuning: Tuning,
+) -> Result<Store, OpenError> {
     let started = Instant::now();
     let options = Options {
         cluster_id: &config.node.cluster_id,
         node_name: &config.node.name,
         capacity_bytes: config.capacity.map_or(u64::MAX, |capacity| capacity.0),
+        budget,
         tuning,
     };
     let store = Store::open(disk, &options)?;

@@ -146,12 +146,17 @@ fn shard_endpoints(topology: &Topology) -> Vec<Vec<String>> {
 }
 
 /// Gateways and storage nodes split half of their machine's memory, each up to what it can put to
-/// use. The other half is for the page cache, indexes and catalog members.
+/// use. The other half is for the page cache and catalog members.
 fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
     let sharers =
         neighbours(topology, node, Role::Gateway) + neighbours(topology, node, Role::Storage);
     let share = Size::mib((topology.machine(node).memory?.0 / 2 / sharers.max(1) as u64) >> 20);
-    let useful = if node.role == Role::Gateway { Size::gib(1) } else { Size::mib(256) };
+    let useful = match node.role {
+        Role::Gateway => Size::gib(1),
+        // Its index has half of its budget, so more lets it hold more chunks.
+        Role::Storage => share.max(Size::mib(32)),
+        _ => Size::mib(256),
+    };
     let share = share.clamp(Size::mib(32), useful);
     // A keeper keeps two links to every storage node, and every node keeps one to a catalog member.
     // Links may have only a part of a budget, so each peer counts as four.

@@ -59,6 +59,8 @@ pub(crate) enum Error {
     Busy(&'static str),
     #[error("this node's disk has no room")]
     Full,
+    #[error("this node's index of chunks has taken its half of `node.memory`")]
+    IndexFull,
     #[error("an earlier write or sync failed, and may have lost some of the chunk")]
     Unsynced,
     #[error("disk error: {0}")]
@@ -94,7 +96,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::StaleEpoch { .. } => ErrorKind::StaleEpoch,
             Error::NoMap => ErrorKind::Unavailable,
             Error::Busy(_) => ErrorKind::Busy,
-            Error::Full => ErrorKind::StorageFull,
+            Error::Full | Error::IndexFull => ErrorKind::StorageFull,
             Error::Unsynced | Error::Disk(_) | Error::Hung | Error::ReadOnly => ErrorKind::Internal,
             Error::Closed => ErrorKind::Draining,
         };

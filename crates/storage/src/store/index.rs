@@ -93,6 +93,8 @@ impl SegmentUse {
 pub(super) struct Index {
     columns: BTreeMap<ColumnId, ColumnIndex>,
     pub(super) segments: BTreeMap<FileId, SegmentUse>,
+    /// That of the columns' chunks.
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -128,6 +130,11 @@ impl Totals {
 }
 
 impl Index {
+    /// The memory that its chunks take.
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+
     pub(super) fn get(&self, column: ColumnId, key: ChunkKey) -> Option<Sealed> {
         self.columns.get(&column)?.chunks.get(key).copied()
     }
@@ -137,17 +144,23 @@ impl Index {
         self.segments.entry(sealed.file()).or_default().live += sealed.footprint();
         let column = self.columns.entry(column).or_default();
         column.good.add(&sealed);
+        self.bytes -= column.chunks.bytes();
         column.chunks.insert(sealed);
+        self.bytes += column.chunks.bytes();
     }
 
     pub(super) fn remove(&mut self, id: ColumnId, key: ChunkKey) {
         let Some(column) = self.columns.get_mut(&id) else { return };
+        let bytes = column.chunks.bytes();
         let Some(sealed) = column.chunks.remove(key) else { return };
+        self.bytes -= bytes;
         if !column.damaged.remove(&key) {
             column.good.subtract(&sealed);
         }
         if column.chunks.is_empty() {
             self.columns.remove(&id);
+        } else {
+            self.bytes += column.chunks.bytes();
         }
         self.segments.entry(sealed.file()).or_default().forget(&sealed);
     }

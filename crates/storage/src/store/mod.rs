@@ -15,8 +15,9 @@
 //!
 //! The store's memory is bounded term by term: staged and gathered small chunks (32 + 8 MiB), the
 //! heap's write-behind buffer (12 MiB and a few part-filled runs), 16 bytes for each block of an
-//! open chunk, 48 for each sealed chunk, and a bit for each heap slot. One batch of each commit queue is
-//! dirty in the page cache.
+//! open chunk, and a bit for each heap slot. The index takes 49 bytes for each sealed chunk, which are
+//! [charged to the node's budget](index_memory). One batch of each commit queue is dirty in the page
+//! cache.
 
 mod appender;
 mod blocking_pool;
@@ -28,6 +29,7 @@ mod error;
 mod files;
 mod heap;
 mod index;
+mod index_memory;
 mod metrics;
 mod open;
 mod piece;
@@ -62,6 +64,7 @@ use std::time::Instant;
 
 use keelhaul_model::ColumnId;
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_mux::Budget;
 use keelhaul_queue::FairQueue;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Notify;
@@ -77,6 +80,7 @@ pub use self::error::OpenError;
 use self::files::{FileId, Files, Kind};
 use self::heap::Heap;
 use self::index::{Index, Sealed};
+use self::index_memory::IndexMemory;
 use self::metrics::Metrics;
 pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
@@ -107,6 +111,7 @@ pub(crate) struct Options<'a> {
     pub(crate) cluster_id: &'a str,
     pub(crate) node_name: &'a str,
     pub(crate) capacity_bytes: u64,
+    pub(crate) budget: &'a Budget,
     pub(crate) tuning: Tuning,
 }
 
@@ -171,6 +176,7 @@ struct Core {
     timed_disk: Arc<TimedDisk>,
     space: Space,
     index: RwLock<Index>,
+    index_memory: IndexMemory,
     /// Told when a chunk is marked as damaged.
     damage_found: Notify,
     /// The damaged records that have been replaced, and whose entries could not yet be killed.
@@ -230,6 +236,7 @@ impl Store {
             timed_disk,
             space: Space::new(options.capacity_bytes),
             index: RwLock::default(),
+            index_memory: IndexMemory::new(options.budget),
             damage_found: Notify::new(),
             superseded: Mutex::default(),
             witnesses: Mutex::default(),
@@ -243,6 +250,10 @@ impl Store {
         });
         recover::recover(&core, &files, is_last)?;
         core.check_known_damage()?;
+        // What is there may be the last copies, so it is kept in any case.
+        if let Err(error) = core.charge_index() {
+            tracing::error!(%error, "this node takes no new chunks");
+        }
 
         let (small_commits, small_thread) = CommitQueue::start(&core, Kind::Small)?;
         let (large_commits, large_thread) =
@@ -345,6 +356,12 @@ impl Drop for Store {
 impl Core {
     fn alone(&self) -> Result<MutexGuard<'_, bool>, Error> {
         Some(self.upkeep.lock()).filter(|is_allowed| **is_allowed).ok_or(Error::Closed)
+    }
+
+    /// Fails unless the index may take another chunk.
+    fn charge_index(&self) -> Result<(), Error> {
+        let bytes = self.index.read().bytes();
+        self.index_memory.follow(bytes)
     }
 
     fn is_read_only(&self) -> bool {

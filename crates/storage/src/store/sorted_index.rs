@@ -20,11 +20,20 @@ pub(super) struct SortedIndex {
     bounds: Vec<ChunkKey>,
     /// None is empty.
     runs: Vec<Vec<Sealed>>,
+    /// Their capacities, added up.
+    capacity: usize,
 }
 
 impl SortedIndex {
     pub(super) fn is_empty(&self) -> bool {
         self.runs.is_empty()
+    }
+
+    /// The memory that it has allocated.
+    pub(super) fn bytes(&self) -> usize {
+        self.capacity * size_of::<Sealed>()
+            + self.runs.capacity() * size_of::<Vec<Sealed>>()
+            + self.bounds.capacity() * size_of::<ChunkKey>()
     }
 
     pub(super) fn last(&self) -> Option<&Sealed> {
@@ -51,12 +60,14 @@ impl SortedIndex {
         let run = &mut self.runs[number];
         if run.len() == run.capacity() {
             run.reserve_exact(GROWTH);
+            self.capacity += run.capacity() - run.len();
         }
         run.insert(place, sealed);
         if run.len() == MAX_RUN {
             // The upper half is the one that will grow, so it keeps the allocation. Shrinking that
             // instead leaves the allocator with scraps that are just too small for any run.
-            let lower = run.drain(..MAX_RUN / 2).collect();
+            let lower = Vec::from_iter(run.drain(..MAX_RUN / 2));
+            self.capacity += lower.capacity();
             self.bounds.insert(number, run[0].key);
             self.runs.insert(number, lower);
         }
@@ -67,12 +78,14 @@ impl SortedIndex {
         let run = &mut self.runs[number];
         let sealed = run.remove(place);
         if run.is_empty() {
-            self.runs.remove(number);
+            self.capacity -= self.runs.remove(number).capacity();
             if !self.bounds.is_empty() {
                 self.bounds.remove(number.saturating_sub(1));
             }
         } else if run.capacity() - run.len() >= 2 * GROWTH {
+            self.capacity -= run.capacity();
             *run = run.clone();
+            self.capacity += run.capacity();
         }
         Some(sealed)
     }
@@ -129,6 +142,8 @@ mod tests {
                 let rest = sorted_index.after(Some(key(start))).map(|sealed| &sealed.key);
                 prop_assert!(rest.eq(model.range(key(start + 1)..)));
                 prop_assert_eq!(sorted_index.is_empty(), model.is_empty());
+                let capacity: usize = sorted_index.runs.iter().map(Vec::capacity).sum();
+                prop_assert_eq!(sorted_index.capacity, capacity);
             }
         }
     }

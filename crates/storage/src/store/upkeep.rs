@@ -45,10 +45,11 @@ impl Upkeep<'_> {
             let digests = index.columns().into_iter().map(|column| index.digest(column, 0..0));
             (digests.collect(), index.damage(MAX_DAMAGE_LISTED), index.live_bytes())
         };
+        let index_is_full = core.index_memory.is_full(core.index.read().bytes());
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
         let health = if has_failed || core.is_hung() || core.is_read_only() {
             Health::Failing
-        } else if core.space.is_full() {
+        } else if core.space.is_full() || index_is_full {
             Health::Full
         } else {
             Health::Good
@@ -66,6 +67,7 @@ impl Upkeep<'_> {
             damaged_chunks: digests.iter().map(|digest| digest.damaged_chunks).sum(),
             damage,
             health: health.into(),
+            index_is_full,
             scrub_passes: core.metrics.scrub_passes.get(),
             unreadable_files: core.metrics.unreadable_files.get(),
             ..NodeStatus::default()
@@ -345,6 +347,8 @@ impl Core {
             chunks.iter().for_each(|(_, sealed)| self.heap.free(self.slots_of(sealed)));
             self.metrics.removed_chunks.inc_by(chunks.len() as u64);
         }
+        // This gives memory back. Whether there is room for more does not matter here.
+        let _ = self.charge_index();
         Ok(())
     }
 

@@ -217,6 +217,7 @@ impl Store {
         let commits =
             if record.sealed.is_small() { &self.small_commits } else { &self.large_commits };
         if self.core.index.read().get(column, key).is_none() {
+            self.core.charge_index()?;
             return commits.submit(record, held_resources)?.await.unwrap_or(Err(Error::Closed));
         }
         let commits = Arc::clone(commits);

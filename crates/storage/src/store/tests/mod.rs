@@ -5,7 +5,7 @@ mod damage;
 mod sealing;
 mod space;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
@@ -31,8 +31,12 @@ const TINY_FILES: Tuning = Tuning {
 };
 
 fn try_open(disk: &SimulatedDisk, capacity_bytes: u64) -> Result<Store, OpenError> {
-    let options = Options { cluster_id: "c", node_name: "n", capacity_bytes, tuning: TINY_FILES };
-    Store::open(Arc::new(disk.clone()), &options)
+    Store::open(Arc::new(disk.clone()), &Options { capacity_bytes, ..options(TINY_FILES) })
+}
+
+fn options(tuning: Tuning) -> Options<'static> {
+    static BUDGET: LazyLock<Budget> = LazyLock::new(|| Budget::new(16 << 30));
+    Options { cluster_id: "c", node_name: "n", capacity_bytes: u64::MAX, budget: &BUDGET, tuning }
 }
 
 fn open(disk: &SimulatedDisk) -> Store {

@@ -211,7 +211,7 @@ async fn p5_e_small_chunks_and_reads_pass_a_heap_that_cannot_sync() {
 
 async fn pass_a_heap_that_cannot_sync(tuning: Tuning, full_at: u64) {
     let disk = SimulatedDisk::new(rand::random());
-    let options = Options { cluster_id: "c", node_name: "n", capacity_bytes: u64::MAX, tuning };
+    let options = options(tuning);
     let store = ready(Store::open(Arc::new(disk.clone()), &options).unwrap());
     let [earlier, bulk] = [Sample::new(1, 300 * KIB), Sample::new(2, 24 << 20)];
     earlier.put(&store, Epoch(1)).await.unwrap();
@@ -336,7 +336,7 @@ async fn seals_that_wait_together_share_a_sync() {
 async fn thousands_of_interleaved_uploads_share_a_few_files_and_syncs() {
     let disk = SimulatedDisk::new(0);
     let tuning = Tuning::default();
-    let options = Options { cluster_id: "c", node_name: "n", capacity_bytes: u64::MAX, tuning };
+    let options = options(tuning);
     let store = ready(Store::open(Arc::new(disk.clone()), &options).unwrap());
     let samples: Vec<_> = (0..2000).map(|number| Sample::new(number, BLOCK_SIZE + 1)).collect();
     for block in 0..2 {

@@ -224,3 +224,35 @@ async fn p1_e_garbage_goes_before_the_disk_is_full() {
         reclaim_all(&store).await;
     }
 }
+
+#[tokio::test]
+async fn p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing() {
+    let disk = SimulatedDisk::new(0);
+    let open = |budget| {
+        let options = Options { budget, ..options(TINY_FILES) };
+        ready(Store::open(Arc::new(disk.clone()), &options).unwrap())
+    };
+    let (budget, smaller) = (Budget::new(64 << 10), Budget::new(16 << 10));
+    let store = open(&budget);
+    let mut samples = Vec::new();
+    let refused = loop {
+        assert!(samples.len() * size_of::<Sealed>() <= 64 << 10, "it has outgrown the budget");
+        let sample = Sample::new(samples.len() as u64, 10);
+        match sample.put(&store, Epoch(1)).await {
+            Ok(()) => samples.push(sample),
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(refused, Error::IndexFull));
+    assert_eq!(budget.usage().overhead, 32 << 10);
+
+    drop(store);
+    let store = open(&smaller);
+    assert_eq!(store.upkeep().status().health(), Health::Full);
+    for sample in &samples {
+        sample.read_all(&store).await.unwrap();
+        sample.remove(&store).await.unwrap();
+    }
+    assert_eq!(smaller.usage().overhead, 0);
+    samples[0].put(&store, Epoch(1)).await.unwrap();
+}
