@@ -324,6 +324,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Two sick disks in one group kept its move from ever ending](bug-two-sick-disks-hold-up-a-move.md)
 - [A storage node did not start on a read-only disk](bug-no-start-on-a-read-only-disk.md)
 - [A storage node's index outgrew its memory budget](bug-index-outgrows-the-budget.md)
+- [`--give-up` accepted any loss](bug-give-up-accepts-any-loss.md)
 
 ### In gateways and the S3 front
 

@@ -30,8 +30,8 @@ have. The script now exits with 0.
 **Attempt to break it.** The script passed on the release program. Three removed nodes were then
 kept down while they had the only copies, and two dead ones beside a third whose disk hung. Both
 times `apply` failed, and named the nodes and objects. The changed tests were read: they only add
-the flag, or require an exact count in place of a bound. With `--give-up`, `apply` accepts any loss,
-and not only what the named nodes held.
+the flag, or require an exact count in place of a bound. With `--give-up`, `apply` accepted any loss,
+which is [a bug of its own](bug-give-up-accepts-any-loss.md).
 
 **Cost.** Removing a dead node takes one urgent audit longer. A removal that loses objects, or is
 made while some are lost already, needs the flag. The cluster map has a new field.

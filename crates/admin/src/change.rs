@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 use std::io::{IsTerminal, stderr, stdin};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use keelhaul_client::Client;
 use keelhaul_keeper::Roster;
 use keelhaul_keeper::status::Report;
@@ -20,7 +20,8 @@ pub enum Losses<'a> {
     None,
     /// Those that were known before, since it only adds nodes.
     Known,
-    /// Any, since the operator has given up the storage nodes with these names.
+    /// Those that go with the storage nodes of these names, which the operator has given up. They
+    /// must be all that were left out, and cost no more than a failed change has said.
     GivenUp(&'a [String]),
 }
 
@@ -31,11 +32,16 @@ impl<'a> Losses<'a> {
     }
 }
 
+/// The file, beside the roster, with the number of missing chunks that the last change failed for.
+const TOLD: &str = "reported-loss";
+
 /// A roster that the cluster has taken up, and may still be carrying out.
 pub struct Applied {
     revision: u64,
     /// So many chunks may be lost or unreachable at the end.
     may_miss: u64,
+    gives_up: bool,
+    told: PathBuf,
 }
 
 /// Gives the cluster the roster that was generated into `dir`.
@@ -47,23 +53,26 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
         confirm(&narrowing)?;
     }
     let mut json = serde_json::to_value(&roster)?;
+    let told = dir.join(TOLD);
     let may_miss = match losses {
         Losses::None => 0,
         Losses::Known => missing(&before),
         Losses::GivenUp(names) => {
             for name in names {
-                let is_listed = before.nodes.iter().any(|node| node.name == *name);
+                let is_listed = before.nodes.iter().any(|node| node.name == *name)
+                    || before.left_out.contains(name);
                 ensure!(
                     is_listed || deploy::node_dir(dir, name).exists(),
                     "there is no node {name:?}"
                 );
             }
             json[Roster::GIVE_UP] = names.into();
-            u64::MAX
+            files::read(&told).ok().and_then(|it| it.trim().parse().ok()).unwrap_or(u64::MAX)
         }
     };
     client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&json)?).await?;
-    Ok(Applied { revision: roster.revision, may_miss })
+    let gives_up = matches!(losses, Losses::GivenUp(_));
+    Ok(Applied { revision: roster.revision, may_miss, gives_up, told })
 }
 
 fn missing(report: &Report) -> u64 {
@@ -95,9 +104,8 @@ async fn report(client: &Client) -> anyhow::Result<Report> {
 /// A node may have answered with an empty disk or an old copy, so it also waits for the audit. It
 /// fails if objects are then missing that may not be, and otherwise says whether none is.
 pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<bool> {
-    let Applied { revision, may_miss } = applied;
     let remaining = |report: &Report| {
-        if report.roster_revision < revision {
+        if report.roster_revision < applied.revision {
             return vec!["no keeper that answers has the roster".to_owned()];
         } else if !report.obstacles.is_empty() {
             return Vec::new();
@@ -108,17 +116,47 @@ pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<
         report.changes.iter().cloned().chain(idle).chain(audit).collect()
     };
     let report = await_nothing(client, remaining).await?;
-    ensure!(report.obstacles.is_empty(), "keep every disk: {}", report.obstacles.join("; "));
-    let objects = report.lost_objects.iter().chain(&report.unreachable_objects).take(5);
-    ensure!(
-        missing(&report) <= may_miss,
-        "keep every disk: {} chunks cannot be found, of {} and any others that `admin status` \
-         lists. Put the disks that storage nodes had before back under their names, or delete those \
-         objects, or name the nodes whose disks are gone with --give-up",
-        missing(&report),
-        Vec::from_iter(objects.map(|it| format!("{}/{}", it.bucket, it.name))).join(", ")
-    );
-    Ok(missing(&report) == 0)
+    let (verdict, missing) = (applied.judge(&report), missing(&report));
+    if verdict.is_err() && missing > 0 {
+        if let Err(error) = files::write(&applied.told, &missing.to_string()) {
+            eprintln!("warning: {error}");
+        }
+    } else if missing == 0 || applied.gives_up {
+        // If it stays, it costs no more than one needless refusal.
+        let _ = std::fs::remove_file(&applied.told);
+    }
+    verdict.map(|()| missing == 0)
+}
+
+impl Applied {
+    /// Fails unless the change may end as `report` shows.
+    fn judge(&self, report: &Report) -> anyhow::Result<()> {
+        ensure!(report.obstacles.is_empty(), "keep every disk: {}", report.obstacles.join("; "));
+        let (missing @ 1.., may_miss) = (missing(report), self.may_miss) else { return Ok(()) };
+        let objects = report.lost_objects.iter().chain(&report.unreachable_objects).take(5);
+        let objects = Vec::from_iter(objects.map(|it| format!("{}/{}", it.bucket, it.name)));
+        let loss = format!(
+            "{missing} chunks cannot be found, of {} and any others that `admin status` lists",
+            objects.join(", ")
+        );
+        match (self.gives_up, missing > may_miss) {
+            (false, true) => bail!(
+                "keep every disk: {loss}. Put the disks that storage nodes had before back under their \
+                 names, or delete those objects, or name the nodes whose disks are gone with --give-up"
+            ),
+            (true, true) => bail!(
+                "keep every disk: {loss}. That is more than the {may_miss} that were reported before. \
+                 To lose them all the same, run this again"
+            ),
+            (true, false) if !report.left_out.is_empty() => bail!(
+                "keep every disk: {loss}. They may be on the disks of {}, which were left out and not \
+                 given up. Put those back under their names, or name them too with `apply --give-up`",
+                report.left_out.join(", ")
+            ),
+            (_, false) => eprintln!("warning: {loss}"),
+        }
+        Ok(())
+    }
 }
 
 /// Waits until any one of the topology's failure domains may be stopped. The cluster keeps copies

@@ -197,6 +197,10 @@ impl Roster {
         for node in &mut map.storage_nodes {
             let listed = self.storage.get(&node.name);
             let is_draining = listed.is_none_or(|it| it.drain);
+            if is_draining != node.draining {
+                map.left_out.retain(|name| *name != node.name);
+                map.left_out.extend(is_draining.then(|| node.name.clone()));
+            }
             node.silent_since_drain = is_draining && (node.silent_since_drain || !node.draining);
             node.given_up &= node.silent_since_drain;
             node.drained &= is_draining;
@@ -220,6 +224,7 @@ pub(crate) fn move_to_next_site(node: &mut StorageNode) {
 /// Takes the disks of the storage nodes with these `names` for empty ones, at an operator's word. One
 /// that drains and yet answers is drained as usual.
 pub(crate) fn give_up(map: &mut ClusterMap, names: &[String]) {
+    map.left_out.retain(|name| !names.contains(name));
     for node in map.storage_nodes.iter_mut().filter(|node| names.contains(&node.name)) {
         move_to_next_site(node);
         if node.draining {
@@ -299,6 +304,12 @@ pub(crate) fn release_unneeded(map: &mut ClusterMap, earlier: &ClusterMap) {
     if map.roster_revision == earlier.roster_revision {
         let unneeded = &awaiting_audit(map) & &awaiting_audit(earlier);
         map.storage_nodes.iter_mut().for_each(|it| it.given_up |= unneeded.contains(&it.id));
+        if map.lost_chunks == 0 {
+            let needed = still_needed(earlier);
+            let needed =
+                Vec::from_iter(earlier.storage_nodes.iter().filter(|it| needed.contains(&it.id)));
+            map.left_out.retain(|name| needed.iter().any(|node| node.name == *name));
+        }
     }
 }
 

@@ -136,3 +136,34 @@ fn p1_b_apply_fails_however_often_it_is_run_while_nodes_lack_their_disks() {
     change(&cluster, "add", &["storage"]).unwrap();
     change(&cluster, "apply", &["--give-up", &OLD.join(",")]).unwrap();
 }
+
+#[test]
+fn p1_b_giving_up_one_node_does_not_cover_what_others_were_removed_with() {
+    let cluster = filled_cluster();
+    // As if their disks had not been mounted. They answer, and so are drained.
+    OLD.iter().for_each(|node| cluster.wipe(node));
+    cluster.start_all();
+    change(&cluster, "add", &["storage", "--count=3", "--no-wait"]).unwrap();
+    edit_nodes(&cluster, |nodes| nodes.retain(|node| !is_among(node, &OLD)));
+    for _ in 0..2 {
+        let said = change(&cluster, "apply", &["--give-up=storage-0"]).unwrap_err();
+        assert!(said.contains("storage-1, storage-2, which were left out"), "{said}");
+    }
+    change(&cluster, "apply", &["--give-up", &OLD.join(",")]).unwrap();
+}
+
+#[test]
+fn p1_b_giving_up_does_not_cover_a_loss_that_has_grown_since_it_was_reported() {
+    let cluster = filled_cluster();
+    let lose_all = || {
+        OLD.iter().for_each(|node| cluster.wipe(node));
+        cluster.start_all();
+    };
+    lose_all();
+    assert!(change(&cluster, "apply", &[]).unwrap_err().contains("keep every disk"));
+    cluster.fill("later", 10);
+    lose_all();
+    let said = change(&cluster, "apply", &["--give-up", &OLD.join(",")]).unwrap_err();
+    assert!(said.contains("that were reported before"), "{said}");
+    change(&cluster, "apply", &["--give-up", &OLD.join(",")]).unwrap();
+}

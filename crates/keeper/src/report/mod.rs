@@ -90,6 +90,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         roster_revision: map.roster_revision,
         changes,
         obstacles: obstacles::all(keeper, &survey).await,
+        left_out: map.left_out.clone(),
         audit_is_due: !survey.unaudited_events(&map).is_empty(),
         reported_by: keeper.node.name().to_owned(),
         shards,
