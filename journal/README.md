@@ -325,6 +325,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A storage node did not start on a read-only disk](bug-no-start-on-a-read-only-disk.md)
 - [A storage node's index outgrew its memory budget](bug-index-outgrows-the-budget.md)
 - [`--give-up` accepted any loss](bug-give-up-accepts-any-loss.md)
+- [The audit stood still while leaders' terms were short](bug-audit-stands-still-in-short-terms.md)
 
 ### In gateways and the S3 front
 

@@ -16,8 +16,8 @@ restore, since those need one that began after them.
 ended`.
 
 **Attempt to break it.** With passes of 20 s and a leader that was killed every 14 s, two passes
-ended in five terms. With terms of 9 s none did, at an `audit_rate` of 150: by reading, a leader
-must last for one batch and the next save. Every disk was then wiped in the middle of a pass, as the
+ended in five terms. With terms of 9 s none did, at an `audit_rate` of 150: that is
+[a bug of its own](bug-audit-stands-still-in-short-terms.md). Every disk was then wiped in the middle of a pass, as the
 leader was killed. No report was healthy, and all 3,000 chunks were listed as lost.
 
 **Cost.** The map changes every five seconds at first, and then ever more rarely, while a pass lasts

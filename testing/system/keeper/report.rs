@@ -150,17 +150,36 @@ fn a_node_that_asks_for_another_neither_hides_its_death_nor_takes_it_along() {
     }
 }
 
-#[test]
-fn p1_h_a_new_leader_takes_up_the_audit_where_the_last_one_left_it() {
+/// It has 3,000 objects, and audits so many a second.
+fn slowly_audited_cluster(rate: u32) -> Harness {
     const OBJECTS: usize = 3000;
-    let builder = Cluster::builder().storage(3).catalog_shards(1).set("keeper.audit_rate=100");
-    let cluster = Harness::start(builder);
+    let builder = Cluster::builder().storage(3).catalog_shards(1);
+    let cluster = Harness::start(builder.set(&format!("keeper.audit_rate={rate}")));
     let put = async |n: usize| {
         let name = n.to_string();
         cluster.client.put(BUCKET, &name, random_bytes(0, 0), Default::default()).await.unwrap();
     };
     cluster.runtime.block_on(futures::stream::iter(0..OBJECTS).for_each_concurrent(64, put));
     cluster.wait_healthy();
+    cluster
+}
+
+#[test]
+fn p1_h_the_audit_goes_on_although_each_leader_lasts_for_only_four_rounds() {
+    let (cluster, keeper) = (slowly_audited_cluster(20), "keeper-0");
+    cluster.kill("keeper-1");
+    let metric = |name: &str| cluster.metric(keeper, &format!("keelhaul_keeper_{name}"));
+    wait_until("a pass has ended", || {
+        cluster.terminate(keeper);
+        cluster.start_node(keeper);
+        wait_until("its time is up", || metric(r#"passes_total{task="watch"}"#) >= 4.0);
+        metric("audits_total") > 0.0
+    });
+}
+
+#[test]
+fn p1_h_a_new_leader_takes_up_the_audit_where_the_last_one_left_it() {
+    let cluster = slowly_audited_cluster(100);
     let keepers = cluster.names("keeper");
     let restart = || {
         keepers.iter().for_each(|keeper| cluster.kill(keeper));

@@ -40,6 +40,8 @@ const MAX_PLACE_BYTES: usize = 64 << 10;
 pub(super) struct Audit {
     observations: Observations,
     rest_until: Instant,
+    /// This leader has begun no pass yet.
+    is_new: bool,
 }
 
 impl Job for Audit {
@@ -60,9 +62,13 @@ impl Job for Audit {
 
         let (started, incarnations) = (Instant::now(), incarnations(&map, &seen.survey));
         let pass = Pass::new(keeper, !events.is_empty(), incarnations.clone());
+        let is_first = std::mem::take(&mut self.is_new);
+        if is_first {
+            pass.hurry();
+        }
         tokio::select! {
             () = pass.run() => {}
-            () = self.supervise(keeper, &pass) => return Ok(Duration::ZERO),
+            () = self.supervise(keeper, &pass, is_first) => return Ok(Duration::ZERO),
         }
         let record = |next: &mut ClusterMap| {
             next.audited_incarnations.clone_from(&incarnations);
@@ -95,14 +101,14 @@ impl Job for Audit {
 
 impl Audit {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations, rest_until: Instant::now() }
+        Self { observations, rest_until: Instant::now(), is_new: true }
     }
 
     /// Publishes losses while `pass` is still finding them, and its place, since it may take days.
     /// Returns when
     /// an event calls for a new pass, unless this one was begun for an event too: nodes that kept
     /// restarting would otherwise keep the end of the catalog from ever being audited.
-    async fn supervise(&mut self, keeper: &Keeper, pass: &Pass<'_>) {
+    async fn supervise(&mut self, keeper: &Keeper, pass: &Pass<'_>, mut owes_save: bool) {
         let (started, mut saved) = (Instant::now(), Instant::now());
         loop {
             let (seen, map) = (self.observations.next().await, keeper.map());
@@ -111,7 +117,9 @@ impl Audit {
                 tracing::warn!(%error, "cannot record lost chunks yet");
             }
             // Each save changes the map, so they get rarer as this keeper shows that it lasts.
-            if saved.elapsed() >= (started.elapsed() / 8).max(REST_ROUNDS * ROUND)
+            let is_due = saved.elapsed() >= (started.elapsed() / 8).max(REST_ROUNDS * ROUND);
+            let has_moved_on = !pass.hurries();
+            if (is_due || owes_save && has_moved_on)
                 && let Some(place) = pass.place().filter(|it| it.encoded_len() <= MAX_PLACE_BYTES)
             {
                 let save = keeper.edit_map(|map| {
@@ -122,6 +130,7 @@ impl Audit {
                     tracing::warn!(%error, "cannot record how far the audit has got");
                 }
                 saved = Instant::now();
+                owes_save &= !has_moved_on;
             }
             if !pass.follows_event && !seen.survey.unaudited_events(&map).is_empty() {
                 return;

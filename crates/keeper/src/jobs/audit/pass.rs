@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::channel::mpsc;
@@ -76,6 +77,8 @@ pub(super) struct Pass<'a> {
     follows_loss: bool,
     /// A former leader did the first part.
     pub(super) is_resumed: bool,
+    /// See [`Pass::hurry`].
+    hurries: AtomicBool,
     place: Mutex<Place>,
     incarnations: BTreeMap<u32, u64>,
     pub(super) findings: Findings,
@@ -102,12 +105,23 @@ impl<'a> Pass<'a> {
             keeper,
             is_resumed: place.is_some(),
             place: Mutex::new(place.unwrap_or_default()),
+            hurries: false.into(),
             incarnations,
             follows_event,
             follows_loss,
             findings: Findings::default(),
             usage: Usage::default(),
         }
+    }
+
+    /// Makes it urgent until its place has moved on, which takes a page of the catalog. At a low
+    /// `audit_rate`, a leader might not last as long as that.
+    pub(super) fn hurry(&self) {
+        self.hurries.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn hurries(&self) -> bool {
+        self.hurries.load(Ordering::Relaxed)
     }
 
     pub(super) async fn run(&self) {
@@ -154,8 +168,10 @@ impl<'a> Pass<'a> {
                 Scanned::Reached(number, next) => reached.push((number, next)),
             }
         }
+        let moves_on = !(records.is_empty() || reached.is_empty());
         self.check(records).await;
         let mut place = self.place.lock();
+        self.hurries.fetch_and(!moves_on, Ordering::Relaxed);
         let scans = place.scans.get_or_insert_default();
         for (number, next) in reached {
             scans.remove(&number);
@@ -182,7 +198,7 @@ impl<'a> Pass<'a> {
     /// Rests for what remains of the time that `count` chunks are given.
     async fn keep_pace(&self, count: usize, started: Instant) {
         let is_urgent = self.follows_event || self.follows_loss || !self.findings.is_empty();
-        let speed_up = if is_urgent { URGENT_SPEED_UP } else { 1.0 };
+        let speed_up = if is_urgent || self.hurries() { URGENT_SPEED_UP } else { 1.0 };
         let rate = f64::from(self.keeper.config.audit_rate.get()) * speed_up;
         let rest = Duration::from_secs_f64(count as f64 / rate).saturating_sub(started.elapsed());
         self.keeper.metrics.audited_chunks.inc_by(count as u64);
