@@ -326,6 +326,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A storage node's index outgrew its memory budget](bug-index-outgrows-the-budget.md)
 - [`--give-up` accepted any loss](bug-give-up-accepts-any-loss.md)
 - [The audit stood still while leaders' terms were short](bug-audit-stands-still-in-short-terms.md)
+- [The cluster was healthy while a path to a storage node lost large packets](bug-healthy-while-large-packets-are-lost.md)
 
 ### In gateways and the S3 front
 

@@ -6,8 +6,7 @@ the storage nodes. `apply` moved keys to that shard, reads failed, and the statu
 **Cause.** The report rested only on what one keeper could reach.
 
 **Fix.** For each report, the keeper has every gateway probe every shard, catalog member and storage
-node. A link that keeps failing counts, even if a bare connection is accepted. A path that loses
-only large packets therefore shows once a request has tried it, and not before. A gateway that
+node. A link that keeps failing counts, even if a bare connection is accepted. A gateway that
 cannot reach one which the keeper can is a problem. A new shard or storage node is given nothing
 while most gateways cannot reach it.
 
@@ -22,8 +21,9 @@ had moved. The script now exits with 0.
 **Attempt to break it.** The script passed on the release program, but the cluster was still healthy
 in two cases: when large packets from storage were lost, so that every read failed, and when the
 gateway reached only its shard's leader. Both were mended, and the report now names what the gateway
-lacks. The first shows only once a request has tried that path.
+lacks. The first showed only once a request had tried that path, which is
+[a bug of its own](bug-healthy-while-large-packets-are-lost.md).
 
 **Cost.** A report dials each gateway two or more times, and takes some tens of milliseconds longer,
 or up to five seconds while links are cut. A gateway opens and closes a TCP connection to each
-catalog member, and each storage node that it has no link to.
+catalog member.

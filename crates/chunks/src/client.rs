@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_coding::stripe_blocks;
+use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
 use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
@@ -42,6 +43,9 @@ const BULK_HEDGE_FACTOR: u32 = 6;
 /// writes that are in flight to a group when it fails.
 const WRITES_PER_REWRITE: u32 = 10;
 const REWRITE_BURST: u32 = 256;
+
+/// Nearly the most that a request can have. A block could be longer, but a full gateway has no page.
+const ECHO_BYTES: usize = 7 << 10;
 
 /// When to give up on a replica, a chunk or a link.
 #[derive(Clone, Debug)]
@@ -163,9 +167,18 @@ impl StorageClient {
         self.topology().reaches_most_nodes()
     }
 
-    /// Whether its links to this node work. `None` if it has none to go by.
-    pub fn reaches(&self, node: NodeId) -> Option<bool> {
-        self.topology().node(node).ok()?.is_reachable()
+    /// Whether a request to this node is answered. Several are sent together, to fill the largest
+    /// packets in both directions, since a path can lose those and still carry pings.
+    pub async fn reaches(&self, node: NodeId) -> bool {
+        let Ok(node) = self.topology().node(node) else { return false };
+        let echo = async || {
+            let answer = node.call(&self.scope, Operation::Echo(vec![0; ECHO_BYTES]), Vec::new());
+            // A node of an earlier version refuses it.
+            !answer.await.is_err_and(|error| error.kind == ErrorKind::Unavailable)
+        };
+        let together = async || futures::join!(echo(), echo(), echo()) == (true, true, true);
+        // The first may only find that the node has restarted.
+        together().await || together().await
     }
 
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.

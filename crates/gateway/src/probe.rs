@@ -7,8 +7,9 @@ use futures::future::join_all;
 use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::{ClusterMap, Shard, StorageNode};
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_node::reach::{self, MAX_LISTED, Unreached};
+use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -74,16 +75,10 @@ async fn unreached_members(map: &ClusterMap) -> Vec<(u32, usize)> {
 }
 
 async fn unreached_nodes(storage: &StorageClient, map: &ClusterMap) -> Vec<u32> {
+    let context = RequestContext { priority: Priority::Small, ..RequestContext::default() };
+    let storage = &storage.for_request(context, Default::default());
     let probe = async |node: &StorageNode| {
-        // A link that is down keeps dialling, and can fail although a bare connection is accepted.
-        let until_not_down = async {
-            while storage.reaches(node.id) == Some(false) {
-                sleep(PEER_TIMEOUT / 100).await;
-            }
-        };
-        let is_reached = storage.reaches(node.id) == Some(true)
-            || reach::accepts(&node.address, PEER_TIMEOUT).await
-                && timeout(PEER_TIMEOUT, until_not_down).await.is_ok();
+        let is_reached = timeout(PEER_TIMEOUT, storage.reaches(node.id)).await == Ok(true);
         (!is_reached).then_some(node.id.0)
     };
     first_found(map.storage_nodes.iter().map(probe).collect()).await

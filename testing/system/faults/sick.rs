@@ -210,6 +210,19 @@ fn p1_h_it_is_not_healthy_while_a_gateway_cannot_reach_a_shard_or_a_storage_node
 }
 
 #[test]
+fn p1_h_a_path_that_loses_large_packets_is_reported_before_any_request_has_tried_it() {
+    Lab::run(Cluster::builder().gateways(1).catalog_shards(1).storage(3), |lab| {
+        for (from, to) in [(SICK, "gateway-0"), ("gateway-0", SICK)] {
+            lab.wait_healthy();
+            lab.network().cut_large_packets(&[from], &[to]);
+            assert_eq!(lab.admin_status()["healthy"], false, "from {from} to {to}");
+            lab.wait_status("the path is named", |it| has_problem(it, "cannot reach storage-0"));
+            lab.network().heal();
+        }
+    });
+}
+
+#[test]
 fn p1_h_nothing_moves_to_a_shard_or_a_storage_node_that_the_gateways_cannot_reach() {
     let builder = Cluster::builder().gateways(1).catalog_shards(2).storage(4);
     Lab::run(builder, |lab| {

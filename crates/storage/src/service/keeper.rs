@@ -62,9 +62,10 @@ impl StorageService {
                 };
                 send_result(stream, fetched).await
             }
-            Operation::Append(_) | Operation::Read(_) | Operation::Abandon(_) => {
-                Err(ErrorKind::Unsupported.into())
-            }
+            Operation::Append(_)
+            | Operation::Read(_)
+            | Operation::Abandon(_)
+            | Operation::Echo(_) => Err(ErrorKind::Unsupported.into()),
         }
     }
 

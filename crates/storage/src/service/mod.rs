@@ -168,6 +168,11 @@ impl Service for StorageService {
 
     async fn serve(self: Arc<Self>, caller: Arc<Session>, request: Bytes, stream: ServerStream) {
         let (span, outcome) = match Request::decode(request) {
+            Ok(Request { operation: Some(Operation::Echo(bytes)), .. }) => {
+                let bytes = Bytes::from(bytes);
+                stream.send_head(bytes.clone());
+                return stream.finish(Code::OK, bytes);
+            }
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
                 let (tenant, priority) = (Tenant(tenant), caller.priority());

@@ -56,6 +56,11 @@ impl Network {
         self.apply("arriving", from, to, "drop");
     }
 
+    /// The same for only its large packets, as a path does that lacks jumbo frames.
+    pub fn cut_large_packets(&self, from: &[&str], to: &[&str]) {
+        self.apply("arriving", from, to, "meta length > 8500 drop");
+    }
+
     /// Loses all that passes between the two sides.
     pub fn partition(&self, one: &[&str], other: &[&str]) {
         self.cut(one, other);
