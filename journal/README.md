@@ -327,6 +327,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`--give-up` accepted any loss](bug-give-up-accepts-any-loss.md)
 - [The audit stood still while leaders' terms were short](bug-audit-stands-still-in-short-terms.md)
 - [The cluster was healthy while a path to a storage node lost large packets](bug-healthy-while-large-packets-are-lost.md)
+- [An upload that committed after the audit hid the loss of its chunks](bug-late-commit-escapes-the-audit.md)
 
 ### In gateways and the S3 front
 

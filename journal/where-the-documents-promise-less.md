@@ -1,9 +1,9 @@
 # Each place where the documents promised less was judged
 
 [The list of promises](../testing/audit/promise-check/promise-list.md) ends with 29 places, X1 to X29,
-where the documents promised less than the requirements. Two are closed, and six are narrower than
-they were. Sixteen break no promise, or cannot be otherwise. **Five stay, with no fix tried: three are
-open bugs with tests, and two were not reproduced.**
+where the documents promised less than the requirements. Two are closed, and seven are narrower than
+they were. Sixteen break no promise, or cannot be otherwise. **Four stay, with no fix tried: three are
+open bugs with tests, and one was not reproduced.**
 
 **Status:** in force. It was written by reading the documents and the entries that it links to, by
 someone who wrote none of the fixes. X3, X13 and X14 were also tried by
@@ -25,6 +25,7 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 | X3 | [A crowded machine](bug-one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bug-two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
 | X13 | A write [honours its key or refuses it](bug-idempotency-key-not-honoured.md), and the copy of a part refuses it. | With no key, a repeat is byte for byte a new request, and promise 3 is about keys. |
 | X22 | A shard of three rides out [a clean restart or a failed sync](bug-three-down-after-one-restart.md) beside a dead member. | After a crash it waits, since that disk may be an old copy. To serve then would break promise 10. |
+| X24 | The audit [waits for the uploads that are under way](bug-late-commit-escapes-the-audit.md). | Damage that nothing has read cannot be known. That entry names two narrow cases that it does not wait for. |
 | X26 | A node is given up [only by `--give-up`](bug-power-cut-gives-up-live-nodes.md). | The operator then asks for the loss, and has been told which objects it costs. |
 
 ## No promise is broken, or nothing else is possible
@@ -54,6 +55,5 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 |---|---|---|
 | X5 | 10 | A machine that is restored with its memory does not know that it has started, so it votes with an old log. Its peers might notice that it has gone back. **Not reproduced:** that takes a snapshot of a running process, and no attempt was made. |
 | X20 | 12, 73 | A storage node's index and a member's cache are outside the budget. Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". It is [an open bug](bug-member-outgrows-its-budget.md). |
-| X24 | 94 | Damage that nothing has read cannot be known. But the loss of every copy of an upload that is under way escapes one pass of the audit, and need not. **Not reproduced:** in the one scene that was tried, which paused a gateway before its commit and emptied every disk, the put did not commit. |
 | X25 | 100 | The keeper may miss a shard that has gone back by a second or two. It takes two old disks, as in X3. It is [an open bug](bug-old-shard-goes-unnoticed.md), and wider than the documents say. |
 | X27 | 125 | A gateway that was cut off from the root shard did not learn of a revocation. [That is fixed](bug-revoked-token-works-at-a-cut-off-gateway.md), but for one that is [removed meanwhile](bug-removed-gateway-misses-a-revocation.md). A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::call::{Call, encode};
 use crate::timers::{CHECK_EVERY, SLOW_CLIENT};
+use crate::unnamed::Naming;
 
 /// The keeper expires a checkpoint that has not been written for some minutes, so a stalled upload
 /// writes its last one again this often. Longer saves writes to the catalog, and needs a longer
@@ -28,12 +29,14 @@ const REFRESH_EVERY: Duration = Duration::from_secs(60);
 /// the latest checkpoint, and by the one that is being recorded.
 const BYTES_PER_EXTENT: u64 = 6 * size_of::<Extent>() as u64;
 
+type Recorded = Result<Option<BodySum>, CatalogError>;
+
 pub(crate) struct Checkpoints<'a> {
     call: Call<'a>,
     write: &'a Write,
-    /// The longest durable prefix, and when it should next be recorded.
-    latest: Option<Box<(Checkpoint, Instant)>>,
-    recording: Option<BoxFuture<'a, Result<Option<BodySum>, CatalogError>>>,
+    /// The longest durable prefix, when it should next be recorded, and whether it has yet to be.
+    latest: Option<Box<(Checkpoint, Instant, Option<Naming>)>>,
+    recording: Option<BoxFuture<'a, (Recorded, Option<Naming>)>>,
     /// The client cannot let go of its bytes until a checkpoint covers this many.
     wanted: u64,
     /// The catalog has been asked whether this write is already decided.
@@ -80,11 +83,13 @@ impl<'a> Checkpoints<'a> {
     pub(crate) fn follow(&mut self, writer: &mut Writer) {
         self.pay_for_layout(writer);
         let (saved, position) = (writer.saved(), writer.position());
-        let known = self.latest.as_deref().map_or(0, |(checkpoint, _)| checkpoint.sum.size);
+        let known = self.latest.as_deref().map_or(0, |(checkpoint, ..)| checkpoint.sum.size);
         if saved.sum.size > known && saved.sum.size.is_multiple_of(self.alignment) {
             let layout = saved.layout.clone();
             let checkpoint = Checkpoint { sum: saved.sum, salt: position.salt, layout };
-            self.latest = Some(Box::new((checkpoint, Instant::now())));
+            let earlier = self.latest.take().and_then(|latest| latest.2);
+            let naming = earlier.unwrap_or_else(|| self.call.gateway.unnamed.begin());
+            self.latest = Some(Box::new((checkpoint, Instant::now(), Some(naming))));
         }
         if position.offset >= self.wanted {
             writer.flush(self.wanted);
@@ -95,13 +100,13 @@ impl<'a> Checkpoints<'a> {
     /// means that the upload cannot succeed.
     pub(crate) async fn keep(&mut self) -> Result<(), Error> {
         if self.recording.is_none() {
-            let due = self.latest.as_deref().map(|(_, due)| *due).or(self.reserve_at);
+            let due = self.latest.as_deref().map(|(_, due, _)| *due).or(self.reserve_at);
             let Some(due) = due else { return pending().await };
             if due > Instant::now() {
                 sleep_until(due).await;
             }
         }
-        let Some((latest, due)) = self.latest.as_deref_mut() else {
+        let Some((latest, due, naming)) = self.latest.as_deref_mut() else {
             return Box::pin(self.reserve()).await;
         };
         let recording = match &mut self.recording {
@@ -111,10 +116,11 @@ impl<'a> Checkpoints<'a> {
                 let charge = self.call.charge_work().await;
                 *due = Instant::now() + REFRESH_EVERY;
                 let recording = record(self.write, latest.clone(), !self.looked_up);
-                idle.insert(Box::pin(recording.inspect(|_| drop(charge))))
+                let naming = naming.take();
+                idle.insert(Box::pin(recording.inspect(|_| drop(charge)).map(|it| (it, naming))))
             }
         };
-        let result = recording.await;
+        let (result, covered) = recording.await;
         self.recording = None;
         self.looked_up |= result.is_ok();
         match result {
@@ -136,6 +142,7 @@ impl<'a> Checkpoints<'a> {
 
                 tracing::debug!(%error, "could not record a checkpoint");
                 *due = Instant::now() + CHECK_EVERY;
+                *naming = covered.or(naming.take());
             }
         }
         Ok(())
@@ -192,11 +199,7 @@ pub(crate) async fn pay_for_first_layout(call: Call<'_>, writer: &mut Writer) ->
 
 /// Returns the checkpoint's sum, or `None` if another attempt holds the checkpoint or has
 /// committed. With `look_up`, a write that is bound to fail does so now, and not a terabyte later.
-async fn record(
-    write: &Write,
-    checkpoint: Checkpoint,
-    look_up: bool,
-) -> Result<Option<BodySum>, CatalogError> {
+async fn record(write: &Write, checkpoint: Checkpoint, look_up: bool) -> Recorded {
     if look_up && write.lookup().await?.is_some() {
         return Ok(None);
     }

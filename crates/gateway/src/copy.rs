@@ -15,6 +15,7 @@ use keelhaul_queue::RequestContext;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::Checkpoints;
+use crate::unnamed::Naming;
 use crate::validate;
 
 pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
@@ -66,9 +67,15 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         }
         Some(Object { info, layout }) => {
             let sum = BodySum { size: info.size, checksum: info.checksum };
-            let layout = rewrite(call, &write, id, layout, sum).await?;
+            let (layout, naming) = rewrite(call, &write, id, layout, sum).await?;
             let (metadata, tag) = (copy.metadata.or(info.metadata), copy.tag.or(info.tag));
-            write.commit(Body { sum, layout, metadata, tag }).await?
+            // An attempt that has been overtaken never commits, and may wait for a client.
+            let mut naming = Some(naming);
+            let may_wait = move || {
+                drop(naming.take());
+                true
+            };
+            write.commit_unless_overtaken(Body { sum, layout, metadata, tag }, may_wait).await?
         }
     };
     Ok(encode(&write.describe(written)))
@@ -81,7 +88,7 @@ async fn rewrite(
     id: UploadId,
     source: Layout,
     sum: BodySum,
-) -> Result<Layout, Error> {
+) -> Result<(Layout, Naming), Error> {
     let context = RequestContext { priority: Priority::of_size(sum.size), ..*call.context };
     let (storage, salt) = (&call.storage(context), rand::random());
     let mut reader = Reader::new(storage, source, 0..sum.size, call.stream.account()).await?;
@@ -104,7 +111,8 @@ async fn rewrite(
             writer.write(blocks)?;
         }
     }
-    tokio::join!(writer.finish(last, sum), checkpoints.settle()).0
+    let naming = call.gateway.unnamed.begin();
+    Ok((tokio::join!(writer.finish(last, sum), checkpoints.settle()).0?, naming))
 }
 
 /// Reads as many blocks as `writer` has room for, and keeps it and `checkpoints` going meanwhile.

@@ -35,6 +35,7 @@ mod session;
 mod settings;
 mod state;
 mod timers;
+mod unnamed;
 mod validate;
 pub mod view;
 mod wait;
@@ -120,6 +121,7 @@ pub async fn run(
         cpu: Arc::new(CpuQueue::new()),
         reach: Reachability::default(),
         prober: Prober::default(),
+        unnamed: Default::default(),
         welcomes: Welcomes::default(),
         memory,
         next_report: NextReport::default(),
@@ -152,7 +154,7 @@ pub async fn run(
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
         () = gateway.reach.watch(&gateway) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
-        () = gateway.prober.run(&gateway.catalog, &gateway.storage) => {}
+        () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}
         () = gateway.welcomes.watch(&gateway.maps) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }

@@ -120,6 +120,7 @@ async fn join(
     let wanted = PartSet(complete.parts.clone());
     let _memory = call.charge(u64::from(MAX_LIST_PARTS) * PART_BYTES)?;
     let mut assembly = call.catalog().multiparts().assemble(upload).await?;
+    let _naming = call.gateway.unnamed.begin();
     let manifests = Upload { id, owner: write.owner(), salt: 0 };
     let mut joiner = Joiner::new(&call.storage(*call.context), manifests);
     let (mut sum, mut missing) = (BodySum::default(), wanted.count());

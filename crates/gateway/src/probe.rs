@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::timers::PEER_TIMEOUT;
+use crate::unnamed::UnnamedChunks;
 
 /// The rest after a probe, for each thing that it tried, so that keepers that keep asking cause
 /// only 500 connections or reads a second.
@@ -36,20 +37,27 @@ impl Prober {
     }
 
     /// Never returns.
-    pub(crate) async fn run(&self, catalog: &Catalog, storage: &StorageClient) {
+    pub(crate) async fn run(
+        &self,
+        catalog: &Catalog,
+        storage: &StorageClient,
+        unnamed: &UnnamedChunks,
+    ) {
         loop {
             self.asked.notified().await;
             self.latest.lock().begun += 1;
+            let probe = self.latest.lock().begun;
             // The keeper may be asking about a node that has only just been added.
             let _ = timeout(PEER_TIMEOUT / 3, catalog.refresh_map()).await;
             let map = catalog.map().await;
-            let (shards, storage_nodes, members) = tokio::join!(
+            let (shards, storage_nodes, members, naming_since) = tokio::join!(
                 unreached_shards(catalog, &map),
                 unreached_nodes(storage, &map),
                 unreached_members(&map),
+                unnamed.await_named(probe),
             );
-            let probe = self.latest.lock().begun;
-            *self.latest.lock() = Unreached { probe, begun: probe, shards, storage_nodes, members };
+            *self.latest.lock() =
+                Unreached { probe, begun: probe, shards, storage_nodes, members, naming_since };
             let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
             sleep(REST_FOR_EACH * (map.shards.len() + members + map.storage_nodes.len()) as u32)
                 .await;

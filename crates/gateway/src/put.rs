@@ -22,6 +22,7 @@ use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::{self, Checkpoints};
 use crate::cpu_queue::Step;
 use crate::memory::WORK_BYTES;
+use crate::unnamed::Naming;
 use crate::validate;
 
 /// How long a body's last blocks wait for the end mark, so that they can travel with the seal.
@@ -53,6 +54,7 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
         driving(&mut writer, checkpoints.beside(call.charge_work())).await
     };
     Box::pin(async {
+        let naming = call.gateway.unnamed.begin();
         let stored = async {
             let (work, (sum, tag)) = (work?, end_mark(call, intake.declared)?);
             let (layout, ()) =
@@ -61,7 +63,7 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
         };
         let stored = stored.await;
         match stored {
-            Ok((work, body)) => commit(call, &write, body, work).await,
+            Ok((work, body)) => commit(call, &write, body, (work, naming)).await,
             Err(error) => Err(unless_decided(&write, error).await),
         }
     })
@@ -70,7 +72,7 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
 
 /// Commits in `work`, the memory that all tenants share for waiting on other nodes. If a later
 /// attempt has taken over, the wait is for a client, and the tenant must pay for it instead.
-async fn commit(call: Call<'_>, write: &Write, body: Body, work: Charge) -> Answer {
+async fn commit(call: Call<'_>, write: &Write, body: Body, work: (Charge, Naming)) -> Answer {
     let mut work = Some(work);
     let may_wait = move || call.hold(WORK_BYTES).map(|()| drop(work.take())).is_ok();
     Ok(encode(&write.describe(write.commit_unless_overtaken(body, may_wait).await?)))
@@ -186,7 +188,7 @@ async fn replay(call: Call<'_>, put: Put, write: Write, committed: BodySum) -> A
     if body.sum != committed {
         return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
     }
-    let work = call.charge_work().await;
+    let work = (call.charge_work().await, call.gateway.unnamed.begin());
     Box::pin(commit(call, &write, body, work)).await
 }
 

@@ -19,6 +19,7 @@ use crate::metrics::Metrics;
 use crate::own_memory::OwnMemory;
 use crate::probe::Prober;
 use crate::reach::Reachability;
+use crate::unnamed::UnnamedChunks;
 
 pub(crate) struct Gateway {
     pub(crate) node: Node,
@@ -26,6 +27,7 @@ pub(crate) struct Gateway {
     pub(crate) cpu: Arc<CpuQueue>,
     pub(crate) reach: Reachability,
     pub(crate) prober: Prober,
+    pub(crate) unnamed: UnnamedChunks,
     pub(crate) welcomes: Welcomes,
     pub(crate) memory: OwnMemory,
     pub(crate) next_report: NextReport,

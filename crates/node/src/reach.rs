@@ -27,6 +27,8 @@ pub struct Unreached {
     pub storage_nodes: Vec<u32>,
     /// Catalog members: each one's shard, and its place among that shard's endpoints.
     pub members: Vec<(u32, usize)>,
+    /// The earliest probe before which it sealed chunks that the catalog does not name yet, and still may.
+    pub naming_since: Option<u64>,
 }
 
 /// Whether anything accepts a connection at `address`. It costs no handshake and no buffer, and a

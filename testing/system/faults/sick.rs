@@ -223,6 +223,54 @@ fn p1_h_a_path_that_loses_large_packets_is_reported_before_any_request_has_tried
 }
 
 #[test]
+fn p1_h_it_is_not_healthy_after_an_upload_has_committed_chunks_that_were_lost_before_the_audit() {
+    let builder = Cluster::builder().gateways(1).catalog_shards(1).storage(3);
+    Lab::run(builder.set("keeper.audit_rate=1"), |lab| {
+        let (file, storage) = (lab.dir().join("file"), lab.names("storage"));
+        let put = |name: &str| {
+            lab.command()
+                .arg("cp")
+                .arg(&file)
+                .arg(format!("kh://media/{name}"))
+                .spawn()
+                .expect("cp")
+        };
+        lab.run(&["mb", "kh://media"]);
+        // These have no chunk to lose, and make an ordinary pass of the audit slow.
+        fs::write(&file, "").expect("a file");
+        (0..10).for_each(|n| assert!(put(&n.to_string()).wait().is_ok_and(|it| it.success())));
+        lab.wait_healthy();
+        lab.names("keeper").iter().for_each(|keeper| lab.terminate(keeper));
+
+        lab.network().cut(&["gateway-0"], &["catalog-0-0", "catalog-0-1", "catalog-0-2"]);
+        fs::write(&file, random_bytes(1, 300_000)).expect("a file");
+        let mut late = put("late");
+        wait_until("it is sealed", || lab.metric(SICK, "keelhaul_storage_chunks") > 0.0);
+        std::thread::scope(|scope| {
+            storage.iter().for_each(|name| _ = scope.spawn(|| lab.lose_disk(name)));
+        });
+        std::thread::scope(|scope| {
+            storage.iter().for_each(|name| _ = scope.spawn(|| lab.start_node(name)));
+        });
+        lab.names("keeper").iter().for_each(|keeper| lab.start_node(keeper));
+        let audits = |name: &String| lab.metric(name, "keelhaul_keeper_audits_total");
+        wait_until("a pass has ended", || {
+            lab.names("keeper").iter().map(audits).sum::<f64>() > 0.0
+        });
+        lab.network().heal();
+
+        // On a slow machine the commit is given up, and the client sends the bytes again.
+        let is_saved = late.wait().is_ok_and(|status| status.success());
+        let status = lab.wait_status("there is a verdict", |it| {
+            it["healthy"] == true || it["lost_chunks"].as_u64() > Some(0)
+        });
+        if is_saved && status["healthy"] == true {
+            lab.run(&["cat", "kh://media/late"]);
+        }
+    });
+}
+
+#[test]
 fn p1_h_nothing_moves_to_a_shard_or_a_storage_node_that_the_gateways_cannot_reach() {
     let builder = Cluster::builder().gateways(1).catalog_shards(2).storage(4);
     Lab::run(builder, |lab| {

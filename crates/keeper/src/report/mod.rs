@@ -185,6 +185,9 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
     if let [first, others @ ..] = &events[..] {
         let others = if others.is_empty() { "" } else { ", among other changes" };
         problems.push(format!("{first}{others}, and the audit of the disks has yet to end"));
+    } else if !survey.map.unaudited_gateways.is_empty() {
+        let names = survey.map.unaudited_gateways.join(", ");
+        problems.push(format!("uploads that were under way at {names} have yet to be audited"));
     }
     problems
 }

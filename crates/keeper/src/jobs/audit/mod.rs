@@ -8,6 +8,9 @@
 //! records in the cluster map what it found, and which process each storage node was when it began.
 //! The health report compares that record with the nodes as they are now. So no keeper has to
 //! witness an event, and a record that a former leader writes late vouches for nothing newer.
+//!
+//! A chunk that was lost before any record named it would escape. So such a pass first waits for the
+//! gateways' commits. It records the gateways that it could not wait for, and another follows for those.
 
 mod findings;
 mod pass;
@@ -25,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use self::pass::Pass;
 use super::watch::Observations;
 use super::{Job, pause_point};
+use crate::gateways::NamingWait;
 use crate::survey::Survey;
 use crate::timers::{RETRY_AFTER, ROUND};
 use crate::{Error, Keeper, roster};
@@ -42,6 +46,8 @@ pub(super) struct Audit {
     rest_until: Instant,
     /// This leader has begun no pass yet.
     is_new: bool,
+    /// It begins again with each event.
+    naming: NamingWait,
 }
 
 impl Job for Audit {
@@ -52,7 +58,10 @@ impl Job for Audit {
         keeper.audit_progress.expect_after(Duration::ZERO);
         keeper.metrics.show_findings(&map);
         let events = seen.survey.unaudited_events(&map);
-        if events.is_empty() && Instant::now() < self.rest_until {
+        let unaudited_gateways = self.unaudited_gateways(keeper, &map, !events.is_empty()).await;
+        let have_ended = unaudited_gateways.is_empty() && !map.unaudited_gateways.is_empty();
+        let follows_event = !events.is_empty() || have_ended;
+        if !follows_event && Instant::now() < self.rest_until {
             return Ok(Duration::ZERO);
         }
         if let Some(first) = events.first() {
@@ -61,7 +70,7 @@ impl Job for Audit {
         pause_point("AuditBegun").await;
 
         let (started, incarnations) = (Instant::now(), incarnations(&map, &seen.survey));
-        let pass = Pass::new(keeper, !events.is_empty(), incarnations.clone());
+        let pass = Pass::new(keeper, follows_event, incarnations.clone(), unaudited_gateways);
         let is_first = std::mem::take(&mut self.is_new);
         if is_first {
             pass.hurry();
@@ -72,6 +81,7 @@ impl Job for Audit {
         }
         let record = |next: &mut ClusterMap| {
             next.audited_incarnations.clone_from(&incarnations);
+            next.unaudited_gateways.clone_from(&pass.unaudited_gateways);
             next.audit_place = None;
             // The rest takes a pass that began under `map`.
             if pass.is_resumed {
@@ -101,7 +111,26 @@ impl Job for Audit {
 
 impl Audit {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations, rest_until: Instant::now(), is_new: true }
+        Self {
+            observations,
+            rest_until: Instant::now(),
+            is_new: true,
+            naming: NamingWait::default(),
+        }
+    }
+
+    /// The gateways whose writes from before the latest event a pass might miss, if it began now.
+    async fn unaudited_gateways(
+        &mut self,
+        keeper: &Keeper,
+        map: &ClusterMap,
+        is_event: bool,
+    ) -> Vec<String> {
+        if is_event {
+            self.naming = NamingWait::default();
+        }
+        let is_in_doubt = |name: &String| is_event || map.unaudited_gateways.contains(name);
+        self.naming.remaining(keeper, map, is_in_doubt).await
     }
 
     /// Publishes losses while `pass` is still finding them, and its place, since it may take days.
@@ -132,7 +161,11 @@ impl Audit {
                 saved = Instant::now();
                 owes_save &= !has_moved_on;
             }
-            if !pass.follows_event && !seen.survey.unaudited_events(&map).is_empty() {
+            if !pass.follows_event
+                && (!seen.survey.unaudited_events(&map).is_empty()
+                    || !map.unaudited_gateways.is_empty()
+                        && self.unaudited_gateways(keeper, &map, false).await.is_empty())
+            {
                 return;
             }
         }

@@ -81,6 +81,8 @@ pub(super) struct Pass<'a> {
     hurries: AtomicBool,
     place: Mutex<Place>,
     incarnations: BTreeMap<u32, u64>,
+    /// Those whose writes from before its beginning it may miss.
+    pub(super) unaudited_gateways: Vec<String>,
     pub(super) findings: Findings,
     pub(super) usage: Usage,
 }
@@ -91,12 +93,15 @@ impl<'a> Pass<'a> {
         keeper: &'a Keeper,
         follows_event: bool,
         incarnations: BTreeMap<u32, u64>,
+        unaudited_gateways: Vec<String>,
     ) -> Self {
         let map = keeper.map();
         let follows_loss = map.lost_chunks + map.unreachable_chunks > 0;
         // Known losses are replaced by what a pass finds, so that must be a whole one.
         let saved =
             map.audit_place.clone().filter(|it| it.incarnations == incarnations && !follows_loss);
+        let saved = saved
+            .filter(|it| it.unaudited_gateways.iter().all(|it| unaudited_gateways.contains(it)));
         let place = saved.map(|AuditPlace { kinds_done, remaining, .. }| Place {
             kinds_done,
             scans: Some(remaining.into_iter().map(Cursor::from).enumerate().collect()),
@@ -107,6 +112,7 @@ impl<'a> Pass<'a> {
             place: Mutex::new(place.unwrap_or_default()),
             hurries: false.into(),
             incarnations,
+            unaudited_gateways,
             follows_event,
             follows_loss,
             findings: Findings::default(),
@@ -139,7 +145,9 @@ impl<'a> Pass<'a> {
         let place = self.place.lock();
         let remaining = place.scans.as_ref()?.values().cloned().map(KeySpan::from).collect();
         let (incarnations, kinds_done) = (self.incarnations.clone(), place.kinds_done);
-        self.findings.is_empty().then_some(AuditPlace { incarnations, kinds_done, remaining })
+        let unaudited_gateways = self.unaudited_gateways.clone();
+        let place = AuditPlace { incarnations, kinds_done, remaining, unaudited_gateways };
+        self.findings.is_empty().then_some(place)
     }
 
     async fn audit(&self, records: Records) {
