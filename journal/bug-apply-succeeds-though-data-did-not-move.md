@@ -11,7 +11,8 @@ takes effect once that disk answers there and no other process answers at the ol
 disk answers, `apply` fails and says what to do. Every `apply` also waits for the audit, and fails
 while any chunk is missing, as after a start on a stale copy or an empty folder. The first fix did
 that only when it saw an address change, so a second `apply` succeeded;
-`p1_b_apply_fails_however_often_it_is_run_while_nodes_lack_their_disks` guards that.
+`p1_b_apply_fails_however_often_it_is_run_while_nodes_lack_their_disks` guards that, and failed
+when `apply` was made to accept the losses that were known before it.
 
 **Test.** `p1_b_a_storage_node_gets_another_address_only_with_its_disk` printed ``called
 `Result::unwrap_err()` on an `Ok` value``, since the command succeeded. The script now exits with 0.

@@ -26,6 +26,11 @@ without the fix printed "gave up waiting until it notices". The script passes.
 **Attempt to break it.** The script passed on the release program, but a flipped bit in a new
 table's footer went unnoticed until the next start, because the table's first sum came after it. New
 tables are now summed at once, and that flip is found unless it comes within the first half second.
+That is left as it is. The first sum is of the kernel's cache, and the scrub reads the disk, so
+whatever the disk does to a new table is found, however soon. Only another program that writes into
+the file in that half second escapes, or a fault of the disk between a start and a table's first sum.
+Both are damage that nothing has read, to one member, whose next start finds it. RocksDB can sum a
+table as it writes it, but its Rust binding does not offer that.
 No member called sound files damaged while 36 files of log were written and recycled.
 
 **Cost.** The scrub may take 2% of a core in place of 1%, and reads each table twice. We depend on

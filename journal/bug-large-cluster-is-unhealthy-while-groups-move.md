@@ -12,7 +12,9 @@ separate domains, and the other members have fewer. Later chunks are all listed,
 may have the only copy of one.
 
 **Test.** `p1_h_old_chunks_of_a_moving_group_need_no_listing_if_its_old_nodes_agree` tests the rule,
-and failed when all holders had to agree. No cluster of that size was run.
+and failed when all holders had to agree. A node was later drained from a cluster of 2.9 million
+chunks, with a quarter of its groups moving. All 30 reports were healthy, and took 0.3 to 1.9 s on a
+busy machine. No cluster with 8 million moving chunks was run.
 
 **Attempt to break it.** The rule was read, and no large cluster was run. A coded cluster of eight
 nodes was drained and filled again under overwrites, and all 156 reports were healthy, 127 of them

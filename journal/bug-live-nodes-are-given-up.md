@@ -21,7 +21,8 @@ and the next audit reports it.
 **Test.**
 `p1_b_silent_nodes_with_the_only_copies_are_not_given_up_and_start_again_with_their_machine` printed
 ``called `Result::unwrap_err()` on an `Ok` value``, since the command succeeded.
-`p1_c_dead_nodes_that_hold_nothing_which_is_needed_are_removed_with_no_flag` guards the other side.
+`p1_c_dead_nodes_that_hold_nothing_which_is_needed_are_removed_with_no_flag` guards the other side:
+when the audit let no node go, it never ended.
 Two older tests and two scenarios of the audit lose objects on purpose, and now pass `--give-up`.
 One of them allowed fewer than 50 objects to be lost with three nodes, and met 56 on a busy machine,
 where gateways favour the quicker nodes. It now requires exactly those that the other nodes did not

@@ -10,8 +10,8 @@ operator no longer restarts such nodes, so the simulator is stricter. Its mutant
 `broken-node-unreported` relied on that restart, and `recovered-node-unused` takes its place.
 
 **Test.** `p1_c_a_disk_that_has_recovered_gets_only_the_groups_that_no_other_can_take` ends with
-this case. Without the fixes it fails earlier, at [the other
-bug](bug-new-leader-forgets-a-broken-disk.md) that it covers. The script now exits with 0.
+this case. Without this fix alone it printed `gave up waiting until it makes up the third
+copies`. The script now exits with 0.
 
 **Attempt to break it.** The script passed on the release program. A recovered disk then made up a
 dead node's copies after both keepers had restarted, failed again, and was replaced by a new node,

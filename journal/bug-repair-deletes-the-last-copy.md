@@ -16,7 +16,9 @@ start now makes three attempts, and only the last may write anything off.
 **Test.** `p1_b_a_copy_that_was_misread_outlasts_a_replacement_that_fails_at_any_step` printed
 `Err(Missing), with 40960 bytes and a fault at step 1`.
 `p1_b_of_a_damaged_copy_and_its_replacement_only_the_good_one_is_ever_found_again` and
-`p1_b_one_error_during_a_start_costs_nothing` guard the rest. The script now exits with 0.
+`p1_b_one_error_during_a_start_costs_nothing` guard the rest. Without the reading of both records, the
+first printed `Err(Damaged), with 40960 bytes at step 4`. With one attempt at a start, the second
+printed `Input/output error`. The script now exits with 0.
 
 **Attempt to break it.** The script passed on the release program. Four nodes then had some 1,600
 chunks damaged, one node at a time and beside overwrites, and each was killed three times while it
