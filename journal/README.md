@@ -328,6 +328,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The audit stood still while leaders' terms were short](bug-audit-stands-still-in-short-terms.md)
 - [The cluster was healthy while a path to a storage node lost large packets](bug-healthy-while-large-packets-are-lost.md)
 - [An upload that committed after the audit hid the loss of its chunks](bug-late-commit-escapes-the-audit.md)
+- [What a failed write left on a node that was cut off held up its groups' moves](bug-failed-write-holds-up-a-move.md)
 
 ### In gateways and the S3 front
 

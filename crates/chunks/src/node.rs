@@ -56,6 +56,8 @@ pub(crate) struct Node {
     full: Cooldown,
     /// The keeper cannot reach it. That may be the keeper's trouble, or old news.
     pub(crate) reported_down: AtomicBool,
+    /// Repair cannot fill it, so a chunk that it misses stays short until its group has moved.
+    pub(crate) reported_stalled: AtomicBool,
     /// Small operations have a link to themselves, so they never wait behind bulk for a stream
     /// slot, for credit, or in either end's socket buffer.
     small_link: Arc<Link>,
@@ -82,6 +84,7 @@ impl Node {
             unwritable: Cooldown::default(),
             full: Cooldown::default(),
             reported_down: AtomicBool::new(false),
+            reported_stalled: AtomicBool::new(false),
             small_link: link(false),
             bulk_link: link(true),
             writes_in_flight: AtomicU32::new(0),
@@ -99,6 +102,8 @@ impl Node {
     pub(crate) fn write_preference(&self, now: Instant) -> Preference {
         if self.unwritable.is_active(now) {
             Preference::Down
+        } else if self.reported_stalled.load(Relaxed) {
+            self.preference(&self.seals, now).max(Preference::Ejected)
         } else {
             self.preference(&self.seals, now)
         }

@@ -40,6 +40,7 @@ impl Topology {
                 .filter(|node| node.address == entry.address)
                 .map_or_else(|| Arc::new(Node::new(entry, linker)), Arc::clone);
             node.reported_down.store(entry.down, Relaxed);
+            node.reported_stalled.store(entry.stalled, Relaxed);
             nodes.insert(entry.id, node);
         }
         let domains: FxHashMap<_, _> =

@@ -191,7 +191,7 @@ impl Reclaimer<'_> {
 
     /// After a restore, they are all that is left of whatever was saved since the backup. The same
     /// goes for a shard that has gone back in time.
-    fn spares_orphans(self) -> bool {
+    pub(crate) fn spares_orphans(self) -> bool {
         self.0.map().restored.is_some() || !self.0.watermarks.trusts_catalog()
     }
 

@@ -26,16 +26,17 @@ impl Stalls {
         self.0.lock().remove(&(group, member));
     }
 
-    /// Those that have failed for `time`. It forgets the members that do not `still_lack` chunks.
+    /// Those that have failed for the `time` that their node is given. It forgets the members that do not `still_lack` chunks.
     pub(crate) fn lasting(
         &self,
-        time: Duration,
+        time: impl Fn(NodeId) -> Duration,
         still_lack: impl Fn(GroupId, NodeId) -> bool,
     ) -> Vec<(GroupId, NodeId)> {
         let mut stalls = self.0.lock();
         stalls
             .retain(|&(group, node), (_, last)| last.elapsed() < MEMORY && still_lack(group, node));
-        let lasting = stalls.iter().filter(|(_, (first, last))| *last - *first >= time);
+        let lasting =
+            stalls.iter().filter(|((_, node), (first, last))| *last - *first >= time(*node));
         lasting.map(|(key, _)| *key).collect()
     }
 

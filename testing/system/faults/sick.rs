@@ -180,6 +180,38 @@ fn p1_c_a_dead_nodes_groups_do_not_stay_with_a_node_that_cannot_copy_them() {
 }
 
 #[test]
+fn p1_c_what_a_failed_write_left_on_a_node_that_is_cut_off_holds_up_no_move() {
+    let builder = Cluster::builder().gateways(1).catalog_shards(1).storage(4);
+    Lab::run(builder.set("keeper.grace=1h"), |lab| {
+        lab.run(&["mb", "kh://media"]);
+        fill(lab, "old");
+        lab.wait_healthy();
+        let (peers, chunks) = (["storage-1", "storage-2", "storage-3"], "keelhaul_storage_chunks");
+        let before = lab.metric(SICK, chunks);
+        wait_until("a write has failed on all its other nodes", || {
+            lab.network().heal();
+            lab.network().partition(&[SICK], &peers);
+            lab.wait_healthy();
+            lab.network().cut(&["gateway-0"], &peers);
+            let mut put = lab.command();
+            put.args(["cp", "--timeout=1s"]).arg(lab.dir().join("old/0")).arg("kh://media/failed");
+            assert!(put.output().is_ok_and(|output| !output.status.success()));
+            lab.metric(SICK, chunks) > before
+        });
+        // Its sockets would deliver the write to the others after all.
+        lab.kill("gateway-0");
+        lab.stop_repair();
+        peers.iter().for_each(|peer| lab.restart(peer));
+        lab.network().heal();
+        lab.network().partition(&[SICK], &peers);
+        lab.start_all();
+        drain(lab, SICK);
+        lab.kill(SICK);
+        verify(lab, "old");
+    });
+}
+
+#[test]
 fn p1_c_a_keeper_that_reaches_no_storage_node_gives_up_the_lead() {
     with_storage(3, |lab| {
         lab.network().partition(&[&leader(lab)], &["storage-0", "storage-1", "storage-2"]);

@@ -6,6 +6,7 @@
 //! 3. If that left nothing out, take the leavers off the map, and free their disks.
 //!
 //! A holder that fails at any step is left out of the rest, as if it were silent, and keeps its chunks.
+//! So is one with a chunk that nobody else has, that cannot be copied, and that no record names.
 //!
 //! No step records that it was done, and each can be done twice. After a crash, start again.
 
@@ -55,18 +56,20 @@ impl GroupRepair {
         };
         let mut comparison =
             Comparison::start(storage, &holders, now_ms(), agree).await.sparing(&unheard);
-        let (mut whole, mut stalled) = (true, Vec::new());
+        let (mut whole, mut stalled, mut left_with) = (true, Vec::new(), BTreeSet::new());
         while let Some(short) = comparison.next(is_short, SETTLE).await? {
             let short = comparison.describe(&short).await?;
             let able = Vec::from_iter(heard().filter(|member| !stalled.contains(member)));
-            for (&member, filled) in able.iter().zip(self.copy(short, &able).await) {
+            for (&member, filled) in able.iter().zip(self.copy(short, &able, &mut left_with).await)
+            {
                 whole &= filled == Filled::Whole;
                 stalled.extend((filled == Filled::Stalled).then_some(member));
             }
         }
 
         let Some((mut raised, sick)) = raised else { return Ok(whole && unheard.is_empty()) };
-        raised.retain(|holder| !unheard.contains(holder));
+        left_with.retain(|holder| !members.contains(holder));
+        raised.retain(|holder| !unheard.contains(holder) && !left_with.contains(&holder));
         if !(whole && raised.can_finish_move()) {
             return Ok(false);
         }
@@ -106,8 +109,14 @@ impl GroupRepair {
         (raised, sick)
     }
 
-    /// Gives each of `members` these chunks, garbage aside.
-    async fn copy(&self, short: Vec<Copies>, members: &[Holder]) -> Vec<Filled> {
+    /// Gives each of `members` these chunks, garbage aside. If it does without a chunk that nothing
+    /// names, it adds that chunk's holders to `left_with`.
+    async fn copy(
+        &self,
+        short: Vec<Copies>,
+        members: &[Holder],
+        left_with: &mut BTreeSet<Holder>,
+    ) -> Vec<Filled> {
         // A lone copy may be one that the collector could not reach. To copy it would undo that
         // work, so ask. If it is not garbage, it is the most urgent.
         let (lone, rest) = short.into_iter().partition(|copies| !copies.has_spare());
@@ -116,10 +125,34 @@ impl GroupRepair {
         let is_old = |key: ChunkKey| key.started_ms <= old_ms;
         let mut short =
             self.keeper.reclaimer().delete_orphans(self.group_survey.number, lone, is_old).await;
+        let lone = short.len();
         short.extend::<Vec<_>>(rest);
 
         // One member's trouble must not cut short another's copying.
-        join_all(members.iter().map(|&member| self.fill(member, &short))).await
+        let mut filled = join_all(members.iter().map(|&member| self.fill(member, &short))).await;
+        if !(self.group_survey.is_moving() && filled.contains(&Filled::Partly)) {
+            return filled;
+        }
+        // A failed write leaves such chunks, and one on a node that is cut off from its peers would hold
+        // up the move until it is old enough to delete.
+        let unnamed = self.unnamed_among(&short[..lone]).await;
+        let left = Vec::from_iter(short.extract_if(.., |it| unnamed.contains(&it.key)));
+        left_with.extend(left.iter().flat_map(|it| &it.held).map(|(holder, _)| *holder));
+        for (&member, filled) in members.iter().zip(&mut filled) {
+            if *filled == Filled::Partly && !left.is_empty() {
+                *filled = self.fill(member, &short).await;
+            }
+        }
+        filled
+    }
+
+    /// None, if the catalog cannot say, or may have forgotten some.
+    async fn unnamed_among(&self, chunks: &[Copies]) -> Vec<ChunkKey> {
+        let reclaimer = self.keeper.reclaimer();
+        if reclaimer.spares_orphans() {
+            return Vec::new();
+        }
+        reclaimer.needless_among(chunks).await.unwrap_or_default()
     }
 
     async fn fill(&self, member: Holder, short: &[Copies]) -> Filled {

@@ -143,7 +143,13 @@ impl Troubles {
             let bytes = it.holders().map(|(_, digest)| digest.bytes).max()?;
             Some(Stall { group, member, bytes: bytes / it.group.scheme().data() as u64 })
         };
-        let lasting = keeper.stalls.lasting(keeper.config.dead_after.0, still_lacks);
+        // Each failure keeps other repairs waiting, so a node need not prove itself anew in each group.
+        let stalled = survey.map.storage_nodes.iter().filter(|node| node.stalled);
+        let stalled: HashSet<_> = stalled.map(|node| node.id).collect();
+        let time = |node| {
+            if stalled.contains(&node) { Duration::ZERO } else { keeper.config.dead_after.0 }
+        };
+        let lasting = keeper.stalls.lasting(time, still_lacks);
         let stalls = lasting.into_iter().filter_map(stall).collect();
 
         let members: HashSet<_> = survey.map.groups.iter().flat_map(|it| &it.members).collect();
