@@ -19,6 +19,10 @@ groups to its. They had tried a full node every few seconds, so some new chunk w
 up waiting until the drain has ended`. The other two changes only save time, and have
 no test of their own.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Under writes, one node was cut off from its peers and another from the
+gateways. The gateways were then held for 30 s with commits pending, while a third node died and
+groups moved. With five nodes and with nine, every one of 620 and 856 saved objects read back, also
+once the cut was mended and the first node killed. One group waited for the mending, with one chunk
+short. These ran on a debug build.
 
 **Cost.** A lookup in the catalog for each such chunk.

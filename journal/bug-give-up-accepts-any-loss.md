@@ -15,7 +15,10 @@ folder, and `--give-up` fails, once, if it finds more. One that succeeds says wh
 `p1_b_giving_up_does_not_cover_a_loss_that_has_grown_since_it_was_reported` both printed ``called
 `Result::unwrap_err()` on an `Ok` value``, since the command succeeded.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, three dead nodes of six had the only copies of 18 chunks.
+`apply` failed with no flag, with one of them named, when repeated, with a live node named, and with
+two named after both keepers had restarted. It succeeded only with all three, and said what was
+lost.
 
 **Cost.** Nothing shows which disk had a missing chunk, so a node that was soundly drained in the
 same change must be named too. The cluster map and the report have a new field.

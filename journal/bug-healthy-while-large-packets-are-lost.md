@@ -12,9 +12,9 @@ requests use, and the node sends each back twice. A node counts as reached if it
 **Test.** `p1_h_a_path_that_loses_large_packets_is_reported_before_any_request_has_tried_it` printed
 `from storage-0 to gateway-0, left: Bool(true)`.
 
-**Attempt to break it.** At first there was one request, and it got through a path that lost only
-jumbo frames, of over 8,500 bytes. No object could be read, and the cluster was healthy. The test now
-loses only such packets.
+**Attempt to break it.** With an MTU of 9,001, a path that lost packets over 1,500 bytes was
+reported. One that lost only those over 8,500 was not, and nothing could be read. That was mended,
+and both are now reported, in either direction. These ran on a debug build.
 
 **Cost.** A new request. Each report has every gateway open a link to every storage node, which
 stays for a minute, and exchange 63 KiB on it.

@@ -15,7 +15,10 @@ storage node, and gives it its whole share of the machine.
 **Test.** `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` printed `it has
 outgrown the budget`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, four nodes of 16 MiB were filled with 229,000 objects.
+Puts were refused with the reason, and a sample of 200 objects stayed readable, also after a
+restart. When a node then died, 170,625 chunks stayed short until two nodes were added, and were
+whole a minute later.
 
 **Cost.** Each GiB of budget is good for 10 million chunks. A node that has more than its budget
 allows, such as 2.7 million at 256 MiB, takes no more from clients or from repair until it is given

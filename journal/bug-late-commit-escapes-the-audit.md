@@ -22,7 +22,10 @@ checkpoint.
 `p1_h_it_is_not_healthy_after_an_upload_has_committed_chunks_that_were_lost_before_the_audit`
 printed `this node does not have the chunk`, when it read the object from a healthy cluster.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, every disk was emptied during five stalled uploads of 1
+to 70 MiB, once with a gateway paused too. All five then committed, and the four that could not be
+read were all named as lost. With a gateway dead, the runbook for a dead machine still ended, and
+the cluster was healthy after it.
 
 **Cost.** One short lock for each put. An urgent pass begins one probe later, which is some seconds
 while a node is silent. A gateway that is down when a storage node starts costs one more pass when

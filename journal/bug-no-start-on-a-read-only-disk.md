@@ -14,7 +14,10 @@ writing again.
 storage-0 stopped`, and `p1_c_a_store_that_opens_on_a_read_only_disk_reads_and_vouches_for_nothing`
 printed `Io(Os { code: 30, kind: ReadOnlyFilesystem, ... })`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, all three nodes were killed during an upload. Two started
+on read-only mounts, and the third on an empty disk. All objects read back. Nodes were then added,
+one of the two was restarted and the other's disk made writable again, and both were removed. All
+393 objects read back with the third node killed too.
 
 **Cost.** None. A disk that fails every sync with another error still stops the start, until it is
 mounted read-only.

@@ -17,6 +17,8 @@ waiting until the drain has ended`. With only the stale answer taken out,
 `p1_c_a_seal_that_a_hung_disk_holds_up_fails_once_it_has_been_disowned` printed `assertion failed:
 matches!(sealing.await, Err(Error::StaleEpoch { .. }))`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, two disks hung together under writes, twice over, with
+five nodes and with eight. The second time the keeper was killed too, and both nodes after they
+woke. Every move ended within 20 s, and all of some 500 objects read back without those two nodes.
 
 **Cost.** One more short lock for each seal, and a new field in a request.
