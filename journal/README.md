@@ -266,6 +266,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [One thread that cannot start can end a node (open)](bug-one-failed-thread-ends-a-node.md)
 - [One failed read made a member cut off its log](bug-one-failed-read-cuts-the-log.md)
+- [A shard that had gone back in time could go unnoticed](bug-old-shard-goes-unnoticed.md)
 - [One failed lookup made a member delete its store](bug-one-failed-stat-deletes-the-store.md)
 - [A thread that could not start counted as damage](bug-no-thread-counts-as-damage.md)
 - [`keelhaul serve` silently lost the end of its log](bug-serve-loses-the-end-of-its-log.md)
@@ -363,7 +364,6 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
 - [Downloads on sockets that were never read starved their own tenant](bug-unread-sockets-starve-their-own-tenant.md)
 - [Credit that is never given back starves its own tenant](bug-unanswered-take-backs-starve-their-own-tenant.md) (open)
-- [A shard that has gone back in time can go unnoticed](bug-old-shard-goes-unnoticed.md) (open)
 - [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)
 - [A gateway that is removed while it is cut off misses revocations](bug-removed-gateway-misses-a-revocation.md) (open)
 - [A stranger could ask a gateway which nodes it could not reach](bug-strangers-can-question-a-gateway.md)

@@ -4,7 +4,8 @@ Once a second the keeper raises a number in each shard, its *watermark*, and tel
 nodes. A shard whose watermark is lower than they remember has gone back in time. The keeper then
 reports it, and deletes nothing on the catalog's word until an operator has acted.
 
-**Status:** decided in the second version, and still in force.
+**Status:** decided in the second version, and still in force. Since then,
+[gateways are witnesses too](bug-old-shard-goes-unnoticed.md), which narrows the limits below.
 
 ## The problem
 

@@ -60,9 +60,12 @@ impl KnownWatermarks {
     }
 }
 
+pub(crate) fn with_keys(map: &ClusterMap) -> impl Iterator<Item = &Shard> {
+    map.shards.iter().filter(|shard| map.ranges.iter().any(|range| range.shard == shard.id))
+}
+
 /// The shards that have keys to lose. A restored catalog is known to be old, and its watermarks are
 /// left alone until an operator has accepted it, so that the folders from before it still pass.
 pub(crate) fn watched(map: &ClusterMap) -> impl Iterator<Item = &Shard> {
-    let has_keys = |shard: &&Shard| map.ranges.iter().any(|range| range.shard == shard.id);
-    map.shards.iter().filter(has_keys).filter(|_| map.restored.is_none())
+    with_keys(map).filter(|_| map.restored.is_none())
 }

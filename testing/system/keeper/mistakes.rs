@@ -105,12 +105,16 @@ fn p1_h_a_cluster_that_goes_back_from_a_restore_to_its_old_folders_takes_writes(
     cluster.verify();
 }
 
-/// Sets a copy of a shard's folders aside, and then saves objects that the copy does not have.
-fn outdate_a_copy(cluster: &Harness, shard: u32) {
-    cluster.fill("older", 40);
+fn set_a_copy_aside(cluster: &Harness, shard: u32) {
     change_folders(cluster, shard, |folder| {
         run(Command::new("cp").arg("-a").arg(folder).arg(folder.with_extension("aside")));
     });
+}
+
+/// Sets a copy of a shard's folders aside, and then saves objects that the copy does not have.
+fn outdate_a_copy(cluster: &Harness, shard: u32) {
+    cluster.fill("older", 40);
+    set_a_copy_aside(cluster, shard);
     cluster.fill("newer", 40);
     cluster.wait_healthy();
     wait_rounds(cluster, 4.0);
@@ -156,6 +160,49 @@ fn p1_h_an_old_root_is_noticed_after_every_node_has_stopped_and_is_used_only_onc
 
     cluster.run(&["admin", "resume-collection"]);
     cluster.wait_status("the newer chunks go", |it| it["chunks"] == 40 && it["healthy"] == true);
+}
+
+/// The gateway is the only witness. It says nothing until the copy has been through an election.
+fn go_back_while_no_keeper_runs(shard: u32, write: impl Fn(&Harness)) -> Harness {
+    let cluster = collecting_soon(2);
+    cluster.names("keeper").iter().for_each(|keeper| cluster.kill(keeper));
+    set_a_copy_aside(&cluster, shard);
+    write(&cluster);
+    cluster.pause("gateway-0");
+    change_folders(&cluster, shard, exchange);
+    let mut members = cluster.nodes();
+    members.retain(|node| node.name.starts_with("catalog"));
+    wait_until("the copy serves", || members.iter().all(|member| member.is_ready()));
+    cluster.resume("gateway-0");
+    cluster.start_all();
+    let noticed = format!("shard {shard} has gone back");
+    let status = cluster.wait_status("it is noticed", |it| has_problem(it, &noticed));
+    assert_eq!(status["collection_held"], true);
+
+    // The shard remembers, and refuses a gateway that has seen nothing too.
+    cluster.restart("gateway-0");
+    let listing = cluster.command().args(["ls", "kh://media", "--timeout=2s"]).output().unwrap();
+    assert!(!listing.status.success(), "the old copy answers");
+    cluster.wait_status("it is still known", |it| has_problem(it, &noticed));
+    cluster
+}
+
+#[test]
+fn p1_h_a_copy_from_while_no_keeper_ran_is_refused_until_the_latest_folders_are_back() {
+    let cluster = go_back_while_no_keeper_runs(1, |cluster| cluster.fill("newer", 40));
+    change_folders(&cluster, 1, exchange);
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_a_root_from_while_no_keeper_ran_is_refused_until_it_is_accepted() {
+    let change_the_map = |it: &Harness| drop(it.run(&["admin", "limit", "guests", "--streams=5"]));
+    let cluster = go_back_while_no_keeper_runs(0, change_the_map);
+    cluster.run(&["admin", "resume-collection"]);
+    cluster.wait_healthy();
+    cluster.fill("newer", 40);
+    cluster.verify();
 }
 
 #[test]

@@ -30,7 +30,8 @@ async fn rights(connection: Option<Connection>) -> String {
     for (name, operation) in
         [("status", None), ("get", read(None)), ("list", read(Some(span))), ("write", Some(write))]
     {
-        let request = Request { time_left_ms: 60_000, relay: true, operation };
+        let request =
+            Request { time_left_ms: 60_000, relay: true, operation, ..Request::default() };
         if request.send(&connection).await.is_ok_and(|response| response.failure.is_none()) {
             allowed.push(name);
         }

@@ -26,6 +26,7 @@ mod errors;
 mod harness;
 mod health;
 mod ledger;
+mod lineage;
 mod refill;
 mod rejoin;
 mod scenes;

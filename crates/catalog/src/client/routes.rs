@@ -46,6 +46,10 @@ impl Routes {
         &self.ranges[self.ranges.partition_point(|range| *range.start <= *position) - 1]
     }
 
+    pub(crate) fn shards(&self) -> impl Iterator<Item = &Shard> {
+        self.shards.iter().map(|(_, shard)| shard)
+    }
+
     pub(crate) fn shard(&self, id: ShardId) -> Option<&Shard> {
         self.shards.iter().find(|(known, _)| *known == id).map(|(_, shard)| shard)
     }

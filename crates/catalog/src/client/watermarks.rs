@@ -7,18 +7,41 @@ use super::shard::Shard;
 use crate::format::commands::{Entry, Swap};
 use crate::format::keys::WATERMARK;
 use crate::format::records::Counter;
-use crate::{Error, Result};
+use crate::transport::remote::lineage::Lineage;
+use crate::{Error, Result, format};
 
 /// Each shard's *watermark*, a number that only rises. Get it from
 /// [`Catalog::watermarks`](crate::Catalog::watermarks).
 #[derive(Clone, Copy)]
 pub struct Watermarks<'a>(pub(super) &'a Router);
 
-impl Watermarks<'_> {
+/// What a shard says of how far it has come.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
     /// It is 0 until it is first raised.
-    pub async fn read(self, shard: ShardId) -> Result<u64> {
-        let mark = self.shard(shard).await?.get::<Counter>(WATERMARK, &mut self.0.retry()).await?;
-        Ok(mark.unwrap_or_default().value)
+    pub watermark: u64,
+    /// A gateway has [shown](crate::transport::remote::lineage) that it lacks a confirmed write.
+    pub has_gone_back: bool,
+}
+
+impl Watermarks<'_> {
+    /// Reads it.
+    pub async fn read(self, shard: ShardId) -> Result<Progress> {
+        let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
+        let [mark, lineage] = shard.values([WATERMARK, Lineage::KEY], retry).await?;
+        let watermark = format::decode_value::<Counter>(&mark)?.unwrap_or_default().value;
+        Ok(Progress { watermark, has_gone_back: Lineage::read(&lineage)?.has_gone_back })
+    }
+
+    /// Has a shard serve gateways again, whatever it has lost so far.
+    pub async fn pardon(self, shard: ShardId) -> Result<()> {
+        let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
+        loop {
+            let [stored] = shard.values([Lineage::KEY], retry).await?;
+            if shard.swap(Lineage::read(&stored)?.pardoned().swap(stored), retry).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// Raises it, if it is still at `from`. Says whether it is known to have been.

@@ -41,6 +41,8 @@ pub(crate) const ROOT_GUARD: Bytes = Bytes::from_static(b"Mguard");
 
 /// Each shard's own: see [`Watermarks`](crate::Watermarks).
 pub(crate) const WATERMARK: Bytes = Bytes::from_static(b"=watermark");
+/// Each shard's own: see [`Lineage`](crate::transport::remote::lineage::Lineage).
+pub(crate) const LINEAGE: Bytes = Bytes::from_static(b"=lineage");
 
 /// A kind of record. The letters are part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,6 +22,12 @@ pub trait ShardSet: Send + Sync + 'static {
     /// The shard that holds the cluster map. It is the map's first.
     fn root(&self) -> Arc<dyn ShardClient>;
 
+    /// The root shard, for the map alone. It answers even if it has gone back in time, since an
+    /// operator needs the map to learn of that, and to accept it.
+    fn root_for_map(&self) -> Arc<dyn ShardClient> {
+        self.root()
+    }
+
     /// Any shard of the map.
     fn shard(&self, shard: &Shard) -> Arc<dyn ShardClient>;
 
@@ -59,6 +65,10 @@ pub trait ShardClient: Send + Sync + 'static {
 
     /// Whether the shard's leader has been answering this process.
     fn reaches_leader(&self) -> bool;
+
+    /// Shows the shard this process's [mark](remote::lineage), unless a request has done so since
+    /// the last call. It does not wait for an answer.
+    fn remind(&self) {}
 }
 
 /// Whom an attempt is for, and how long it may take.

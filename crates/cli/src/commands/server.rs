@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::ensure;
-use keelhaul_catalog::{Catalog, Options, transport};
+use keelhaul_catalog::transport::Remote;
+use keelhaul_catalog::{Catalog, Options};
 use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
@@ -90,7 +91,8 @@ pub(super) async fn start(
     role: Role,
 ) -> anyhow::Result<(Node, Catalog)> {
     let node = start_node(node, catalog, role).await?;
-    let shards = transport::Remote::new(catalog.endpoints.clone(), &node.client_tls());
+    let connect = if role == Role::Gateway { Remote::for_gateway } else { Remote::new };
+    let shards = connect(catalog.endpoints.clone(), &node.client_tls());
     let options = Options { takes_older_maps: role == Role::Gateway, ..Options::default() };
     Ok((node, Catalog::new(Arc::new(shards), options)))
 }

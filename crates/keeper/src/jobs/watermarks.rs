@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use keelhaul_catalog::Progress;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, Shard};
 use parking_lot::Mutex;
@@ -18,10 +19,15 @@ use crate::{Error, Keeper};
 
 /// An accepted shard is raised by this much, to pass what a storage node that is down may remember.
 const LEAP: u64 = 1 << 20;
+/// Only the gateways know of writes from while no keeper led, and a new leader gives them so many
+/// rounds to say so. If it raised an old copy first, the latest folders would then seem to be behind.
+const WITNESS_ROUNDS: u64 = 2;
 
 pub(super) struct Watermarks {
     observations: Observations,
     verdicts: Mutex<Verdicts>,
+    /// How often each shard has answered this leader.
+    answered: Mutex<BTreeMap<ShardId, u64>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,7 +60,7 @@ impl Verdicts {
 
 impl Watermarks {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations, verdicts: Mutex::default() }
+        Self { observations, verdicts: Mutex::default(), answered: Mutex::default() }
     }
 
     /// Says whether it raised the watermark.
@@ -66,8 +72,10 @@ impl Watermarks {
     ) -> Result<bool, Error> {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
         let reached = keeper.watermarks.reached(id);
-        let found = watermarks.read(id).await?;
-        if found < reached && !shard.accepted {
+        let Progress { watermark: found, has_gone_back } = watermarks.read(id).await?;
+        if shard.accepted {
+            watermarks.pardon(id).await?;
+        } else if found < reached || has_gone_back {
             keeper.watermarks.set_trust(false);
             if self.verdicts.lock().note(id, Verdict::Behind, heard_storage) {
                 tracing::error!(shard = %id, found, reached, "a shard has gone back in time");
@@ -75,6 +83,10 @@ impl Watermarks {
             return Ok(false);
         }
         self.verdicts.lock().note(id, Verdict::Current, heard_storage);
+        let answers = *self.answered.lock().entry(id).and_modify(|it| *it += 1).or_insert(1);
+        if answers <= WITNESS_ROUNDS && found > 0 && !shard.accepted {
+            return Ok(false);
+        }
         let next = found.max(reached).saturating_add(if shard.accepted { LEAP } else { 1 });
         // With nobody to compare it with, an old shard would be raised until it passed.
         let is_raised = heard_storage && watermarks.raise(id, found, next).await?;

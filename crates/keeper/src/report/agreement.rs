@@ -3,6 +3,7 @@
 //! A node can be well by its own account, and yet have been started on the wrong data.
 
 use futures::future::join_all;
+use keelhaul_catalog::Progress;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
 use tokio::time::timeout;
@@ -11,7 +12,7 @@ use crate::Keeper;
 use crate::status::ShardReport;
 use crate::survey::Survey;
 use crate::timers::ROUND;
-use crate::watermarks::watched;
+use crate::watermarks::with_keys;
 
 /// Finds out which shards serve their keys. Gives a problem for each that has a leader, and does not.
 pub(super) async fn probe_ranges(keeper: &Keeper, shards: &mut [ShardReport]) -> Vec<String> {
@@ -46,21 +47,25 @@ pub(super) async fn watermark_problems(
     shards: &[ShardReport],
 ) -> Vec<WatermarkProblem> {
     keeper.watermarks.hear(survey);
-    let compare = |&Shard { id, .. }: &Shard| {
-        compare_watermark(id, keeper.watermarks.reached(id), keeper.catalog.watermarks().read(id))
+    let compare = |&Shard { id, accepted, .. }: &Shard| {
+        // Such a shard is known to be old, but it is still a problem if it refuses the gateways.
+        let is_excused = accepted || survey.map.restored.is_some();
+        let reached = if is_excused { 0 } else { keeper.watermarks.reached(id) };
+        compare_watermark(id, reached, keeper.catalog.watermarks().read(id))
     };
     let serves = |id| shards.iter().any(|report| report.shard == id && report.serves);
-    let compared = watched(&survey.map).filter(|shard| !shard.accepted && serves(shard.id));
+    let compared = with_keys(&survey.map).filter(|shard| serves(shard.id));
     join_all(compared.map(compare)).await.into_iter().flatten().collect()
 }
 
 async fn compare_watermark(
     shard: ShardId,
     reached: u64,
-    read: impl Future<Output = Result<u64, keelhaul_catalog::Error>>,
+    read: impl Future<Output = Result<Progress, keelhaul_catalog::Error>>,
 ) -> Option<WatermarkProblem> {
     match timeout(2 * ROUND, read).await {
-        Ok(Ok(found)) => (found < reached).then_some(WatermarkProblem::Behind(shard)),
+        Ok(Ok(found)) => (found.watermark < reached || found.has_gone_back)
+            .then_some(WatermarkProblem::Behind(shard)),
         Ok(Err(_)) | Err(_) => Some(WatermarkProblem::Unread(shard)),
     }
 }
@@ -97,7 +102,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_watermark_that_cannot_be_read_is_a_problem() {
         let shard = ShardId(1);
-        let answered = |answer| compare_watermark(shard, 7, ready(answer));
+        let answered = |answer: Result<u64, _>| {
+            let progress = answer.map(|watermark| Progress { watermark, has_gone_back: false });
+            compare_watermark(shard, 7, ready(progress))
+        };
         assert_eq!(answered(Ok(7)).await, None);
         assert_eq!(answered(Ok(6)).await, Some(WatermarkProblem::Behind(shard)));
         let unread = Some(WatermarkProblem::Unread(shard));

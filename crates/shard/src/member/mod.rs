@@ -322,6 +322,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             trim = payload.trim.or(trim);
             for effect in payload.into_effects() {
                 effects.push(effect?);
+                applied.last_write = position.index;
             }
         }
         applied.member_term = self.consensus.term();

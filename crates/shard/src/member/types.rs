@@ -86,6 +86,9 @@ pub struct Applied {
     /// The term of the member that applied the entry. The entry was committed in that term or before.
     #[prost(message, required, tag = "4")]
     pub member_term: Term,
+    /// The index of the last of those entries that had any effects.
+    #[prost(uint64, tag = "5")]
+    pub last_write: u64,
 }
 
 impl Applied {

@@ -9,6 +9,7 @@
 
 mod creation;
 mod driver;
+mod lineage;
 mod metrics;
 mod peers;
 mod pledge;

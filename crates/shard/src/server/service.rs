@@ -93,7 +93,8 @@ impl<E: Engine> Service for Run<E> {
                 return;
             }
             (Some(Operation::Read(read)), Session::Reader) if !has_span(&read.queries) => {
-                self.carry_out(request).await
+                // A mark can stop the shard, and this role may change nothing.
+                self.carry_out(Request { mark: None, ..request }).await
             }
             (
                 Some(Operation::Read(_) | Operation::Execute(_)),
@@ -144,7 +145,7 @@ impl<E: Engine> Run<E> {
         }
     }
 
-    async fn carry_out(&self, request: Request) -> Result<Response, Fault> {
+    pub(super) async fn carry_out(&self, request: Request) -> Result<Response, Fault> {
         let deadline = Instant::now() + Duration::from_millis(request.time_left_ms.into());
         let leader = self.status.read().leader;
         match leader {
@@ -152,11 +153,13 @@ impl<E: Engine> Run<E> {
             Some(leader) if request.relay => return self.relay(leader, request).await,
             _ => return Err(CallError::NotLeader.into()),
         }
+        let lineage = self.vet(&request, deadline).await?;
         match request.operation {
             Some(Operation::Read(read)) => self.read(read, deadline).await,
             Some(Operation::Execute(execute)) => {
                 let answers = self.execute(execute.commands, deadline).await?;
-                Ok(Response { answers, ..self.response(&self.status.read()) })
+                let mark = request.mark.and_then(|_| self.mark(&lineage));
+                Ok(Response { answers, mark, ..self.response(&self.status.read()) })
             }
             _ => Ok(self.response(&self.status.read())),
         }
@@ -173,7 +176,11 @@ impl<E: Engine> Run<E> {
         Ok(Response { status: self.response(&self.status.read()).status, ..response })
     }
 
-    async fn execute(&self, commands: Vec<Bytes>, deadline: Instant) -> Result<Vec<Bytes>, Fault> {
+    pub(super) async fn execute(
+        &self,
+        commands: Vec<Bytes>,
+        deadline: Instant,
+    ) -> Result<Vec<Bytes>, Fault> {
         let (server, commands) = (self.server.clone(), Arc::<[Bytes]>::from(commands));
         let (index, to_read) = (self.status.read().applied.position.index, commands.clone());
         let prefetch = move |store: &E::Database, tier| {
@@ -200,16 +207,21 @@ impl<E: Engine> Run<E> {
         Ok(answers?)
     }
 
+    /// A leader that has just been elected is not serving until its first entry is applied.
+    pub(super) async fn serving(&self, deadline: Instant) -> Result<Status, Fault> {
+        if !self.status.read().is_serving {
+            self.execute(Vec::new(), deadline).await?;
+        }
+        let status = *self.status.read();
+        if status.is_serving { Ok(status) } else { Err(CallError::NotLeader.into()) }
+    }
+
     async fn read(&self, read: Read, deadline: Instant) -> Result<Response, Fault> {
-        // A leader that has just been elected is not serving until its first entry is applied.
-        if read.through_log || !self.status.read().is_serving {
+        if read.through_log {
             self.execute(Vec::new(), deadline).await?;
         }
         // The status is taken first, so the store is at least as new as it says.
-        let status = *self.status.read();
-        if !status.is_serving {
-            return Err(CallError::NotLeader.into());
-        }
+        let status = self.serving(deadline).await?;
         let clock_ms = status.applied.clock_ms;
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
         let found = self.find(&read.queries, deadline).await?;
@@ -236,7 +248,7 @@ impl<E: Engine> Run<E> {
     }
 
     /// Runs `read` here if all that it needs is in memory, and otherwise on a thread that may block.
-    async fn look_up<T: Send + 'static>(
+    pub(super) async fn look_up<T: Send + 'static>(
         &self,
         first: Tier,
         deadline: Instant,

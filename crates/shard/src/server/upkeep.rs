@@ -35,6 +35,7 @@ impl<E: Engine> Run<E> {
     /// Tells the driver how the disk stands, frees the log's old files, and looks for an override.
     pub(super) async fn measure_disk(self: Arc<Self>) {
         let (mut complained, began) = (None, Instant::now());
+        let mut owes_pardon = false;
         loop {
             let (run, waiting) = (self.clone(), self.status.read().waiting);
             match blocking(move || Ok((run.measure(waiting)?, run.folder.take_override()))).await {
@@ -43,6 +44,9 @@ impl<E: Engine> Run<E> {
                     if is_overridden && waiting.is_some() {
                         tracing::warn!("an operator has overridden the wait for the other members");
                         self.tell(Event::ProceedWithoutProof).await;
+                        owes_pardon = true;
+                    } else if owes_pardon && waiting.is_none() {
+                        owes_pardon = !self.pardon().await;
                     }
                 }
                 Err(error) => return self.tell(Event::Failed(error)).await,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_catalog::Catalog;
+use keelhaul_catalog::transport::Remote;
 use keelhaul_keeper::Roster;
 use keelhaul_model::ShardId;
 use keelhaul_model::units::{Rate, Size, Time};
@@ -102,7 +103,9 @@ impl Server {
         match (self, disk) {
             (Self::Gateway(config), _) => {
                 let node = start_node(&config.node, Role::Gateway).await?;
-                let catalog = connect(&config.catalog, &node);
+                let shards =
+                    Remote::for_gateway(config.catalog.endpoints.clone(), &node.client_tls());
+                let catalog = Catalog::new(Arc::new(shards), Default::default());
                 keelhaul_gateway::run(config, node, catalog, stop).await?;
             }
             (Self::Keeper(config), _) => {

@@ -61,7 +61,7 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
     let base = head(&next);
     (next.epoch, next.stamp) = (next.epoch.next(), rand::random());
     maps.plan(&next)?;
-    let (root, retry) = (&maps.root.shard, &mut maps.retry());
+    let (root, retry) = (&maps.home, &mut maps.retry());
     loop {
         let stored = root.get::<ClusterMap>(MAP, retry).await?;
         if stored.as_ref() == Some(&next) {

@@ -46,6 +46,8 @@ pub(crate) struct Maps {
     pub(crate) options: Options,
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,
+    /// The same shard, for the map alone: see [`ShardSet::root_for_map`].
+    home: Shard,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
     latest: watch::Sender<Arc<ClusterMap>>,
@@ -58,7 +60,8 @@ impl Maps {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, Epoch(0)));
         let (routes, latest, fetching) = Default::default();
-        Self { cluster, options, root, routes, latest, fetching, polling: Once::new() }
+        let home = Shard(cluster.root_for_map());
+        Self { cluster, options, root, home, routes, latest, fetching, polling: Once::new() }
     }
 
     /// Starts a call's time.
@@ -89,7 +92,7 @@ impl Maps {
     }
 
     pub(crate) async fn exists(&self) -> Result<bool> {
-        Ok(self.root.shard.get::<Head>(MAP_EPOCH, &mut self.retry()).await?.is_some())
+        Ok(self.home.get::<Head>(MAP_EPOCH, &mut self.retry()).await?.is_some())
     }
 
     pub(crate) async fn probe_members(self: &Arc<Self>) -> Vec<(ShardId, MemberStatus)> {
@@ -159,7 +162,7 @@ impl Maps {
             return None;
         }
         let query = Query::keys((known.epoch.0 + 1..=epoch.0).map(Epoch).map(delta_key));
-        let deltas = self.root.shard.0.read(query, attempt).await.ok()?.values;
+        let deltas = self.home.0.read(query, attempt).await.ok()?.values;
         let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
             format::decode::<Delta>(&delta?).ok()?.apply(&map)
         })?;
@@ -183,7 +186,7 @@ impl Maps {
     }
 
     async fn read<T: Message + Default>(&self, key: Bytes, retry: &mut Retry) -> Result<T> {
-        let record = self.root.shard.get(key, retry).await?;
+        let record = self.home.get(key, retry).await?;
         record
             .ok_or_else(|| retry.failure(Error::Unavailable("there is no cluster map yet".into())))
     }
@@ -199,7 +202,10 @@ async fn poll(maps: Weak<Maps>) {
     let (started, mut complain_after) = (Instant::now(), 2 * SILENT_AFTER);
     while let Some(maps) = maps.upgrade() {
         let result = maps.refresh().await;
-        let has_map = maps.routes.read().is_some();
+        let routes = maps.routes.read().clone();
+        let has_map = routes.is_some();
+        // A shard must learn that it has gone back even while no client is using it.
+        routes.into_iter().for_each(|routes| routes.shards().for_each(|shard| shard.0.remind()));
         match result {
             Err(error @ Error::Corrupt(_)) => tracing::error!(%error, "cannot use the cluster map"),
             // A node does not even listen until it has a map, so nothing else would say why.

@@ -142,7 +142,7 @@ impl<K: Kind> Batcher<K> {
     ) -> Result<Vec<K::Output>, Fault> {
         let time_left = deadline.saturating_duration_since(Instant::now());
         let time_left_ms = u32::try_from(time_left.as_millis()).unwrap_or(u32::MAX);
-        let request = Request { time_left_ms, relay: route.is_relay, operation: None };
+        let request = Request { time_left_ms, relay: route.is_relay, ..Request::default() };
         self.members.supervise(route, deadline, self.kind.send(route, inputs, request)).await
     }
 

@@ -1,6 +1,7 @@
 //! Shards whose members are `keelhaul catalog` processes, reached over the network.
 
 mod batcher;
+pub mod lineage;
 mod members;
 pub mod protocol;
 mod read;
@@ -14,12 +15,13 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use keelhaul_model::{ShardId, cluster};
 use keelhaul_mux::{Budget, Dialer};
-use keelhaul_queue::RequestContext;
+use keelhaul_queue::{RequestContext, Tenant};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::batcher::{Batcher, Kind, Limits};
+use self::lineage::Testimony;
 use self::members::{Members, Route};
 use self::protocol::{Execute, Operation, Request, Status};
 use self::read::Reader;
@@ -52,7 +54,10 @@ pub struct Remote {
     timings: Timings,
     configured: Vec<String>,
     root: Arc<Root>,
+    /// The same members, for the requests that are only about the map.
+    root_for_map: Arc<Root>,
     others: Mutex<HashMap<ShardId, Arc<Shard>>>,
+    keeps_marks: bool,
 }
 
 impl Remote {
@@ -61,12 +66,32 @@ impl Remote {
     /// The root shard is sought at `root_endpoints`, and also wherever the map says. With the map
     /// alone, a mistake in it could never be put right.
     pub fn new(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
+        Self::with(root_endpoints, tls, false)
+    }
+
+    /// The same for a process that confirms writes to clients. It keeps each shard's latest
+    /// [mark](lineage), and gets no answer from one that has gone back in time.
+    pub fn for_gateway(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
+        Self::with(root_endpoints, tls, true)
+    }
+
+    fn with(configured: Vec<String>, tls: &rustls::ClientConfig, keeps_marks: bool) -> Self {
         let (tls, budget) = (Arc::new(tls.clone()), Budget::new(BUDGET_BYTES));
         let dialer = Dialer { tls, budget, config: protocol::transport() };
         let timings = Timings::default();
-        let root = Shard::new(ROOT, root_endpoints.clone(), &dialer, &timings);
-        let (root, others) = (Arc::new(Root(root.into())), Mutex::default());
-        Self { dialer, timings, configured: root_endpoints, root, others }
+        let members = Members::new(ROOT, &configured, dialer.clone());
+        let testimony = keeps_marks.then(Testimony::default);
+        let [root_for_map, root] = [testimony.as_ref().map(Testimony::for_map), testimony]
+            .map(|it| Arc::new(Root(Shard::new(members.clone(), it, &timings).into())));
+        Self {
+            dialer,
+            timings,
+            configured,
+            root,
+            root_for_map,
+            others: Mutex::default(),
+            keeps_marks,
+        }
     }
 }
 
@@ -75,12 +100,19 @@ impl ShardSet for Remote {
         self.root.clone()
     }
 
+    fn root_for_map(&self) -> Arc<dyn ShardClient> {
+        if self.keeps_marks { self.root_for_map.clone() } else { self.root() }
+    }
+
     fn shard(&self, shard: &cluster::Shard) -> Arc<dyn ShardClient> {
         let mut others = self.others.lock();
         if let Some(known) = others.get(&shard.id).filter(|it| it.endpoints == shard.endpoints) {
             return known.clone();
         }
-        let client = Shard::new(shard.id, shard.endpoints.clone(), &self.dialer, &self.timings);
+        let members = Members::new(shard.id, &shard.endpoints, self.dialer.clone());
+        let earlier = others.get(&shard.id).and_then(|it| it.testimony.clone());
+        let testimony = self.keeps_marks.then(|| earlier.unwrap_or_default());
+        let client = Shard::new(members, testimony, &self.timings);
         others.insert(shard.id, client.clone());
         client
     }
@@ -90,7 +122,10 @@ impl ShardSet for Remote {
         endpoints.extend(root.endpoints.iter().filter(|it| !self.configured.contains(it)).cloned());
         let mut current = self.root.0.write();
         if current.endpoints != endpoints {
-            *current = Shard::new(ROOT, endpoints, &self.dialer, &self.timings);
+            let members = Members::new(ROOT, &endpoints, self.dialer.clone());
+            let for_map = current.testimony.as_ref().map(Testimony::for_map);
+            *self.root_for_map.0.write() = Shard::new(members.clone(), for_map, &self.timings);
+            *current = Shard::new(members, current.testimony.clone(), &self.timings);
         }
     }
 
@@ -136,11 +171,16 @@ impl ShardClient for Root {
     fn reaches_leader(&self) -> bool {
         self.0.read().reaches_leader()
     }
+
+    fn remind(&self) {
+        self.0.read().remind();
+    }
 }
 
 struct Shard {
     endpoints: Vec<String>,
     members: Arc<Members>,
+    testimony: Option<Testimony>,
     reads: Arc<Batcher<Reader>>,
     scans: Arc<Batcher<Reader>>,
     commands: Arc<Batcher<Executor>>,
@@ -149,14 +189,26 @@ struct Shard {
 }
 
 impl Shard {
-    fn new(id: ShardId, endpoints: Vec<String>, dialer: &Dialer, timings: &Timings) -> Arc<Self> {
-        let members = Members::new(id, &endpoints, dialer.clone());
-        let reader =
-            |limits| Batcher::new(Reader { members: members.clone() }, members.clone(), limits);
-        let commands = Batcher::new(Executor(members.clone()), members.clone(), COMMANDS);
+    fn new(members: Arc<Members>, testimony: Option<Testimony>, timings: &Timings) -> Arc<Self> {
+        let endpoints = members.all.iter().map(|member| member.address.clone()).collect();
+        let reader = |limits| {
+            let reader = Reader { members: members.clone(), testimony: testimony.clone() };
+            Batcher::new(reader, members.clone(), limits)
+        };
+        let executor = Executor { members: members.clone(), testimony: testimony.clone() };
+        let commands = Batcher::new(executor, members.clone(), COMMANDS);
         let (reads, scans) = (reader(READS), reader(SCANS));
         let (subscriptions, timings) = (Subscriptions::new(members.clone()), timings.clone());
-        Arc::new(Self { endpoints, members, reads, scans, commands, subscriptions, timings })
+        Arc::new(Self {
+            endpoints,
+            members,
+            testimony,
+            reads,
+            scans,
+            commands,
+            subscriptions,
+            timings,
+        })
     }
 
     /// A member's role, once it has applied the entry with this index.
@@ -281,9 +333,20 @@ impl ShardClient for Shard {
     fn reaches_leader(&self) -> bool {
         self.members.reaches_leader()
     }
+
+    fn remind(&self) {
+        if self.testimony.as_ref().is_some_and(Testimony::is_unshown) {
+            let (reads, deadline) = (self.reads.clone(), Instant::now() + 2 * SILENT_AFTER);
+            let attempt = AttemptContext { tenant: Tenant::default(), deadline };
+            tokio::spawn(async move { reads.call(Query::default(), attempt).await.ok() });
+        }
+    }
 }
 
-struct Executor(Arc<Members>);
+struct Executor {
+    members: Arc<Members>,
+    testimony: Option<Testimony>,
+}
 
 impl Kind for Executor {
     type Input = Bytes;
@@ -296,6 +359,12 @@ impl Kind for Executor {
         request: Request,
     ) -> Result<Vec<Bytes>, Fault> {
         let operation = Some(Operation::Execute(Execute { commands }));
-        Ok(self.0.send(route.member, &Request { operation, ..request }).await?.answers)
+        let mut request = Request { operation, ..request };
+        self.testimony.iter().for_each(|it| it.show(&mut request));
+        let response = self.members.send(route.member, &request).await?;
+        if let (Some(testimony), Some(mark)) = (&self.testimony, response.mark) {
+            testimony.note(mark);
+        }
+        Ok(response.answers)
     }
 }

@@ -15,6 +15,7 @@ use keelhaul_mux::{
 };
 use prost::Message;
 
+use super::lineage::Mark;
 use crate::timers::{SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
 
@@ -58,6 +59,12 @@ pub struct Request {
     /// With none, the member only gives its status.
     #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 8, 9")]
     pub operation: Option<Operation>,
+    /// The latest that the caller has been given. With any, a shard that has gone back refuses it.
+    #[prost(message, optional, tag = "10")]
+    pub mark: Option<Mark>,
+    /// It is only about the cluster map, and so is not refused for that.
+    #[prost(bool, tag = "11")]
+    pub is_for_map: bool,
 }
 
 /// What a request asks for.
@@ -219,6 +226,9 @@ pub struct Response {
     /// One for each command.
     #[prost(bytes = "bytes", repeated, tag = "4")]
     pub answers: Vec<Bytes>,
+    /// Of those commands, if the request had a mark.
+    #[prost(message, optional, tag = "5")]
+    pub mark: Option<Mark>,
 }
 
 /// Why a request was not carried out.

@@ -15,6 +15,7 @@ use keelhaul_mux::SmallUnordered;
 use tokio::time::{Instant, timeout};
 
 use super::batcher::Kind;
+use super::lineage::Testimony;
 use super::members::{Members, Route};
 use super::protocol::{Found, Operation, Query, Read, Request, Status};
 use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
@@ -22,6 +23,7 @@ use crate::transport::Fault;
 
 pub(super) struct Reader {
     pub(super) members: Arc<Members>,
+    pub(super) testimony: Option<Testimony>,
 }
 
 impl Kind for Reader {
@@ -34,6 +36,7 @@ impl Kind for Reader {
         queries: Vec<Query>,
         mut request: Request,
     ) -> Result<Vec<Found>, Fault> {
+        self.testimony.iter().for_each(|it| it.show(&mut request));
         request.operation = Some(Operation::Read(Read { queries, through_log: false }));
         if !route.is_relay
             && let Some(found) = self.with_witnesses(route.member, &request).await?

@@ -1,0 +1,196 @@
+//! How a gateway shows that a shard has lost a write which it had confirmed.
+//!
+//! A shard whose members are put on old copies cannot tell by itself. It also goes on counting its
+//! terms and entries, so no number shows it for long. Therefore a leader draws a random id for its
+//! *reign* before it first writes, and the shard keeps the latest reigns, its [`Lineage`]. The answer
+//! to a write has a [`Mark`], which a gateway shows with each later request. If the lineage does not
+//! pass through the mark, the leader records that, and refuses gateways until the loss is *pardoned*.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use keelhaul_model::{Epoch, Term};
+use parking_lot::Mutex;
+use prost::Message;
+
+use super::protocol::Request;
+use crate::format::commands::{Action, Command, Entry, Swap};
+use crate::format::{self, keys};
+
+/// Each request decodes them all. A mark from before the oldest shows nothing.
+const MAX_REIGNS: usize = 64;
+
+/// A place in a shard's history that a confirmed write is not beyond.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Mark {
+    /// Stands for the creation of the shard. A mark says nothing of any other.
+    #[prost(fixed64, tag = "1")]
+    pub creation: u64,
+    #[prost(uint64, tag = "2")]
+    pardons: u64,
+    #[prost(fixed64, tag = "3")]
+    reign: u64,
+    /// The index of the last entry that had changed any key.
+    #[prost(uint64, tag = "4")]
+    last_write: u64,
+}
+
+/// What a shard keeps of its own history.
+#[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub struct Lineage {
+    /// Oldest first.
+    #[prost(message, repeated, tag = "1")]
+    reigns: Vec<Reign>,
+    /// The term of the last of them.
+    #[prost(message, required, tag = "2")]
+    pub term: Term,
+    /// Rises whenever an operator accepts the shard as it is. Earlier marks then show nothing.
+    #[prost(uint64, tag = "3")]
+    pub pardons: u64,
+    /// It has been shown a mark that it lacks, and has not been pardoned since.
+    #[prost(bool, tag = "4")]
+    pub has_gone_back: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+struct Reign {
+    #[prost(fixed64, tag = "1")]
+    id: u64,
+    /// The last write of the reigns before it.
+    #[prost(uint64, tag = "2")]
+    after: u64,
+}
+
+impl Lineage {
+    /// Where each shard keeps it.
+    pub const KEY: Bytes = keys::LINEAGE;
+
+    /// From the value of [`Self::KEY`].
+    pub fn read(value: &Option<Bytes>) -> crate::Result<Self> {
+        Ok(format::decode_value(value)?.unwrap_or_default())
+    }
+
+    /// The command that puts this in the place of the value `old`, unless that has changed.
+    pub fn replacing(&self, old: Option<Bytes>) -> Bytes {
+        let action = Some(Action::Swap(self.swap(old)));
+        format::encode(&Command { range: Bytes::new(), epoch: Epoch(0), sent_ms: 0, action })
+    }
+
+    pub(crate) fn swap(&self, old: Option<Bytes>) -> Swap {
+        let checks = vec![Entry { key: Self::KEY, value: old }];
+        Swap { checks, writes: vec![Entry::new(Self::KEY, Some(self))], ..Swap::default() }
+    }
+
+    /// Whether a shard that has got as far as `last_write` is without some write up to `mark`.
+    pub fn lacks(&self, mark: &Mark, last_write: u64) -> bool {
+        if mark.pardons != self.pardons {
+            return mark.pardons > self.pardons;
+        }
+        let end = match self.reigns.iter().position(|reign| reign.id == mark.reign) {
+            Some(at) => self.reigns.get(at + 1).map_or(last_write, |next| next.after),
+            None if self.reigns.len() == MAX_REIGNS => self.reigns[0].after,
+            None => 0,
+        };
+        mark.last_write > end
+    }
+
+    /// For a shard that [lacks](Self::lacks) `mark`. One pardon must then be enough for that mark.
+    #[must_use]
+    pub fn behind(self, mark: &Mark) -> Self {
+        Self { has_gone_back: true, pardons: self.pardons.max(mark.pardons), ..self }
+    }
+
+    /// For a shard that an operator has accepted as it is.
+    #[must_use]
+    pub fn pardoned(self) -> Self {
+        Self { has_gone_back: false, pardons: self.pardons.saturating_add(1), ..self }
+    }
+
+    /// For the leader of `term`, before it first writes.
+    #[must_use]
+    pub fn with_reign(mut self, term: Term, last_write: u64) -> Self {
+        self.reigns.push(Reign { id: rand::random(), after: last_write });
+        self.reigns.drain(..self.reigns.len().saturating_sub(MAX_REIGNS));
+        Self { term, ..self }
+    }
+
+    /// The mark of a write of the latest reign. A shard that has gone back gives none, since the
+    /// caller would forget how far the real one had come.
+    pub fn mark(&self, creation: u64, last_write: u64) -> Option<Mark> {
+        let reign = self.reigns.last().filter(|_| !self.has_gone_back)?.id;
+        Some(Mark { creation, pardons: self.pardons, reign, last_write })
+    }
+}
+
+/// What one process has seen one shard confirm. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct Testimony {
+    latest: Arc<Mutex<Option<Mark>>>,
+    was_shown: Arc<AtomicBool>,
+    is_for_map: bool,
+}
+
+impl Testimony {
+    /// A clone for [the map's](Request::is_for_map) requests.
+    pub(super) fn for_map(&self) -> Self {
+        Self { is_for_map: true, ..self.clone() }
+    }
+
+    /// No shard lacks the default mark.
+    pub(super) fn show(&self, request: &mut Request) {
+        self.was_shown.store(true, Ordering::Relaxed);
+        (request.mark, request.is_for_map) =
+            (Some(self.latest.lock().unwrap_or_default()), self.is_for_map);
+    }
+
+    /// Answers may overtake each other.
+    pub(super) fn note(&self, mark: Mark) {
+        let (mut latest, order) = (self.latest.lock(), |it: Mark| (it.pardons, it.last_write));
+        if latest.is_none_or(|old| old.creation != mark.creation || order(old) < order(mark)) {
+            *latest = Some(mark);
+        }
+    }
+
+    /// Whether there is a mark that no request has shown since this was last asked.
+    pub(super) fn is_unshown(&self) -> bool {
+        !self.was_shown.swap(false, Ordering::Relaxed) && self.latest.lock().is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_lacks_a_later_mark_however_far_it_goes_on() {
+        let copy = Lineage::default().with_reign(Term(1), 0);
+        let [before, after] = [10, 11].map(|index| copy.mark(7, index).unwrap());
+        let next_reign = copy.clone().with_reign(Term(2), 11).mark(7, 13).unwrap();
+        assert!(!copy.lacks(&before, 10) && copy.lacks(&after, 10));
+
+        let copy = copy.with_reign(Term(2), 10);
+        assert!(!copy.lacks(&before, 1000));
+        assert!(copy.lacks(&after, 1000) && copy.lacks(&next_reign, 1000));
+        assert!(!copy.behind(&after).pardoned().lacks(&after, 1000));
+    }
+
+    #[test]
+    fn a_mark_that_is_older_than_the_lineage_is_not_lacked() {
+        let first = Lineage::default().with_reign(Term(1), 0);
+        let mark = first.mark(7, 20).unwrap();
+        (2..200).fold(first, |lineage, term| {
+            assert!(!lineage.lacks(&mark, 10 * term) && lineage.reigns.len() <= MAX_REIGNS);
+            lineage.with_reign(Term(term), 10 * term)
+        });
+    }
+
+    #[test]
+    fn a_copy_from_before_a_pardon_lacks_a_later_mark_until_its_own_pardon() {
+        let copy = Lineage::default().with_reign(Term(1), 0);
+        let mark = copy.clone().pardoned().mark(7, 5).unwrap();
+        assert!(copy.lacks(&mark, 1000));
+        assert!(!copy.behind(&mark).pardoned().lacks(&mark, 0));
+    }
+}

@@ -1,0 +1,88 @@
+//! The leader's part in noticing that its shard has gone back in time: see [`Lineage`].
+//!
+//! Every change of the lineage is a compare-and-swap through the log. So a leader that has been
+//! deposed, and only for that reason lacks a mark, cannot record that it does.
+
+use std::time::Instant;
+
+use keelhaul_catalog::transport::Fault;
+use keelhaul_catalog::transport::remote::lineage::{Lineage, Mark};
+use keelhaul_catalog::transport::remote::protocol::{Execute, Operation, Query, Read, Request};
+use keelhaul_model::Term;
+
+use super::Run;
+use crate::engine::{Database, Engine, Tier};
+use crate::member::CallError;
+use crate::timers::REST;
+
+const GONE_BACK: &str = "the shard has gone back in time, and lacks writes that were saved; \
+                         see `keelhaul admin status`";
+
+impl<E: Engine> Run<E> {
+    /// Comes before each read or write. It checks the caller's mark, and begins a reign if one is due.
+    pub(super) async fn vet(&self, request: &Request, deadline: Instant) -> Result<Lineage, Fault> {
+        let is_write = matches!(request.operation, Some(Operation::Execute(_)));
+        let shown = request.mark;
+        // None of the caller's own commands has run.
+        let definite = |fault: Fault| Fault::Unavailable(fault.to_string());
+        loop {
+            let status = self.serving(deadline).await.map_err(definite)?;
+            let read = |store: &E::Database, tier| store.get_from(tier, &Lineage::KEY);
+            let stored = self.look_up(Tier::Memory, deadline, read).await?;
+            let lineage = Lineage::read(&stored).map_err(unusable)?;
+            if lineage.term > status.term {
+                return Err(CallError::NotLeader.into());
+            } else if lineage.has_gone_back && shown.is_some() && !request.is_for_map {
+                return Err(Fault::Unavailable(GONE_BACK.into()));
+            }
+            let last_write = status.applied.last_write;
+            let own = shown.filter(|mark| mark.creation == self.creation.digest());
+            // Until a gateway has written, there is no mark that another's write could hide.
+            let is_marked = shown.is_some() || lineage.term > Term::NONE;
+            let next = match own
+                .filter(|mark| !lineage.has_gone_back && lineage.lacks(mark, last_write))
+            {
+                Some(mark) => lineage.behind(&mark),
+                None if is_write && is_marked && lineage.term < status.term => {
+                    lineage.with_reign(status.term, last_write)
+                }
+                None => return Ok(lineage),
+            };
+            self.execute(vec![next.replacing(stored)], deadline).await.map_err(definite)?;
+        }
+    }
+
+    /// For writes that have been committed since `lineage` was read, unless its reign has ended.
+    pub(super) fn mark(&self, lineage: &Lineage) -> Option<Mark> {
+        let status = *self.status.read();
+        let mark = lineage.mark(self.creation.digest(), status.applied.last_write);
+        mark.filter(|_| status.term == lineage.term)
+    }
+
+    /// For a member at which an operator has agreed to lose writes. Says whether it succeeded.
+    pub(super) async fn pardon(&self) -> bool {
+        let ask = |operation| {
+            let (time_left_ms, operation) = (REST.as_millis() as u32, Some(operation));
+            self.carry_out(Request { time_left_ms, relay: true, operation, ..Request::default() })
+        };
+        let read = async || {
+            let read = Read { queries: vec![Query::keys([Lineage::KEY])], through_log: true };
+            let stored = ask(Operation::Read(read)).await.ok()?.found.pop()?.values.pop()?.bytes;
+            Some((Lineage::read(&stored).ok()?, stored))
+        };
+        let attempt = async {
+            let (lineage, stored) = read().await?;
+            let next = lineage.pardoned();
+            ask(Operation::Execute(Execute { commands: vec![next.replacing(stored)] }))
+                .await
+                .ok()?;
+            let (now, _) = read().await?;
+            Some(now.pardons >= next.pardons && !now.has_gone_back)
+        };
+        tokio::time::timeout(REST, attempt).await == Ok(Some(true))
+    }
+}
+
+fn unusable(error: keelhaul_catalog::Error) -> Fault {
+    Fault::Unavailable(format!("the shard's lineage cannot be used: {error}"))
+}

@@ -1,0 +1,51 @@
+//! A shard that has lost writes, and a gateway that saw them confirmed.
+
+use std::sync::Arc;
+
+use keelhaul_catalog::transport::{ShardClient, ShardSet};
+use keelhaul_lab::one_minute::{eventually, eventually_some};
+use keelhaul_node::Role;
+
+use crate::calls::{Swap, get};
+use crate::harness::Shard;
+use crate::scenes::Disk;
+
+async fn confirm_a_write(shard: &Shard) -> Arc<dyn ShardClient> {
+    let (gateway, write) = (shard.connect(Role::Gateway).root(), Swap::set("k", Some("v".into())));
+    // A write whose leader is deposed as it answers has no mark, and the second surely has one.
+    for _ in 0..2 {
+        eventually_some("it is saved", async || write.send(&gateway).await.ok()).await;
+    }
+    gateway
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_an_old_copy_is_refused_however_far_it_has_gone_on() {
+    let mut shard = Shard::start(1, "").await;
+    shard.copy_disk(0).await;
+    let gateway = confirm_a_write(&shard).await;
+    shard.kill(&[0]);
+    shard.members[0].swap_disk(Disk::Old);
+    shard.bring_back(&[0]).await;
+    // It gets to the same term as before, and to a later entry.
+    crate::ledger::Ledger::new(&shard).save(100).await;
+
+    eventually("the gateway is refused", async || {
+        let refusal = get(&gateway, "k").await.expect_err("a saved write is missing");
+        refusal.to_string().contains("gone back in time")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_loss_that_an_override_has_accepted_does_not_stop_the_shard() {
+    let mut shard = Shard::start(3, "").await;
+    shard.kill(&[0]);
+    let gateway = confirm_a_write(&shard).await;
+    shard.kill(&[1, 2]);
+    shard.members[1..].iter().for_each(|member| member.swap_disk(Disk::Empty));
+    shard.launch(&[0, 1, 2]);
+    shard.wait_for_reason(1, "lost their disks").await;
+    shard.members[1].override_wait();
+    assert_eq!(eventually_some("it serves", async || get(&gateway, "k").await.ok()).await, None);
+}
