@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use keelhaul_lab::harness::{Harness, has_problem};
-use keelhaul_lab::{Cluster, files_under, keelhaul, wait_until};
+use keelhaul_lab::{Cluster, files_under, keelhaul, random_bytes, wait_until};
 
 /// Ends the members of a shard, does `change` to the data folder of each, and starts them again.
 fn change_folders(cluster: &Cluster, shard: u32, change: impl Fn(&Path)) {
@@ -203,6 +203,32 @@ fn p1_h_a_root_from_while_no_keeper_ran_is_refused_until_it_is_accepted() {
     cluster.wait_healthy();
     cluster.fill("newer", 40);
     cluster.verify();
+}
+
+#[test]
+fn p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    let (client, runtime) = (&cluster.client, &cluster.runtime);
+    // Some of these are on the other shard, which loses nothing.
+    let put = |n| {
+        runtime.block_on(client.put(
+            "lost",
+            &format!("{n}"),
+            random_bytes(1, 1),
+            Default::default(),
+        ))
+    };
+    set_a_copy_aside(&cluster, 0);
+    runtime.block_on(client.create_bucket("lost")).unwrap();
+    (0..20).for_each(|n| assert!(put(n).is_ok()));
+    change_folders(&cluster, 0, exchange);
+    cluster.wait_status("it is noticed", |it| has_problem(it, "shard 0 has gone back"));
+    cluster.run(&["admin", "resume-collection"]);
+    cluster.wait_healthy();
+
+    runtime.block_on(client.create_bucket("later")).unwrap();
+    assert_eq!(cluster.run(&["ls", "kh://later"]), "", "a new bucket has objects");
+    assert!(put(20).is_err(), "a put is confirmed in a bucket that does not exist");
 }
 
 #[test]

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use keelhaul_catalog::transport::{ShardClient, ShardSet};
+use keelhaul_catalog::Catalog;
+use keelhaul_catalog::transport::{Remote, ShardClient, ShardSet};
 use keelhaul_lab::one_minute::{eventually, eventually_some};
+use keelhaul_model::ShardId;
 use keelhaul_node::Role;
 
 use crate::calls::{Swap, get};
@@ -48,4 +50,24 @@ async fn p1_h_a_loss_that_an_override_has_accepted_does_not_stop_the_shard() {
     shard.wait_for_reason(1, "lost their disks").await;
     shard.members[1].override_wait();
     assert_eq!(eventually_some("it serves", async || get(&gateway, "k").await.ok()).await, None);
+}
+
+/// The shard stands for any but the root, which the first gateway cannot reach.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_gateway_that_has_missed_a_loss_of_the_root_is_refused() {
+    let shard = Shard::start(1, "").await;
+    let [cut_off, informed] = [0, 1].map(|era| {
+        let gateway = shard.connect(Role::Gateway);
+        gateway.follow_era(era);
+        gateway
+    });
+    let is_served = async |gateway: &Remote| get(&gateway.root(), "k").await.is_ok();
+    eventually("the first is served", async || is_served(&cut_off).await).await;
+    eventually("the second is served", async || is_served(&informed).await).await;
+    assert!(!is_served(&cut_off).await, "a gateway that may have a lost bucket's id is served");
+
+    // The keeper finds that the root has had no pardon after all.
+    let keeper = Catalog::new(Arc::new(shard.connect(Role::Keeper)), Default::default());
+    keeper.watermarks().pass_on_era(ShardId(0)).await.unwrap();
+    eventually("the first is served again", async || is_served(&cut_off).await).await;
 }

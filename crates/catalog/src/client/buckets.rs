@@ -300,7 +300,7 @@ impl Buckets<'_> {
 
     /// The map's, under which a bucket's record that is read *afterwards* may be used.
     async fn origin(self, retry: &mut Retry) -> Result<u64> {
-        Ok(self.router.maps.routes(retry).await?.origin)
+        Ok(self.router.maps.origin(&*self.router.maps.routes(retry).await?))
     }
 
     async fn record(self, name: &[u8], retry: &mut Retry) -> Result<Option<Bucket>> {

@@ -231,7 +231,7 @@ impl Router {
     /// every range a new epoch, so no guard accepts the routes from before it either.
     pub(crate) async fn routes(&self, retry: &mut Retry) -> Result<Arc<Routes>> {
         let routes = self.maps.routes(retry).await?;
-        if retry.origin.is_some_and(|origin| origin != routes.origin) {
+        if retry.origin.is_some_and(|origin| origin != self.maps.origin(&routes)) {
             return Err(retry.failure(Error::Unavailable("it has just been restored".into())));
         }
         Ok(routes)

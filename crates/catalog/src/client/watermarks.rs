@@ -22,6 +22,10 @@ pub struct Progress {
     pub watermark: u64,
     /// A gateway has [shown](crate::transport::remote::lineage) that it lacks a confirmed write.
     pub has_gone_back: bool,
+    /// How often it has been [pardoned](Watermarks::pardon).
+    pub pardons: u64,
+    /// What it takes the [era](Lineage::era) to be.
+    pub era: u64,
 }
 
 impl Watermarks<'_> {
@@ -30,7 +34,8 @@ impl Watermarks<'_> {
         let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
         let [mark, lineage] = shard.values([WATERMARK, Lineage::KEY], retry).await?;
         let watermark = format::decode_value::<Counter>(&mark)?.unwrap_or_default().value;
-        Ok(Progress { watermark, has_gone_back: Lineage::read(&lineage)?.has_gone_back })
+        let Lineage { has_gone_back, pardons, era, .. } = Lineage::read(&lineage)?;
+        Ok(Progress { watermark, has_gone_back, pardons, era })
     }
 
     /// Has a shard serve gateways again, whatever it has lost so far.
@@ -42,6 +47,20 @@ impl Watermarks<'_> {
                 return Ok(());
             }
         }
+    }
+
+    /// Tells a shard the [era](Lineage::era). Gateways do that too, but the one that
+    /// needs to be refused is the one that does not know. And only this lowers it, as it must
+    /// be if the root is put on other folders again.
+    pub async fn pass_on_era(self, shard: ShardId) -> Result<()> {
+        let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
+        // The root is read second, so an era that a gateway has just brought is not undone.
+        let [stored] = shard.values([Lineage::KEY], retry).await?;
+        let root = self.0.maps.root.shard.get::<Lineage>(Lineage::KEY, retry).await?;
+        let origin = self.0.maps.routes(retry).await?.origin;
+        let next =
+            Lineage::read(&stored)?.in_era(origin.wrapping_add(root.unwrap_or_default().pardons));
+        shard.swap(next.swap(stored), retry).await.map(drop)
     }
 
     /// Raises it, if it is still at `from`. Says whether it is known to have been.

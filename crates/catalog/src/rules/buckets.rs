@@ -4,6 +4,7 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use keelhaul_model::checksum::crc32c;
 use keelhaul_model::limits::MAX_BUCKET_NAMES;
 use keelhaul_model::object::BucketSettings;
 
@@ -28,7 +29,10 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
         Some(former) => former,
         None => {
             count_name(view, name)?;
-            let id = view.count(&LAST_BUCKET_ID)?.saturating_add(1);
+            // A root that loses writes counts from an earlier id again, while the other shards still
+            // hold the later buckets' objects. With steps of one, another tenant would be given those.
+            let step = 1 + u64::from(crc32c(&[&key.digest()[..], name].concat()));
+            let id = view.count(&LAST_BUCKET_ID)?.saturating_add(step);
             view.put(LAST_BUCKET_ID, &Counter { value: id });
             Bucket { id: BucketId(id), ..Bucket::default() }
         }

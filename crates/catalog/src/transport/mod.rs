@@ -34,6 +34,9 @@ pub trait ShardSet: Send + Sync + 'static {
     /// Tells [`Self::root`] where the latest map says that its members are.
     fn follow_root(&self, root: &Shard);
 
+    /// Gives the [era](remote::lineage::Lineage::era), once the buckets of any other are forgotten.
+    fn follow_era(&self, _era: u64) {}
+
     /// Exports how long the shards take, and how often they do not answer.
     fn register(&self, _registry: &mut Registry) {}
 }

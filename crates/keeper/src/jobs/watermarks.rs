@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,6 +29,8 @@ pub(super) struct Watermarks {
     verdicts: Mutex<Verdicts>,
     /// How often each shard has answered this leader.
     answered: Mutex<BTreeMap<ShardId, u64>>,
+    /// As of the last read of the root.
+    era: AtomicU64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +63,8 @@ impl Verdicts {
 
 impl Watermarks {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations, verdicts: Mutex::default(), answered: Mutex::default() }
+        let (verdicts, answered, era) = Default::default();
+        Self { observations, verdicts, answered, era }
     }
 
     /// Says whether it raised the watermark.
@@ -72,7 +76,14 @@ impl Watermarks {
     ) -> Result<bool, Error> {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
         let reached = keeper.watermarks.reached(id);
-        let Progress { watermark: found, has_gone_back } = watermarks.read(id).await?;
+        let Progress { watermark: found, has_gone_back, pardons, era } =
+            watermarks.read(id).await?;
+        if id == ShardId(0) {
+            self.era.store(keeper.map().origin.wrapping_add(pardons), Relaxed);
+        }
+        if era != self.era.load(Relaxed) {
+            watermarks.pass_on_era(id).await?;
+        }
         if shard.accepted {
             watermarks.pardon(id).await?;
         } else if found < reached || has_gone_back {

@@ -103,7 +103,7 @@ mod tests {
     async fn a_watermark_that_cannot_be_read_is_a_problem() {
         let shard = ShardId(1);
         let answered = |answer: Result<u64, _>| {
-            let progress = answer.map(|watermark| Progress { watermark, has_gone_back: false });
+            let progress = answer.map(|watermark| Progress { watermark, ..Progress::default() });
             compare_watermark(shard, 7, ready(progress))
         };
         assert_eq!(answered(Ok(7)).await, None);

@@ -17,6 +17,7 @@ use crate::timers::REST;
 
 const GONE_BACK: &str = "the shard has gone back in time, and lacks writes that were saved; \
                          see `keelhaul admin status`";
+const MISSED_A_LOSS: &str = "this gateway has yet to learn what the root shard has lost";
 
 impl<E: Engine> Run<E> {
     /// Comes before each read or write. It checks the caller's mark, and begins a reign if one is due.
@@ -35,6 +36,10 @@ impl<E: Engine> Run<E> {
             } else if lineage.has_gone_back && shown.is_some() && !request.is_for_map {
                 return Err(Fault::Unavailable(GONE_BACK.into()));
             }
+            let told = request.era.unwrap_or(lineage.era);
+            if told < lineage.era && !request.is_for_map {
+                return Err(Fault::Unavailable(MISSED_A_LOSS.into()));
+            }
             let last_write = status.applied.last_write;
             let own = shown.filter(|mark| mark.creation == self.creation.digest());
             // Until a gateway has written, there is no mark that another's write could hide.
@@ -43,6 +48,7 @@ impl<E: Engine> Run<E> {
                 .filter(|mark| !lineage.has_gone_back && lineage.lacks(mark, last_write))
             {
                 Some(mark) => lineage.behind(&mark),
+                None if told > lineage.era && !request.is_for_map => lineage.in_era(told),
                 None if is_write && is_marked && lineage.term < status.term => {
                     lineage.with_reign(status.term, last_write)
                 }

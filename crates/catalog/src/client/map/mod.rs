@@ -6,6 +6,7 @@
 pub(crate) mod delta;
 mod edit;
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once, Weak};
 
 use bytes::Bytes;
@@ -25,6 +26,7 @@ use super::routes::{Range, Routes};
 use super::shard::Shard;
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
 use crate::timers::SILENT_AFTER;
+use crate::transport::remote::lineage::Lineage;
 use crate::transport::{AttemptContext, MemberStatus, Query, ShardSet};
 use crate::{Error, Result, format};
 
@@ -48,6 +50,8 @@ pub(crate) struct Maps {
     pub(crate) root: Arc<Range>,
     /// The same shard, for the map alone: see [`ShardSet::root_for_map`].
     home: Shard,
+    /// Changes whenever the root shard is found to have lost writes, or may have.
+    losses: AtomicU64,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
     latest: watch::Sender<Arc<ClusterMap>>,
@@ -59,9 +63,19 @@ pub(crate) struct Maps {
 impl Maps {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, Epoch(0)));
-        let (routes, latest, fetching) = Default::default();
+        let (losses, routes, latest, fetching) = Default::default();
         let home = Shard(cluster.root_for_map());
-        Self { cluster, options, root, home, routes, latest, fetching, polling: Once::new() }
+        Self {
+            cluster,
+            options,
+            root,
+            home,
+            losses,
+            routes,
+            latest,
+            fetching,
+            polling: Once::new(),
+        }
     }
 
     /// Starts a call's time.
@@ -114,6 +128,11 @@ impl Maps {
         }
     }
 
+    /// A bucket's id holds only while this stays the same: a restore or a loss may remove the bucket.
+    pub(crate) fn origin(&self, routes: &Routes) -> u64 {
+        routes.origin.wrapping_add(self.losses.load(Ordering::Relaxed))
+    }
+
     /// Checks `map`, and works out its routes.
     pub(crate) fn plan(&self, map: &ClusterMap) -> Result<Routes> {
         let shard = |index, listed| match index {
@@ -127,7 +146,7 @@ impl Maps {
     /// Makes sure that the latest map is no older than the one in force now.
     pub(crate) async fn load(&self, retry: &mut Retry) -> Result<()> {
         let earlier = self.latest.borrow().clone();
-        let Head { epoch, stamp } = self.read(MAP_EPOCH, retry).await?;
+        let (Head { epoch, stamp }, pardons) = self.read_head(retry).await?;
         let epoch = Epoch(epoch);
         let _fetching = self.fetching.lock().await;
         let known = self.latest.borrow().clone();
@@ -139,6 +158,9 @@ impl Maps {
                 _ => self.read(MAP, retry).await?,
             };
             self.adopt(&Arc::new(map), is_lost.then_some(&known))?;
+        }
+        if let Some(pardons) = pardons {
+            self.cluster.follow_era(self.latest.borrow().origin.wrapping_add(pardons));
         }
         Ok(())
     }
@@ -185,11 +207,24 @@ impl Maps {
         Ok(())
     }
 
-    async fn read<T: Message + Default>(&self, key: Bytes, retry: &mut Retry) -> Result<T> {
-        let record = self.home.get(key, retry).await?;
-        record
-            .ok_or_else(|| retry.failure(Error::Unavailable("there is no cluster map yet".into())))
+    /// A node that follows a root through its losses also learns of those, and gives its pardons.
+    async fn read_head(&self, retry: &mut Retry) -> Result<(Head, Option<u64>)> {
+        if !self.options.takes_older_maps {
+            return Ok((self.read(MAP_EPOCH, retry).await?, None));
+        }
+        let [head, lineage] = self.home.values([MAP_EPOCH, Lineage::KEY], retry).await?;
+        let lineage = Lineage::read(&lineage)?;
+        self.losses.store(lineage.losses(), Ordering::Relaxed);
+        Ok((format::decode_value(&head)?.ok_or_else(|| no_map(retry))?, Some(lineage.pardons)))
     }
+
+    async fn read<T: Message + Default>(&self, key: Bytes, retry: &mut Retry) -> Result<T> {
+        self.home.get(key, retry).await?.ok_or_else(|| no_map(retry))
+    }
+}
+
+fn no_map(retry: &Retry) -> Error {
+    retry.failure(Error::Unavailable("there is no cluster map yet".into()))
 }
 
 /// The change that led to `epoch`. The keys are used in rotation.

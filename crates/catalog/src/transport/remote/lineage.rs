@@ -52,6 +52,10 @@ pub struct Lineage {
     /// It has been shown a mark that it lacks, and has not been pardoned since.
     #[prost(bool, tag = "4")]
     pub has_gone_back: bool,
+    /// The sum of the map's origin and the root's `pardons`, as far as this shard has been told. A
+    /// gateway of an earlier era may have the id of a bucket that the root has lost.
+    #[prost(uint64, tag = "5")]
+    pub era: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -96,6 +100,11 @@ impl Lineage {
         mark.last_write > end
     }
 
+    /// A number that rises when the shard is found to have gone back, and when it is pardoned.
+    pub(crate) fn losses(&self) -> u64 {
+        self.pardons.wrapping_mul(2) + u64::from(self.has_gone_back)
+    }
+
     /// For a shard that [lacks](Self::lacks) `mark`. One pardon must then be enough for that mark.
     #[must_use]
     pub fn behind(self, mark: &Mark) -> Self {
@@ -106,6 +115,12 @@ impl Lineage {
     #[must_use]
     pub fn pardoned(self) -> Self {
         Self { has_gone_back: false, pardons: self.pardons.saturating_add(1), ..self }
+    }
+
+    /// For a shard that is told of another era.
+    #[must_use]
+    pub fn in_era(self, era: u64) -> Self {
+        Self { era, ..self }
     }
 
     /// For the leader of `term`, before it first writes.
@@ -130,9 +145,20 @@ pub(super) struct Testimony {
     latest: Arc<Mutex<Option<Mark>>>,
     was_shown: Arc<AtomicBool>,
     is_for_map: bool,
+    /// The same for all shards.
+    era: Arc<Mutex<Option<u64>>>,
 }
 
 impl Testimony {
+    /// For another shard.
+    pub(super) fn sibling(&self) -> Self {
+        Self { era: self.era.clone(), ..Self::default() }
+    }
+
+    pub(super) fn note_era(&self, era: u64) {
+        *self.era.lock() = Some(era);
+    }
+
     /// A clone for [the map's](Request::is_for_map) requests.
     pub(super) fn for_map(&self) -> Self {
         Self { is_for_map: true, ..self.clone() }
@@ -141,6 +167,7 @@ impl Testimony {
     /// No shard lacks the default mark.
     pub(super) fn show(&self, request: &mut Request) {
         self.was_shown.store(true, Ordering::Relaxed);
+        request.era = *self.era.lock();
         (request.mark, request.is_for_map) =
             (Some(self.latest.lock().unwrap_or_default()), self.is_for_map);
     }

@@ -57,7 +57,8 @@ pub struct Remote {
     /// The same members, for the requests that are only about the map.
     root_for_map: Arc<Root>,
     others: Mutex<HashMap<ShardId, Arc<Shard>>>,
-    keeps_marks: bool,
+    /// The root's, if this process keeps marks.
+    testimony: Option<Testimony>,
 }
 
 impl Remote {
@@ -81,7 +82,7 @@ impl Remote {
         let timings = Timings::default();
         let members = Members::new(ROOT, &configured, dialer.clone());
         let testimony = keeps_marks.then(Testimony::default);
-        let [root_for_map, root] = [testimony.as_ref().map(Testimony::for_map), testimony]
+        let [root_for_map, root] = [testimony.as_ref().map(Testimony::for_map), testimony.clone()]
             .map(|it| Arc::new(Root(Shard::new(members.clone(), it, &timings).into())));
         Self {
             dialer,
@@ -90,7 +91,7 @@ impl Remote {
             root,
             root_for_map,
             others: Mutex::default(),
-            keeps_marks,
+            testimony,
         }
     }
 }
@@ -101,7 +102,7 @@ impl ShardSet for Remote {
     }
 
     fn root_for_map(&self) -> Arc<dyn ShardClient> {
-        if self.keeps_marks { self.root_for_map.clone() } else { self.root() }
+        if self.testimony.is_some() { self.root_for_map.clone() } else { self.root() }
     }
 
     fn shard(&self, shard: &cluster::Shard) -> Arc<dyn ShardClient> {
@@ -111,7 +112,7 @@ impl ShardSet for Remote {
         }
         let members = Members::new(shard.id, &shard.endpoints, self.dialer.clone());
         let earlier = others.get(&shard.id).and_then(|it| it.testimony.clone());
-        let testimony = self.keeps_marks.then(|| earlier.unwrap_or_default());
+        let testimony = earlier.or_else(|| self.testimony.as_ref().map(Testimony::sibling));
         let client = Shard::new(members, testimony, &self.timings);
         others.insert(shard.id, client.clone());
         client
@@ -127,6 +128,10 @@ impl ShardSet for Remote {
             *self.root_for_map.0.write() = Shard::new(members.clone(), for_map, &self.timings);
             *current = Shard::new(members, current.testimony.clone(), &self.timings);
         }
+    }
+
+    fn follow_era(&self, era: u64) {
+        self.testimony.iter().for_each(|it| it.note_era(era));
     }
 
     fn register(&self, registry: &mut Registry) {

@@ -65,6 +65,9 @@ pub struct Request {
     /// It is only about the cluster map, and so is not refused for that.
     #[prost(bool, tag = "11")]
     pub is_for_map: bool,
+    /// The [era](super::lineage::Lineage::era) of the caller's cached buckets. A later shard refuses it.
+    #[prost(uint64, optional, tag = "12")]
+    pub era: Option<u64>,
 }
 
 /// What a request asks for.
