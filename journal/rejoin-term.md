@@ -164,6 +164,7 @@ panic is raft-rs finding that a leader's commit index is beyond its log.
   rejoin term and before the new member has caught up, and the new member is behind both, the shard
   waits for the dead one or an operator.
 - **A shard of one has no witness.** It believes its disk, even an empty one.
-- **A machine that is restored with its memory** keeps its run id, and is not noticed.
+- **A machine that is restored with its memory** does not rejoin. It is
+  [noticed](bug-member-restored-with-its-memory-votes.md) by any member that has heard from it since.
 - **A member says that it has caught up one sync before its disk does.** A power cut in that moment
   means that it still counts as having forgotten at its next start.

@@ -31,3 +31,4 @@ mod refill;
 mod rejoin;
 mod scenes;
 mod service;
+mod snapshots;

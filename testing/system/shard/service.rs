@@ -87,8 +87,9 @@ async fn a_leader_that_is_asked_to_stop_hands_over() {
     assert_eq!(shard.status(leader).await.unwrap().term, before.term.next());
 }
 
-/// Passes connections on to `target`. While `is_slow`, what is sent to it is late.
-fn start_relay(target: SocketAddr, is_slow: Arc<AtomicBool>) -> SocketAddr {
+/// Passes connections on to the last of `targets` that takes them. While `is_slow`, what is sent to
+/// it is late.
+pub(crate) fn start_relay(targets: Vec<SocketAddr>, is_slow: Arc<AtomicBool>) -> SocketAddr {
     let pump = |mut from: TcpStream, mut to: TcpStream, is_slow: Arc<AtomicBool>| {
         let (mut buffer, _) = ([0; 64 << 10], to.set_nodelay(true));
         while let Ok(count @ 1..) = from.read(&mut buffer) {
@@ -102,7 +103,8 @@ fn start_relay(target: SocketAddr, is_slow: Arc<AtomicBool>) -> SocketAddr {
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for near in listener.incoming().flatten() {
-            let Ok(far) = TcpStream::connect(target) else { continue };
+            let far = targets.iter().rev().find_map(|target| TcpStream::connect(target).ok());
+            let Some(far) = far else { continue };
             let (from, to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
             let is_slow = is_slow.clone();
             thread::spawn(move || pump(from, to, is_slow));
@@ -116,7 +118,7 @@ fn start_relay(target: SocketAddr, is_slow: Arc<AtomicBool>) -> SocketAddr {
 async fn a_leader_on_a_slow_link_hands_over() {
     let (mut shard, switches) = (Shard::plan(3, ""), [(); 3].map(|()| Arc::default()));
     for (member, is_slow) in shard.members.iter_mut().zip(&switches) {
-        member.listed = start_relay(member.address, Arc::clone(is_slow));
+        member.listed = start_relay(vec![member.address], Arc::clone(is_slow));
     }
     shard.write_configs();
     shard.members.iter().for_each(Member::create);

@@ -17,6 +17,7 @@ mod reads;
 mod refill;
 mod service;
 mod subscribers;
+mod tally;
 mod upkeep;
 
 use std::sync::Arc;
@@ -41,6 +42,7 @@ use self::peers::Peers;
 pub use self::pledge::Pledge;
 use self::reads::Reads;
 use self::subscribers::Subscribers;
+use self::tally::Tallies;
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
 use crate::member::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
@@ -102,6 +104,7 @@ struct Run<E: Engine> {
     inbox: mpsc::Sender<Event<E>>,
     peers: Peers,
     creation: Creation,
+    tallies: Tallies,
     reads: Reads,
     subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
@@ -211,6 +214,7 @@ impl Server {
         let run = Run {
             server,
             folder,
+            tallies: Tallies::new(log.count()),
             log,
             store,
             status,

@@ -16,12 +16,13 @@ use prost::Message as _;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc};
 
-use super::creation::{Introduction, Marks};
+use super::creation::{Creation, Introduction, Marks};
 use super::service::Session;
+use super::tally::{Tallies, Tally, Verdict};
 use super::{Event, Run};
 use crate::MemberConfig;
 use crate::engine::Engine;
-use crate::member::{MemberId, Message, Settings};
+use crate::member::{DiskError, MemberId, Message, Settings};
 use crate::timers::RETRY_AFTER;
 
 /// Messages for a member beyond this many are dropped, as the network might drop them.
@@ -156,7 +157,7 @@ impl<E: Engine> Run<E> {
             let link = async {
                 let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
-                send_messages(&connection, &mut outbox, || self.creation.introduction()).await
+                send_messages(&connection, &mut outbox, &self.creation, (&self.tallies, id)).await
             };
             let ended = tokio::select! {
                 Err(error) = link => Some(error),
@@ -188,7 +189,7 @@ impl<E: Engine> Run<E> {
         self.creation.forget(id);
         let receive = async {
             // A member that has nothing to say in an introduction has an empty disk.
-            let mut is_kin = true;
+            let (mut is_kin, mut is_current) = (true, true);
             loop {
                 let length = stream.read_u32().await? as usize;
                 if length > MAX_MESSAGE_BYTES {
@@ -198,8 +199,14 @@ impl<E: Engine> Run<E> {
                 stream.read_exact(&mut bytes).await?;
                 if let Some(fields) = bytes.strip_prefix(&[Introduction::KIND]) {
                     is_kin = self.meet(id, Introduction::decode(fields)?).await;
+                } else if !is_kin {
+                    continue;
+                } else if let Some(fields) = bytes.strip_prefix(&[Tally::KIND]) {
+                    is_current = self.check_tally(id, Tally::decode(fields)?).await;
                 // A newer program may send kinds that this one can do without.
-                } else if let Some(message) = Message::decode(&bytes.into()).filter(|_| is_kin) {
+                } else if let Some(message) = Message::decode(&bytes.into()).filter(|_| is_current)
+                {
+                    self.tallies.count(id);
                     if matches!(message, Message::RejoinRequest(_)) {
                         self.server.pledges.take(id);
                     }
@@ -213,13 +220,29 @@ impl<E: Engine> Run<E> {
             _ = receive => {}
         }
     }
+
+    /// Says whether the messages that follow `tally` may be acted on.
+    async fn check_tally(&self, from: MemberId, tally: Tally) -> bool {
+        let verdict = self.tallies.judge(from, tally);
+        if verdict == Verdict::HasGoneBack {
+            // Rejoining is not enough. If it led, it may have made new entries in the places, and in
+            // the term, of those that it has forgotten, and Raft would take them for the same.
+            let reason = format!(
+                "{} has heard more from this member than it remembers, as after a snapshot",
+                self.member(from).name
+            );
+            self.tell(Event::Failed(DiskError::Damaged(reason))).await;
+        }
+        verdict == Verdict::Current
+    }
 }
 
 /// Each message is preceded by its length. All that are waiting share a write.
 async fn send_messages(
     connection: &Connection,
     outbox: &mut mpsc::Receiver<Message>,
-    introduction: impl Fn() -> Introduction,
+    creation: &Creation,
+    (tallies, to): (&Tallies, MemberId),
 ) -> Result<std::convert::Infallible, keelhaul_mux::Error> {
     let request = Request { operation: Some(Operation::Link(())), ..Request::default() };
     let open = Open { credit: Credit::None, ..Open::new(request.encode_to_vec()) };
@@ -232,7 +255,7 @@ async fn send_messages(
             error = stream.closed() => return Err(error),
         }
         let mut bytes = Vec::new();
-        let latest = introduction();
+        let latest = creation.introduction();
         if latest != introduced && latest.marks != Marks::default() {
             frame(&mut bytes, |out| {
                 out.push(Introduction::KIND);
@@ -240,6 +263,10 @@ async fn send_messages(
             });
             introduced = latest;
         }
+        frame(&mut bytes, |out| {
+            out.push(Tally::KIND);
+            out.extend(tallies.to_send(to).encode_to_vec());
+        });
         messages.drain(..).for_each(|message| frame(&mut bytes, |out| message.encode(out)));
         protocol::send_body(&stream, &bytes).await?;
     }

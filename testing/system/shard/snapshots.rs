@@ -1,0 +1,70 @@
+//! A member that comes back with its memory, as from a snapshot of a virtual machine.
+//!
+//! A stopped process and its folder are the snapshot. A second process, on a copy of that folder
+//! and behind the same listed address, is the life that the machine has until it is put back.
+
+use std::fs;
+
+use keelhaul_lab::one_minute::eventually;
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
+
+use crate::calls::get;
+use crate::harness::{Member, Shard};
+use crate::ledger::Ledger;
+use crate::service::start_relay;
+
+fn freeze(member: &Member) {
+    member.signal(Signal::STOP);
+    let pid = Pid::from_raw(member.pid() as i32);
+    assert!(waitpid(pid, WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_a_member_that_comes_back_with_its_memory_does_not_vote_with_an_old_log() {
+    let mut shard = Shard::plan(3, "");
+    let mut other_life =
+        Member::new("catalog-0", &shard.members[0].data_dir.with_file_name("life"));
+    other_life.listed =
+        start_relay(vec![shard.members[0].address, other_life.address], Default::default());
+    shard.members[0].listed = other_life.listed;
+    shard.write_configs();
+    shard.members.iter().for_each(Member::create);
+    shard.bring_back(&[0, 1, 2]).await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(5).await;
+
+    freeze(&shard.members[0]);
+    shard.members[0].keep_old_disk();
+    fs::rename(shard.members[0].data_dir.with_extension("old"), &other_life.data_dir).unwrap();
+    let snapshot = std::mem::replace(&mut shard.members[0], other_life);
+    shard.write_configs();
+    shard.bring_back(&[0]).await;
+
+    // The next writes are only on members 0 and 1, since no socket holds them for member 2.
+    let lost_links = |member: &Member| {
+        let log = fs::read_to_string(&member.log).unwrap();
+        log.lines().filter(|it| it.contains("no link") && it.contains("catalog-2")).count()
+    };
+    let before = Vec::from_iter(shard.members[..2].iter().map(lost_links));
+    freeze(&shard.members[2]);
+    for (member, before) in shard.members.iter().zip(before) {
+        eventually("its link has ended", async || lost_links(member) > before).await;
+    }
+    let ledger = ledger.reconnect(&shard);
+    ledger.save(20).await;
+    shard.kill(&[0, 1]);
+    shard.members[0] = snapshot;
+    [0, 2].iter().for_each(|index| shard.members[*index].signal(Signal::CONT));
+
+    let (ledger, client) = (ledger.reconnect(&shard), shard.client());
+    eventually("it learns that it has gone back", async || {
+        if get(&client, "k").await.is_ok() {
+            assert_eq!(ledger.missing().await, 0, "saved writes are missing");
+        }
+        shard.members[0].has_said(&["than it remembers"])
+    })
+    .await;
+    shard.stay_silent(&[0], "more of the members").await;
+    shard.bring_back(&[1]).await;
+    ledger.verify(&shard).await;
+}
