@@ -264,11 +264,11 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### In the catalog
 
-- [One thread that cannot start can end a node (open)](bug-one-failed-thread-ends-a-node.md)
 - [One failed read made a member cut off its log](bug-one-failed-read-cuts-the-log.md)
 - [A shard that had gone back in time could go unnoticed](bug-old-shard-goes-unnoticed.md)
 - [A bucket that the root had lost passed to another tenant](bug-lost-bucket-passes-to-another-tenant.md)
 - [A member that was restored with its memory voted with an old log](bug-member-restored-with-its-memory-votes.md)
+- [One thread that could not start could end a node](bug-one-failed-thread-ends-a-node.md)
 - [One failed lookup made a member delete its store](bug-one-failed-stat-deletes-the-store.md)
 - [A thread that could not start counted as damage](bug-no-thread-counts-as-damage.md)
 - [`keelhaul serve` silently lost the end of its log](bug-serve-loses-the-end-of-its-log.md)

@@ -19,6 +19,6 @@ stops". The script says "the members tried again, and serve".
 **Attempt to break it.** The script passed on the release program. The audit's search failed the
 first, the last and a middle start of each kind of thread, and no file counted as damaged. A thread
 that the runtime or RocksDB cannot start still ends the process at the first failure, and a restart
-then found every object.
+then found every object. That has [since been fixed](bug-one-failed-thread-ends-a-node.md).
 
 **Cost.** A store with many tables opens more slowly.

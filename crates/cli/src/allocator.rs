@@ -1,10 +1,13 @@
 //! jemalloc, tuned so that memory which the budget has freed also leaves the resident set.
 
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::null_mut;
+
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// - Free pages go back to the kernel within a second, and a background thread sees to that even
-///   when the process has gone idle.
+/// - Free pages go back to the kernel within a second, and [a thread](start_purging) sees to that
+///   even when the process has gone idle.
 /// - Eight arenas, not four for each core: each keeps free pages of its own.
 /// - No transparent huge pages, which would let one live buffer pin 2 MiB.
 /// - No random offsets, with which a block of 16 KiB would touch 20.
@@ -14,4 +17,35 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[allow(unsafe_code, reason = "jemalloc declares this symbol weak, as a pointer to a C string")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: &u8 = &b"dirty_decay_ms:1000,muzzy_decay_ms:0,\
-    background_thread:true,max_background_threads:1,narenas:8,thp:never,cache_oblivious:false\0"[0];
+    max_background_threads:1,narenas:8,thp:never,cache_oblivious:false\0"[0];
+
+/// Starts jemalloc's background thread. If the options asked for it, one failure to start it would
+/// fail the process's first allocation.
+#[allow(unsafe_code, reason = "jemalloc has only a C interface for this")]
+pub(crate) fn start_purging() {
+    unsafe extern "C" {
+        #[link_name = "_rjem_mallctl"]
+        fn mallctl(
+            name: *const c_char,
+            old: *mut c_void,
+            old_size: *mut usize,
+            new: *const bool,
+            new_size: usize,
+        ) -> c_int;
+    }
+    // SAFETY: that setting is a `bool`, and its old value is not asked for.
+    let set = |is_on: bool| unsafe {
+        mallctl(c"background_thread".as_ptr(), null_mut(), null_mut(), &is_on, size_of::<bool>())
+    };
+    let attempt = || match set(true) {
+        // After a failure it counts as on, and would not be started again.
+        libc::EFAULT => {
+            set(false);
+            libc::EAGAIN
+        }
+        code => code,
+    };
+    if crate::threads::persist(attempt) != 0 {
+        tracing::warn!("cannot start the thread that gives free memory back to the system");
+    }
+}

@@ -5,6 +5,7 @@ mod commands;
 mod exit;
 mod remote;
 mod runtime;
+mod threads;
 
 use clap::Parser;
 
@@ -25,11 +26,13 @@ fn main() {
     let command = Cli::parse().command;
     keelhaul_node::process::init_logging(command.log_level());
     keelhaul_node::process::raise_file_limit();
+    allocator::start_purging();
     let code = match command.run() {
         Ok(()) => 0,
         Err(error) if exit::is_broken_pipe(&error) => exit::BROKEN_PIPE,
         Err(error) => {
             eprintln!("keelhaul: {error:#}");
+            threads::explain_failure();
             exit::code(&error)
         }
     };

@@ -2,8 +2,8 @@
 //
 // The file that TROUBLE names says how: "fail KIND N" makes the Nth call of that kind on its data
 // folder fail, and then removes the file. "slow KIND N" makes each such call take N milliseconds.
-// "full STORE 0" leaves no room for another store while there is one of that name. CLOCK_SPEED
-// multiplies the speed of the monotonic clock.
+// "stay KIND N" makes that call and all later ones fail. "full STORE 0" leaves no room for another
+// store while there is one of that name. CLOCK_SPEED multiplies the speed of the monotonic clock.
 
 #include <dirent.h>
 #include <dlfcn.h>
@@ -23,7 +23,6 @@
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
 
 static atomic_int calls;
-static __thread int has_opened_log;
 
 static int is_kept(const char *store, const char *where) {
     char path[4096];
@@ -50,6 +49,7 @@ static int fails(const char *kind, const char *path) {
         usleep(number * 1000);
         return 0;
     }
+    if (strcmp(how, "stay") == 0) return ++calls >= number;
     if (++calls != number) return 0;
     syscall(SYS_unlinkat, AT_FDCWD, getenv("TROUBLE"), 0);
     errno = EIO;
@@ -86,7 +86,7 @@ WRAP(stat, int, -1, at_path("stat", p), (const char *p, struct stat *s), (p, s))
 WRAP(statx, int, -1, at_path("stat", p),
      (int d, const char *p, int f, unsigned m, struct statx *s), (d, p, f, m, s))
 WRAP(opendir, DIR *, NULL, at_path("list", p), (const char *p), (p))
-WRAP(pthread_create, int, EAGAIN, has_opened_log && fails("thread", ""),
+WRAP(pthread_create, int, EAGAIN, fails("thread", ""),
      (pthread_t *t, const pthread_attr_t *a, void *(*run)(void *), void *with), (t, a, run, with))
 
 int open(const char *path, int flags, ...) {
@@ -94,7 +94,6 @@ int open(const char *path, int flags, ...) {
     va_start(rest, flags);
     int mode = va_arg(rest, int);
     va_end(rest);
-    has_opened_log |= strstr(path, ".raftlog") != NULL;
     return at_path("open", path) ? -1 : syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use keelhaul_lab::gave_up;
 use keelhaul_lab::one_minute::eventually;
 use rustix::process::Signal;
 
@@ -51,12 +52,7 @@ async fn p1_a_no_call_of_a_start_costs_a_write_by_failing(kind: &str) {
         .await;
         let was_reached = fs::remove_file(&trouble).is_err();
         assert!(!member.has_said(&["the data is damaged"]), "sound files count as damaged");
-        if !member.is_alive() {
-            // RocksDB throws an exception if it cannot start a thread, and nothing can catch that.
-            assert!(kind == "thread" && member.has_said(&["foreign exception"]), "it has stopped");
-            member.wait_for_crash();
-            member.start();
-        }
+        assert!(member.is_alive(), "it has stopped");
         assert_eq!(ledger.reconnect(&shard).missing().await, 0);
         shard.kill(&[0]);
         shard.members[0].swap_disk(Disk::Old);
@@ -69,3 +65,27 @@ async fn p1_a_no_call_of_a_start_costs_a_write_by_failing(kind: &str) {
 cases!(p1_a_no_call_of_a_start_costs_a_write_by_failing:
     open("open"), list("list"), stat("stat"), read("read"), write("write"), sync("sync"),
     thread("thread"));
+
+/// Whichever thread is the first to be refused, the member either does without it, or says why not.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_gets_no_more_threads_stops_with_a_clear_message() {
+    let mut shard = Shard::plan(1, "");
+    let member = &mut shard.members[0];
+    member.create();
+    let trouble = member.invite_trouble();
+    for number in 2.. {
+        fs::write(&trouble, format!("stay thread {number}")).unwrap();
+        member.start();
+        eventually("it serves or stops", async || {
+            !member.is_alive() || member.metric("ready") == Some(1.0)
+        })
+        .await;
+        if member.is_alive() {
+            assert!(number > 2, "no thread was refused");
+            member.signal(Signal::KILL);
+            member.wait();
+            break;
+        }
+        assert!(gave_up(member.wait()) && member.has_said(&["keeps refusing"]), "thread {number}");
+    }
+}

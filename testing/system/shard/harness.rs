@@ -214,11 +214,6 @@ impl Member {
         status
     }
 
-    /// Waits until it has ended, in whatever way.
-    pub(crate) fn wait_for_crash(&mut self) {
-        self.process.take().unwrap().wait().unwrap();
-    }
-
     fn metrics(&self) -> SocketAddr {
         SocketAddr::new(self.address.ip(), self.address.port() + 1)
     }
