@@ -269,6 +269,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A bucket that the root had lost passed to another tenant](bug-lost-bucket-passes-to-another-tenant.md)
 - [A member that was restored with its memory voted with an old log](bug-member-restored-with-its-memory-votes.md)
 - [One thread that could not start could end a node](bug-one-failed-thread-ends-a-node.md)
+- [A catalog member held more than its budget and its cache](bug-member-outgrows-its-budget.md)
 - [One failed lookup made a member delete its store](bug-one-failed-stat-deletes-the-store.md)
 - [A thread that could not start counted as damage](bug-no-thread-counts-as-damage.md)
 - [`keelhaul serve` silently lost the end of its log](bug-serve-loses-the-end-of-its-log.md)
@@ -369,7 +370,6 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)
 - [A gateway that is removed while it is cut off misses revocations](bug-removed-gateway-misses-a-revocation.md) (open)
 - [A stranger could ask a gateway which nodes it could not reach](bug-strangers-can-question-a-gateway.md)
-- [A catalog member holds more than its budget and its cache](bug-member-outgrows-its-budget.md) (open)
 ### In the clients and commands
 
 - [A delete that was reported as a definite failure took effect later](bug-delete-reported-as-failed-takes-effect.md)

@@ -1,15 +1,29 @@
-# A catalog member holds more than its budget and its cache
-
-**Status:** open. No fix has been tried.
+# A catalog member held more than its budget and its cache
 
 **How it showed.** After 50,000 puts with large metadata, a member with a budget of 32 MiB and a
 cache of 8 MiB had held 83 MiB. The test allows it 32 MiB more for the program. This is X20 of the
-list of promises, against promise 73. A storage node's index was not measured.
+list of promises, against promise 73.
 
-**Cause.** It was not traced. The store's write buffers and the log's index are charged to neither
-setting, and are the likely holders.
+**Cause.** The store's four write buffers and the cached end of the log had 16 MiB each, whatever the
+budget. With those made small, the member still crept from 52 to 73 MiB in 180,000 puts. That was the
+C library's allocator, which RocksDB uses, and which kept freed buffers apart for each thread.
 
-**Fix.** None yet. The fix that is left to try is to size those from `node.memory`, and charge them
-to it.
+**Fix.** Each of the five buffers is a sixteenth of `node.memory`, up to 16 MiB, and is set aside from
+the budget at the start. The allocator has two arenas, and gives large buffers straight back. With
+those settings the same load held 55 MiB at most, and did not rise in its last 50,000 puts.
 
-**Test.** `testing/known-bugs/promises/member-outgrows-its-budget.py`, which is expected to fail.
+The rows that answer lists are charged too, until they have been sent. If the budget has no room, a
+span is answered with 32 KiB of rows in place of 1 MiB, so nothing waits.
+
+Two indexes grow with what is on the disk, and not with what peers leave stalled, and stay outside the
+budget: the store's, at about 2 bytes for each object, and the log's, with a record for each entry.
+
+**Test.** `p5_l_a_member_stays_within_its_budget_and_its_cache`, which without the fix printed "a
+member holds 49 MiB". With it, a member held 35 MiB at most. The script passed unchanged.
+
+**Attempt to break it.** Thirty lists at once took a member of 32 MiB to 151 MiB, since their rows
+were not charged. That was mended, and the test now has lists too.
+
+**Cost.** Five sixteenths of a member's budget, and 80 MiB at most, are no longer there for
+connections. Below 256 MiB, it flushes and compacts more often. RocksDB's threads share two arenas.
+Lists take more round trips while a member is short of memory.

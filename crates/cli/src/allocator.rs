@@ -19,6 +19,17 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static OPTIONS: &u8 = &b"dirty_decay_ms:1000,muzzy_decay_ms:0,\
     max_background_threads:1,narenas:8,thp:never,cache_oblivious:false\0"[0];
 
+/// RocksDB uses the C library's allocator. By default that keeps freed buffers, and keeps them apart
+/// for each thread, so that a catalog member's resident set creeps far above what it uses.
+#[allow(unsafe_code, reason = "the C library has no other interface for this")]
+pub(crate) fn tune_c_library() {
+    #[cfg(target_env = "gnu")]
+    for (setting, value) in [(libc::M_MMAP_THRESHOLD, 128 << 10), (libc::M_ARENA_MAX, 2)] {
+        // SAFETY: it takes only numbers, and no other thread has been started.
+        unsafe { libc::mallopt(setting, value) };
+    }
+}
+
 /// Starts jemalloc's background thread. If the options asked for it, one failure to start it would
 /// fail the process's first allocation.
 #[allow(unsafe_code, reason = "jemalloc has only a C interface for this")]

@@ -26,6 +26,7 @@ fn main() {
     let command = Cli::parse().command;
     keelhaul_node::process::init_logging(command.log_level());
     keelhaul_node::process::raise_file_limit();
+    allocator::tune_c_library();
     allocator::start_purging();
     let code = match command.run() {
         Ok(()) => 0,

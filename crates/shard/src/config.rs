@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_model::ShardId;
 use keelhaul_model::units::{Rate, Size, Time};
-use keelhaul_node::ConfigPath;
+use keelhaul_node::{ConfigPath, machine};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -12,6 +12,10 @@ use crate::member::{MemberId, Settings};
 
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
 const FORMAT: u32 = 1;
+
+/// A member has up to this many [buffers](Config::buffer_bytes) for its store's latest writes, and one
+/// more for the end of its log.
+pub(crate) const STORE_BUFFERS: u8 = 4;
 
 /// A catalog member's config file.
 #[derive(Clone, Debug, Deserialize)]
@@ -129,8 +133,15 @@ impl Config {
             return invalid("`refill_rate` must not be zero".into());
         }
         let (id, rules) = (MemberId(own as u64 + 1), keelhaul_catalog::evaluate::evaluate);
-        let (size, shard) = (members.len(), self.shard);
-        Ok(Settings { id, size, shard, election_timeout, clock_period, rules })
+        let (size, shard, log_cache_bytes) = (members.len(), self.shard, self.buffer_bytes());
+        Ok(Settings { id, size, shard, election_timeout, clock_period, log_cache_bytes, rules })
+    }
+
+    /// The size of each of a member's buffers, which are a part of its budget. A restart replays up
+    /// to two from the log, so larger would be slower to start. Smaller make more files to compact.
+    pub(crate) fn buffer_bytes(&self) -> u64 {
+        let budget = self.node.memory.unwrap_or_else(machine::default_budget);
+        (budget.0 / 16).clamp(64 << 10, 16 << 20)
     }
 
     /// In the order of their [ids](MemberId).

@@ -26,8 +26,8 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::config::{Config, MemberConfig};
-use self::disk::DiskLog;
 pub use self::disk::RocksStore;
+use self::disk::{DiskLog, Memory};
 use self::engine::{Engine, Log, Marks};
 pub use self::error::Error;
 use self::member::{DiskError, Store};
@@ -47,7 +47,7 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
     {
         return Err(Error::NotEmpty);
     }
-    let store = RocksStore::open_current(&folder, &rocksdb::Cache::new_lru_cache(1 << 20), false)?;
+    let store = RocksStore::open_current(&folder, Memory::UNSERVED, false)?;
     // This member has lost its log, and with it the promises that it made.
     if store.applied().position.index > 0 {
         return Err(Error::NotEmpty);

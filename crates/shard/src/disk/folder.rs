@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::{DiskLog, RocksStore, has_lost_name};
+use super::{DiskLog, Memory, RocksStore, has_lost_name};
 use crate::engine::{Engine, Files, Log, Marks};
 use crate::member::DiskError;
 use crate::{Config, Error};
@@ -174,8 +174,8 @@ impl Folder {
                 log.claim(&config.identity(), false)?;
             }
         }
-        let cache = rocksdb::Cache::new_lru_cache(config.cache.0 as usize);
-        let store = RocksStore::open_current(self, &cache, log.stored()?.state.trimmed.index > 0)?;
+        let memory = Memory { cache_bytes: config.cache.0, buffer_bytes: config.buffer_bytes() };
+        let store = RocksStore::open_current(self, memory, log.stored()?.state.trimmed.index > 0)?;
         let set_landmarks = || {
             self.set_landmark("log", self.log()?.join(LOG_LOCK))?;
             self.set_landmark("marks", self.path.join(MARKS))?;

@@ -18,6 +18,7 @@ use std::path::Path;
 
 pub(crate) use self::folder::{Folder, OVERRIDE};
 pub(crate) use self::log::DiskLog;
+pub(crate) use self::store::Memory;
 pub use self::store::RocksStore;
 use crate::member::DiskError;
 

@@ -21,6 +21,7 @@ use rocksdb::{
 
 use super::store_files::StoreFiles;
 use super::{Folder, transfer};
+use crate::config::STORE_BUFFERS;
 use crate::engine::{Database, Figures, Files, ReadError, Tier};
 use crate::member::{Applied, DiskError, Store};
 use crate::timers::RETRY_AFTER;
@@ -28,18 +29,27 @@ use crate::timers::RETRY_AFTER;
 /// It sorts after the catalog's keys, all of which begin with an ASCII character.
 const APPLIED_KEY: &[u8] = b"\xffapplied";
 
-/// A restart replays up to two of these from the log, so larger would be slower to start. Smaller
-/// would make more files to compact.
-const MEMTABLE_BYTES: usize = 16 << 20;
-/// An answer ends with the row that takes it past this.
-const ROWS_BYTES: usize = 1 << 20;
 /// An exported file is one log entry on the shard that ingests it, and other commits wait behind it.
 /// Smaller files would delay them less, and stay as more open files.
 const EXPORT_BYTES: u64 = 4 << 20;
 
 /// Ingested files fill the log and not the memtable, so the store is flushed after this much of them.
 /// Otherwise the log would grow for as long as a move lasts, and a restart would replay all of it.
-const FLUSH_AFTER_INGESTING: usize = 2 * MEMTABLE_BYTES;
+const FLUSH_AFTER_INGESTING: usize = 32 << 20;
+
+/// How much memory a store may use.
+#[derive(Clone, Copy)]
+pub(crate) struct Memory {
+    /// For blocks that were read.
+    pub(crate) cache_bytes: u64,
+    /// For each of its memtables.
+    pub(crate) buffer_bytes: u64,
+}
+
+impl Memory {
+    /// For a store that serves nobody.
+    pub(crate) const UNSERVED: Self = Self { cache_bytes: 1 << 20, buffer_bytes: 16 << 20 };
+}
 
 /// A shard's keys. Clones share them.
 #[derive(Clone)]
@@ -81,13 +91,13 @@ impl RocksStore {
     /// log could not fill an empty one.
     pub(crate) fn open_current(
         folder: &Arc<Folder>,
-        cache: &Cache,
+        memory: Memory,
         is_needed: bool,
     ) -> Result<Self, DiskError> {
         if let Some(path) = folder.store(is_needed)? {
-            return Self::open(folder, &path, options(cache));
+            return Self::open(folder, &path, options(memory));
         }
-        let (path, mut options) = (folder.new_store(), options(cache));
+        let (path, mut options) = (folder.new_store(), options(memory));
         options.create_if_missing(true);
         let store = Self::open(folder, &path, options)?;
         folder.use_store(&path)?;
@@ -369,7 +379,7 @@ impl Tier {
 }
 
 fn take_rows(rows: &mut DBRawIterator<'_>, limit: usize, max_bytes: Option<u32>) -> Vec<Row> {
-    let max_bytes = max_bytes.map_or(ROWS_BYTES, |it| ROWS_BYTES.min(it as usize));
+    let max_bytes = max_bytes.map_or(usize::MAX, |it| it as usize);
     let (mut taken, mut bytes) = (Vec::new(), 0);
     while let Some((key, value)) = rows.item().filter(|_| taken.len() < limit && bytes < max_bytes)
     {
@@ -387,10 +397,10 @@ fn read_applied(db: &DB, tier: ReadTier) -> Result<Applied, DiskError> {
         .map_err(|error| DiskError::Damaged(format!("the store's place in the log: {error}")))
 }
 
-fn options(cache: &Cache) -> Options {
+fn options(memory: Memory) -> Options {
     // Indexes and filters stay in memory, outside the cache, so a key costs one read at the most.
     let mut tables = BlockBasedOptions::default();
-    tables.set_block_cache(cache);
+    tables.set_block_cache(&Cache::new_lru_cache(memory.cache_bytes as usize));
     tables.set_block_size(8 << 10);
     // A commit looks for several keys that are nearly always absent. Ribbon filters take less
     // memory than Bloom filters and more time to build, so they are for the files that last.
@@ -399,12 +409,12 @@ fn options(cache: &Cache) -> Options {
     let mut options = Options::default();
     options.set_block_based_table_factory(&tables);
     options.set_compression_type(DBCompressionType::Lz4);
-    options.set_write_buffer_size(MEMTABLE_BYTES);
-    options.set_max_write_buffer_number(4);
+    options.set_write_buffer_size(memory.buffer_bytes as usize);
+    options.set_max_write_buffer_number(STORE_BUFFERS.into());
     options.set_memtable_whole_key_filtering(true);
     options.set_memtable_prefix_bloom_ratio(0.05);
     options.set_allow_concurrent_memtable_write(false);
-    options.set_max_bytes_for_level_base(8 * MEMTABLE_BYTES as u64);
+    options.set_max_bytes_for_level_base(8 * memory.buffer_bytes);
     options.set_max_background_jobs(4);
     // More would open a large store sooner. But RocksDB starts them with a lock held, and then waits
     // for that lock for ever if the first cannot be started.

@@ -12,7 +12,7 @@ use keelhaul_model::Term;
 use raft::eraftpb::Entry;
 use tempfile::TempDir;
 
-use super::{DiskLog, Folder, RocksStore};
+use super::{DiskLog, Folder, Memory, RocksStore};
 use crate::engine::{Database, Log, ReadError, Tier};
 use crate::member::{Applied, DiskError, LogPosition, LogReader, LogState, LogWrite, Store};
 
@@ -23,7 +23,7 @@ fn new_folder() -> (TempDir, Arc<Folder>) {
 }
 
 fn open_store(folder: &Arc<Folder>) -> Result<RocksStore, DiskError> {
-    RocksStore::open_current(folder, &rocksdb::Cache::new_lru_cache(1 << 20), false)
+    RocksStore::open_current(folder, Memory::UNSERVED, false)
 }
 
 fn new_log(folder: &Arc<Folder>) -> DiskLog {

@@ -7,10 +7,8 @@ use keelhaul_model::Term;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use super::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
+use super::{DiskError, LogPosition, LogReader, LogState, LogWrite, Settings, StoredLog};
 
-/// More lets a follower that paused for longer catch up without the leader reading its disk.
-const CACHE_BYTES: u64 = 16 << 20;
 /// The log's size is known in runs of this many bytes, and so is trimmed no more exactly.
 const RUN_BYTES: u64 = 1 << 20;
 
@@ -24,6 +22,7 @@ pub(super) struct Log<L> {
     /// The end of the log. It includes every entry that is not yet on the disk.
     cache: VecDeque<Entry>,
     cache_bytes: u64,
+    cache_limit: u64,
     /// The last index and the size of each run of entries, oldest first.
     runs: VecDeque<(u64, u64)>,
     /// The state as of the last write that was handed out.
@@ -38,7 +37,7 @@ impl<L> Log<L> {
     pub(super) fn new(
         disk: L,
         stored: StoredLog,
-        size: usize,
+        settings: &Settings,
         applied: LogPosition,
     ) -> Result<Self, DiskError> {
         let StoredLog { state, last_index, bytes } = stored;
@@ -48,13 +47,17 @@ impl<L> Log<L> {
         let last_index = last_index.max(state.trimmed.index);
         let mut log = Self {
             disk,
-            voters: ConfState { voters: (1..=size as u64).collect(), ..ConfState::default() },
+            voters: ConfState {
+                voters: (1..=settings.size as u64).collect(),
+                ..ConfState::default()
+            },
             committed_at_start: applied.index,
             written_state: state.clone(),
             state,
             last_index,
             cache: VecDeque::new(),
             cache_bytes: 0,
+            cache_limit: settings.log_cache_bytes,
             runs: VecDeque::from([(last_index, bytes)]),
             must_clear: false,
             failure: Cell::new(None),
@@ -135,7 +138,8 @@ impl<L> Log<L> {
     pub(super) fn evict(&mut self, persisted: u64) {
         let trimmed = self.state.trimmed.index;
         while let Some(entry) = self.cache.pop_front_if(|entry| {
-            entry.index <= trimmed || entry.index <= persisted && self.cache_bytes > CACHE_BYTES
+            entry.index <= trimmed
+                || entry.index <= persisted && self.cache_bytes > self.cache_limit
         }) {
             self.cache_bytes -= size_of_entry(&entry);
         }

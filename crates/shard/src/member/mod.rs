@@ -69,7 +69,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         now: Instant,
     ) -> Result<Self, DiskError> {
         let applied = store.applied().position;
-        let log = Log::new(reader, stored, settings.size, applied)?;
+        let log = Log::new(reader, stored, &settings, applied)?;
         Ok(Self {
             consensus: Consensus::new(&settings, run, log, applied.index),
             health: Health::new(&settings, now),

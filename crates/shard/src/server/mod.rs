@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_env::runtime::start_thread;
-use keelhaul_mux::task;
+use keelhaul_mux::{Charge, task};
 use keelhaul_node::{LinkThreads, Node, Shutdown};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
@@ -43,6 +43,7 @@ pub use self::pledge::Pledge;
 use self::reads::Reads;
 use self::subscribers::Subscribers;
 use self::tally::Tallies;
+use crate::config::STORE_BUFFERS;
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
 use crate::member::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
@@ -82,6 +83,8 @@ pub(crate) struct Server {
     pledges: pledge::Held,
     workers: Handle,
     threads: Threads,
+    /// For the buffers of its store and its log.
+    _buffers: Charge,
 }
 
 /// The threads that have a runtime each, beside the caller's.
@@ -120,7 +123,21 @@ impl Server {
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
         let (workers, pledges) = (Handle::current(), pledge::Held::default());
-        Ok(Arc::new(Self { config, settings, node, members, metrics, pledges, workers, threads }))
+        let _buffers =
+            node.budget().set_aside(u64::from(STORE_BUFFERS + 1) * config.buffer_bytes());
+        let _buffers =
+            _buffers.ok_or_else(|| Error::Config("`node.memory` is too small".into()))?;
+        Ok(Arc::new(Self {
+            config,
+            settings,
+            node,
+            members,
+            metrics,
+            pledges,
+            workers,
+            threads,
+            _buffers,
+        }))
     }
 
     /// Serves until `shutdown`. When its disk fails it goes silent, and tries again. When its folder

@@ -11,7 +11,7 @@ use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol::{
     self, Found, Operation, Query, Read, Request, Response,
 };
-use keelhaul_mux::{Admitted, Code, Hello, ServerStream, Service};
+use keelhaul_mux::{Admitted, Charge, Code, Hello, ServerStream, Service};
 use keelhaul_node::{LinkThread, LinkThreads, Peer, Role};
 use prost::Message as _;
 use tokio::runtime::Handle;
@@ -25,6 +25,10 @@ use crate::member::{Call, CallError, MemberId, Prefetched, Status, Waiting};
 /// The most threads that read the disk for one batch of queries. More shorten the wait for a cold
 /// store, and each costs a wake-up.
 const THREADS_PER_BATCH: usize = 4;
+/// The rows of a span end with the one that takes them past the first, or when memory is short, past
+/// the second. That is about what its stream's pages take anyway.
+const MOST_ROWS_BYTES: u32 = 1 << 20;
+const LEAST_ROWS_BYTES: u32 = 32 << 10;
 
 /// Who is at the other end of a connection, by its certificate.
 pub(super) enum Session {
@@ -68,7 +72,8 @@ impl<E: Engine> Service for Run<E> {
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: ServerStream) {
-        let Ok(request) = Request::receive(opening, &stream).await else { return };
+        let Ok(mut request) = Request::receive(opening, &stream).await else { return };
+        let _room = self.make_room(&mut request);
         let result = match (&request.operation, &*session) {
             (None, _) => Ok(self.response(&self.status.read())),
             (Some(Operation::Link(())), Session::Member(id, member, _)) => {
@@ -111,6 +116,23 @@ impl<E: Engine> Service for Run<E> {
 }
 
 impl<E: Engine> Run<E> {
+    /// Charges for the rows that a request may be answered with. If the budget is short, it asks for
+    /// fewer instead of waiting, so a caller that does not read its answers holds up no other.
+    fn make_room(&self, request: &mut Request) -> Option<Charge> {
+        let Some(Operation::Read(read)) = &mut request.operation else { return None };
+        let spans = read.queries.iter_mut().filter_map(|query| query.span.as_mut());
+        let mut spans = Vec::from_iter(spans.filter(|span| span.limit.is_some()));
+        if spans.is_empty() {
+            return None;
+        }
+        // The rows are held once as they were read, and once as they are sent.
+        let bytes = 2 * spans.len() as u64 * u64::from(MOST_ROWS_BYTES);
+        let charge = self.server.node.budget().try_charge(bytes);
+        let most = if charge.is_some() { MOST_ROWS_BYTES } else { LEAST_ROWS_BYTES };
+        spans.iter_mut().for_each(|it| it.max_bytes = Some(it.max_bytes.unwrap_or(most).min(most)));
+        charge
+    }
+
     fn response(&self, status: &Status) -> Response {
         let settings = &self.server.settings;
         let status = protocol::Status {

@@ -112,6 +112,7 @@ impl World {
             shard: ShardId(self.plan.shard),
             election_timeout: self.plan.timeout,
             clock_period: self.plan.clock_period,
+            log_cache_bytes: 16 << 20,
             rules: rules::observed,
         }
     }
