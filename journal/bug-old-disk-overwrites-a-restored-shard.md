@@ -34,7 +34,9 @@ disks of five, one beside an empty disk, one copied over the new files, or kills
 But a repeated `--create` kept a new shard from forming, and a second copy of one disk could not be
 moved to `kept/`. And all 100 new objects were still lost in two ways: when the shard was created
 again in folders that had kept their marks, and when the old disk's marks had been removed. All four
-were mended, and the same steps now pass, the last on a debug build.
+were mended, and the same steps now pass, the last on a debug build. The second has the test
+`a_second_copy_of_one_disk_is_kept_beside_the_first`, which without its fix printed "Directory not
+empty".
 
 **Cost.** A new message between members, and nine bytes in each response. Old folders still open,
 and count as one creation. If most members are created again by mistake, the last one no longer

@@ -12,7 +12,8 @@ The limit applies again while another member that has caught up is full.
 
 **Test.** `p1_b_the_log_is_kept_for_a_member_that_is_copying_a_store`, which without the fix printed
 "left: 2". The script passes. The older test of a long absence now first waits until the member is
-missed.
+missed. `p1_b_the_log_is_not_kept_at_the_cost_of_a_member_that_is_full` guards the rule about a full
+member, and without it printed "gave up waiting until the log is trimmed".
 
 **Attempt to break it.** A second reading found that only the leader's own room limited the log,
 which led to the rule about a full member. Two members of five were then emptied at once under load,

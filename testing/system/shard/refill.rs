@@ -157,6 +157,26 @@ async fn p1_b_the_log_is_kept_for_a_member_that_is_copying_a_store() {
     assert_eq!(shard.members[refilled].count("refills"), 1);
 }
 
+/// The quota makes both other members full, and the copy is too slow ever to end.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_the_log_is_not_kept_at_the_cost_of_a_member_that_is_full() {
+    let settings = "refill_rate = '10KB/s'\nclock_period = '200ms'\nquota = '2MiB'";
+    let mut shard = Shard::start(3, settings).await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    ledger.fill(20).await;
+    let flushed = || shard.members[order[0]].metric("catalog_flushed_entries");
+    eventually("the store is flushed", async || flushed() > Some(0.0)).await;
+    shard.wait_for_ticks(10).await;
+    shard.kill(&order[2..]);
+    shard.members[order[2]].swap_disk(Disk::Empty);
+    shard.launch(&order[2..]);
+    eventually("the copy is under way", async || is_copying(&shard.members[order[2]])).await;
+    outgrow_the_logs(&shard, &ledger).await;
+    outgrow_the_logs(&shard, &ledger).await;
+    let log_bytes = || shard.members[order[1]].metric("catalog_log_bytes").unwrap_or(f64::MAX);
+    eventually("the log is trimmed", async || log_bytes() < 150e6).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_b_a_member_with_no_room_for_two_stores_gives_up_its_old_one() {
     let mut shard = Shard::start(3, "clock_period = '200ms'").await;

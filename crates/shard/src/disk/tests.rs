@@ -13,7 +13,7 @@ use raft::eraftpb::Entry;
 use tempfile::TempDir;
 
 use super::{DiskLog, Folder, Memory, RocksStore};
-use crate::engine::{Database, Log, ReadError, Tier};
+use crate::engine::{Database, Engine, Log, ReadError, Tier};
 use crate::member::{Applied, DiskError, LogPosition, LogReader, LogState, LogWrite, Store};
 
 fn new_folder() -> (TempDir, Arc<Folder>) {
@@ -309,4 +309,28 @@ fn p1_a_what_a_tenant_stores_never_passes_for_a_later_write() {
     let (log, stale) = (log.unwrap(), [&[0xff; 20], &forged[..], &[0; 20]].concat());
     fs::write(&log, [fs::read(&log).unwrap(), stale].concat()).unwrap();
     assert_eq!(DiskLog::open(&folder).unwrap().stored().unwrap().last_index, 4);
+}
+
+#[test]
+fn a_second_copy_of_one_disk_is_kept_beside_the_first() {
+    let path = TempDir::new().unwrap();
+    for copy in ["first", "second"] {
+        for name in ["log-1", "store-2", "marks"] {
+            fs::create_dir(path.path().join(name)).unwrap();
+            fs::write(path.path().join(name).join(copy), copy).unwrap();
+        }
+        Folder::open(path.path()).unwrap().set_aside_for_good().unwrap();
+    }
+    assert_eq!(fs::read_dir(path.path().join("kept")).unwrap().count(), 6);
+}
+
+/// So a full shard's count rises with each entry, even one whose commands were all refused.
+#[test]
+fn the_count_of_keys_includes_every_rewriting_until_a_flush() {
+    let (_path, folder) = new_folder();
+    let mut store = open_store(&folder).unwrap();
+    (1..=100).for_each(|index| store.apply(Vec::new(), at(index)).unwrap());
+    assert_eq!(store.figures().unwrap().keys, 100);
+    store.flush().unwrap();
+    assert_eq!(store.figures().unwrap().keys, 1);
 }
