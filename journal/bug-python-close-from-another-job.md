@@ -31,7 +31,7 @@ it as ended. Every later save through a cache was then refused, as was the `clos
 
 On Python 3.14 two calls on one worker of a pool counted as one job, and the second one's `close` saved: the pool has
 gained another method named `run`. The call is now found by its full name. That was shown, and mended, with the writer
-and the pool's own classes in Pyodide, which has no threads and no native client. The suite itself has run only on 3.11.
+and the pool's own classes in Pyodide, which has no threads and no native client. The suite itself has run on 3.11 to 3.13.
 
 **Cost.** A sound job that hands `close` to another thread or task, as with `asyncio.to_thread(writer.close)`,
 now gets a `RuntimeError`, and must call `commit()`. So must one that leaves its `close` to a finalizer, whose error

@@ -21,6 +21,9 @@ has failed`. The mended search was then tried on 18 ways of raising in a wrapper
 `with`, `finally`, `except*` and an `ExitStack`. It missed only a wrapper that removes its
 exception's traceback, which leaves as little as native code does.
 
+The search also looked for each error that the job had kept: with 10,000 of those and a million objects, `close` took 38 s, and now
+0.07 s. `test_a_close_does_not_search_the_heap_for_each_error_that_was_kept` printed `assert 301 < 10`.
+
 **Cost.** If something else refers to the closing frame, as a kept exception does, `close` searches the heap up to five times. A handled
 exception that is kept with its traceback trimmed can make it refuse a sound job. So can one that a function has kept, if a
 later one has left that function through a `finally` or a bare `raise`.

@@ -4,9 +4,11 @@ import _thread
 import asyncio
 import contextlib
 import contextvars
+import gc
 import gzip
 import io
 import itertools
+import json
 import queue
 import signal
 import subprocess
@@ -210,6 +212,18 @@ def test_a_retry_that_gave_up_does_not_abort_a_job_that_carried_on(client, bucke
     assert client.get(bucket, "a") == b"whole"
 
 
+def test_a_close_does_not_search_the_heap_for_each_error_that_was_kept(client, bucket, monkeypatch):
+    sought, kept, search = [], [], gc.get_referrers
+    monkeypatch.setattr(gc, "get_referrers", lambda *held: sought.extend(held) or search(*held))
+    with io.TextIOWrapper(client.writer(bucket, "a")):
+        for _ in range(100):
+            try:
+                json.loads("")
+            except ValueError as error:
+                kept.append(error)
+    assert len(sought) < 10
+
+
 def test_another_thread_can_still_save(client, bucket):
     def block(writer):
         with writer:
@@ -263,28 +277,39 @@ def test_a_stack_can_still_save(client, bucket):
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(client, bucket):
+def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(
+    client, bucket, monkeypatch
+):
     """A signal's handler can raise on entering any Python function, and between its lines."""
+    # Finalizers' errors are ignored by a native hook, since pytest's own could be interrupted too.
+    monkeypatch.setattr(sys, "unraisablehook", id)
 
     def interrupt(*_):
         if next(steps) == point:
             raise KeyboardInterrupt
         return interrupt
 
+    # Each has a frame of its own. What earlier interrupts leave behind would give a shared one more
+    # steps at each round, and the rounds might never end.
+    def closes(file):
+        with pytest.raises(ValueError) as _kept_so_that_the_heap_is_searched:
+            json.loads("")
+        sys.settrace(interrupt)
+        try:
+            file.close()
+            return True
+        except KeyboardInterrupt:
+            return False
+        finally:
+            sys.settrace(None)
+
     for point in itertools.count():
         file, steps = io.TextIOWrapper(client.writer(bucket, str(point))), itertools.count()
         file.write("head")
         file.flush()
         file.write("tail")
-        sys.settrace(interrupt)
-        try:
-            file.close()
+        if closes(file):
             break
-        except KeyboardInterrupt:
-            pass
-        finally:
-            sys.settrace(None)
     assert point > 10 and {it.info.size for it in client.list(bucket)} == {8}
 
 

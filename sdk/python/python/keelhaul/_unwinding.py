@@ -129,23 +129,31 @@ def _has_set_aside_exception() -> bool:
     ]
     # Among them is this function's own frame, which would keep them all until a collection.
     del counted
-    traces = list(filter(_may_have_left, _holders(TracebackType, _holders(FrameType, closing))))
+    # A search takes longer for each thing that it looks for, and a job may keep thousands of errors.
+    reached = {it.tb_next.tb_frame for it in _holders(TracebackType, closing) if it.tb_next}
+    left = [it for it in _holders(FrameType, closing) if it not in reached and _raised(it)]
+    traces = list(filter(_may_have_left, _holders(TracebackType, left)))
     # It is no longer set aside once it has reached the caller, or another has taken its place.
-    over = [it.tb_next for it in _holders(TracebackType, traces)]
     later = _holders(BaseException, _holders(BaseException, traces))
-    over += [it.__context__.__traceback__ for it in later if it.__context__ is not None]
-    return any(it not in over for it in traces)
+    over = {it.__context__.__traceback__ for it in later if it.__context__ is not None}
+    return not over.issuperset(traces)
 
 
 def _holders(kind: type[_Kind], held: Sequence[object]) -> list[_Kind]:
     return [it for it in gc.get_referrers(*held) if isinstance(it, kind)] if held else []
 
 
+def _raised(ended: FrameType) -> bool:
+    """Whether a plain function ended with an exception, which its caller could have got."""
+    code = ended.f_code
+    is_resumable = code.co_flags & (inspect.CO_GENERATOR | inspect.CO_COROUTINE)
+    has_returned = opcode.opname[code.co_code[ended.f_lasti]].startswith("RETURN")
+    return not (is_resumable or has_returned or code.co_name == "__del__")
+
+
 def _may_have_left(trace: TracebackType) -> bool:
-    """Whether a plain function may have ended with this exception, and did not just keep it."""
+    """Whether its function may have ended with this exception, and did not just keep it."""
     code, last = trace.tb_frame.f_code, trace.tb_frame.f_lasti
-    if code.co_flags & (inspect.CO_GENERATOR | inspect.CO_COROUTINE) or code.co_name == "__del__":
-        return False
     return trace.tb_lasti == last or code.co_code[last : last + 2] in _RAISING_AGAIN
 
 
