@@ -333,6 +333,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The cluster was healthy while a path to a storage node lost large packets](bug-healthy-while-large-packets-are-lost.md)
 - [An upload that committed after the audit hid the loss of its chunks](bug-late-commit-escapes-the-audit.md)
 - [What a failed write left on a node that was cut off held up its groups' moves](bug-failed-write-holds-up-a-move.md)
+- [A storage node's disk engine is outside its memory budget](bug-disk-engine-outgrows-the-budget.md) (open)
 
 ### In gateways and the S3 front
 

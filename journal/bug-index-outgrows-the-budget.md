@@ -13,7 +13,8 @@ keeps every chunk that it finds, whatever the budget. `generate` no longer stops
 storage node, and gives it its whole share of the machine.
 
 **Test.** `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` printed `it has
-outgrown the budget`.
+outgrown the budget`. The first load, on a debug build, now filled each node at 345,000
+chunks, when it had grown by 28 MiB, and the report named the cause.
 
 **Attempt to break it.** On a debug build, four nodes of 16 MiB were filled with 229,000 objects.
 Puts were refused with the reason, and a sample of 200 objects stayed readable, also after a
