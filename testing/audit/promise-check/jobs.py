@@ -9,6 +9,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -112,6 +113,22 @@ def lose_the_cluster(client):
         claim([51, 120], is_told, f"in an outage, fsspec's {name} gave {answer!r}"[:200])
 
 
+def resend_by_a_command(client):
+    """Our upload is under way while its bucket is deleted, its key is resent, and the bucket returns."""
+    client.create_bucket(bucket := f"resent-{os.urandom(8).hex()}")
+    command = [os.environ["PROGRAM"], "cp", "-", f"kh://{bucket}/a", "--idempotency-key=job"]
+    writer = client.writer(bucket, "a", idempotency_key="job")
+    writer.write(b"bytes")
+    time.sleep(0.5)
+    client.delete_bucket(bucket)
+    resend = subprocess.run(command, input=b"bytes", capture_output=True, check=False)
+    client.create_bucket(bucket)
+    with contextlib.suppress(keelhaul.Error):
+        writer.commit()
+    is_undone = resend.returncode == 3 and list(client.list(bucket))
+    claim([33, 34], not is_undone, "a resend exited with 3, and its write took effect")
+
+
 def fork(client):
     """The parent has a download and an upload open while each child works and ends."""
     client.put(BUCKET, PREFIX + "large", data := os.urandom(4 * MIB))
@@ -161,4 +178,5 @@ def stall(client):
         claim([70, 82], is_whole, "a stalled put is wrong")
 
 
-{it.__name__: it for it in (fail, lose_the_cluster, fork, stall)}[sys.argv[1]](keelhaul.Client())
+JOBS = {it.__name__: it for it in (fail, lose_the_cluster, resend_by_a_command, fork, stall)}
+JOBS[sys.argv[1]](keelhaul.Client())

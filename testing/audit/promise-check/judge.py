@@ -570,13 +570,14 @@ class Judge:
 
     def judge_copies_that_gave_way(self, name, states):
         """A copy onto itself that was superseded at rest must have met a change of its name."""
-        writers = [it.writer for it in states[1:] if it.writer]
+        changes = [line for it in states[1:] if it.writer for line in it.writer.lines]
         for line in (it for write in self.writes[name] for it in write.lines):
             is_at_rest = line["start"] > self.lines["stop"][0]["end"]
             if is_at_rest and line["code"] == "Superseded" and line.get("source") == name:
                 has_met = any(
-                    it.id != line["id"] and it.start < line["end"] and line["start"] < it.end
-                    for it in writers
+                    it["start"] < line["end"] and line["start"] < it["end"]
+                    for it in changes
+                    if it["id"] != line["id"] and it["outcome"] != "failed"
                 )
                 self.check([34], has_met, "a copy onto itself gave way to nothing", line)
 

@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -18,8 +19,8 @@ from clients import Native
 from content import body
 from farm import PORTS, shell, until
 from faults import fault
-from intruders import REVOKED_WITHIN_S, memory_mib, mint
-from wire import BLOCK, NOTE, PING, Connection, Error, Fixed, crc64, encode, new_key
+from intruders import REVOKED_WITHIN_S, is_welcome, memory_mib, mint
+from wire import BLOCK, NOTE, PING, WANT, Connection, Error, Fixed, crc64, encode, new_key
 
 now, MIB = time.monotonic, 1 << 20
 
@@ -151,6 +152,28 @@ async def revoke_beside_a_cut_off_gateway(nemesis):
         nemesis.claim([125], thief.dead, "a revoked token keeps its connection after the cut")
 
 
+@fault(125, mild=False, times=0)
+async def revoke_beside_a_removed_gateway(nemesis):
+    """It is cut off, so it does not hear that it has been removed. It is then put back."""
+    farm, gateway = nemesis.farm, nemesis.pick("gateway")
+    other = next(it for it in farm.all("gateway") if it is not gateway)
+    token, admin = mint(farm), [farm.program, "admin", "--config", farm.config_for(other.address)]
+    farm.cut([gateway], farm.shard(0))
+    await asyncio.sleep(3)
+    farm.generate(without=[gateway])
+    shell(*admin, "apply", "--no-wait", farm.dir)
+    with contextlib.suppress(RuntimeError):
+        shell(*admin, "revoke", token)
+        await asyncio.sleep(REVOKED_WITHIN_S)
+        is_in = await is_welcome(
+            nemesis.scene["gateways"][gateway.name], nemesis.scene["ca"], token
+        )
+        nemesis.claim([125], not is_in, "a token is welcome after its revocation has succeeded")
+    farm.mend()
+    farm.generate()
+    shell(*admin, "apply", "--no-wait", farm.dir)
+
+
 @fault(103)
 def ask_who_is_down(nemesis):
     (node := nemesis.pick()).kill()
@@ -203,9 +226,19 @@ async def spike_of_load(nemesis):
 # Slow peers
 
 
-async def ask_and_never_read(link, request):
+async def ask_for_a_download(link):
+    await link.call("get", place("large"), credit=600)
+
+
+async def ask_for_credit(link):
+    async with link.open("put", place("unsent") | {3: new_key()}) as stream:
+        link.frame(WANT, stream.number, struct.pack(">QI", 0, 16))
+        await stream.answer()
+
+
+async def ask_and_never_read(link, ask):
     await asyncio.sleep(0.3)
-    gets = [asyncio.create_task(link.call("get", request, credit=600)) for _ in range(100)]
+    streams = [asyncio.create_task(ask(link)) for _ in range(100)]
     await asyncio.sleep(0.3)
     link.task.cancel()
     link.writer.transport.pause_reading()
@@ -215,11 +248,20 @@ async def ask_and_never_read(link, request):
             await asyncio.sleep(0.5)
     finally:
         link.close()
-        await asyncio.gather(*gets, return_exceptions=True)
+        await asyncio.gather(*streams, return_exceptions=True)
 
 
 @fault(75, 79)
 async def sockets_that_are_never_read(nemesis):
+    await crowd_of_the_deaf(nemesis, ask_for_a_download)
+
+
+@fault(75, 79)
+async def credit_that_is_never_given_back(nemesis):
+    await crowd_of_the_deaf(nemesis, ask_for_credit)
+
+
+async def crowd_of_the_deaf(nemesis, ask):
     """They belong to a tenant of their own, whose other connection must still be served."""
     gateway, large = nemesis.pick("gateway"), place("large")
     token = mint(nemesis.farm, "--tenant=deaf")
@@ -230,7 +272,7 @@ async def sockets_that_are_never_read(nemesis):
         ]
         await code_of(sound.call("create_bucket", {1: "settings", 2: new_key()}))
         await save(sound, "large", bytes(8 * MIB))
-        tasks = [asyncio.create_task(ask_and_never_read(it, large)) for it in deaf]
+        tasks = [asyncio.create_task(ask_and_never_read(it, ask)) for it in deaf]
         await asyncio.sleep(5)
         code = await code_of(sound.get(large), 15)
         for task in tasks:
@@ -353,11 +395,18 @@ def puts_that_nobody_waits_for(nemesis):
 def python_jobs(nemesis):
     environment = os.environ | {
         "PYTHONPATH": str(nemesis.scene["python"]),
+        "PROGRAM": nemesis.farm.program,
         "TOKIO_WORKER_THREADS": "2",
         "KEELHAUL_CONFIG": str(nemesis.scene["config"]),
         "UNREACHABLE": str(nemesis.farm.config_for("127.0.0.1:1")),
     }
-    jobs = {"fail": 119, "lose_the_cluster": 120, "fork": 121, "stall": 82}
+    jobs = {
+        "fail": 119,
+        "lose_the_cluster": 120,
+        "resend_by_a_command": 34,
+        "fork": 121,
+        "stall": 82,
+    }
     for job, promise in jobs.items():
         command = [sys.executable, "-B", Path(__file__).with_name("jobs.py"), job, new_prefix()]
         done = subprocess.run(
