@@ -19,7 +19,9 @@ Two indexes grow with what is on the disk, and not with what peers leave stalled
 budget: the store's, at about 2 bytes for each object, and the log's, with a record for each entry.
 
 **Test.** `p5_l_a_member_stays_within_its_budget_and_its_cache`, which without the fix printed "a
-member holds 49 MiB". With it, a member held 35 MiB at most. The script passed unchanged.
+member holds 49 MiB". Without the charge for lists, its lists took a member to 134 MiB. With both, twelve runs
+peaked at 38 MiB in writes, and 56 MiB in lists. Its first form had the lists first and one limit
+for both, and failed once, by 1 MiB, on what the lists had just freed. The script passed unchanged.
 
 **Attempt to break it.** Thirty lists at once took a member of 32 MiB to 151 MiB, since their rows
 were not charged. That was mended, and the test now has lists too.

@@ -242,8 +242,10 @@ cases!(systemd_hears_of_readiness: one(1), three(3));
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p5_l_a_member_stays_within_its_budget_and_its_cache() {
-    /// Its budget, its cache, and what it holds when it is idle.
-    const ALLOWED_MIB: u64 = 32 + 8 + 8;
+    /// Its budget, its cache, and what it holds when it is idle. Writes use a third of the budget.
+    const WRITES_MIB: u64 = 32 + 8 + 8;
+    /// Lists may use all of the budget, and what they free stays with the allocator for a second.
+    const LISTS_MIB: u64 = WRITES_MIB + 32;
     let mut shard = Shard::plan(3, "cache = '8MiB'");
     for member in &mut shard.members {
         member.create();
@@ -254,25 +256,25 @@ async fn p5_l_a_member_stays_within_its_budget_and_its_cache() {
     // With a member away, the others keep the whole log.
     let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
     shard.kill(&order[2..]);
-    let check = |during: &str| {
+    let check = |during: &str, allowed: u64| {
         for &index in &order[..2] {
             let status = format!("/proc/{}/status", shard.members[index].pid());
             let status = std::fs::read_to_string(status).unwrap();
             let kib = status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap();
             let mib = kib.parse::<u64>().unwrap() >> 10;
-            assert!(mib <= ALLOWED_MIB, "a member holds {mib} MiB during {during}");
+            assert!(mib <= allowed, "a member holds {mib} MiB during {during}");
         }
     };
+    for _ in 0..100 {
+        ledger.fill(1).await;
+        check("writes", WRITES_MIB);
+    }
     let row = |n| Entry { key: format!("m{n:04}").into(), value: Some(noise(4096)) };
     ledger.commit(Swap { writes: (0..300).map(row).collect(), ..Swap::default() }).await;
     let client = shard.client();
     for _ in 0..10 {
         let list = |_| client.read(Query::span("m".into(), "n".into(), Some(1000)), soon());
         join_all((0..64).map(list)).await;
-        check("lists");
-    }
-    for _ in 0..100 {
-        ledger.fill(1).await;
-        check("writes");
+        check("lists", LISTS_MIB);
     }
 }
