@@ -15,7 +15,7 @@ use keelhaul_mux::{Admitted, Charge, Code, Hello, ServerStream, Service};
 use keelhaul_node::{LinkThread, LinkThreads, Peer, Role};
 use prost::Message as _;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Event, Run, blocking};
 use crate::MemberConfig;
@@ -220,7 +220,7 @@ impl<E: Engine> Run<E> {
         let (caller, answer) = oneshot::channel();
         let commands = commands.to_vec();
         self.tell(Event::Call(Call { commands, deadline, prefetched, caller })).await;
-        let answers = answer.await.unwrap_or(Err(CallError::Unknown));
+        let answers = driver_answer(&self.inbox, answer).await.unwrap_or(Err(CallError::Unknown));
         match &answers {
             Ok(answers) => _ = self.server.metrics.commands.inc_by(answers.len() as u64),
             Err(CallError::Overloaded) => _ = self.server.metrics.dropped_requests.inc(),
@@ -302,6 +302,16 @@ impl<E: Engine> Run<E> {
     }
 }
 
+/// `None` if the driver has ended. A call that is put in the inbox at that very moment stays there for
+/// as long as the run does. Its caller holds the run, so it must not wait for the call to be dropped.
+async fn driver_answer<E, T>(inbox: &mpsc::Sender<E>, answer: oneshot::Receiver<T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        answer = answer => answer.ok(),
+        () = inbox.closed() => None,
+    }
+}
+
 fn has_span(queries: &[Query]) -> bool {
     queries.iter().any(|query| query.span.is_some())
 }
@@ -312,5 +322,21 @@ impl From<CallError> for Fault {
             CallError::NotLeader | CallError::Overloaded => Self::Unavailable(error.to_string()),
             CallError::Unknown => Self::Unknown(error.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_reaches_the_inbox_as_the_driver_ends_is_not_waited_for() {
+        let ((inbox, events), (caller, answer)) = (mpsc::channel(1), oneshot::channel::<()>());
+        // These are the two halves of a `send`.
+        let place = inbox.reserve().await.unwrap();
+        drop(events);
+        place.send(caller);
+        let waited = tokio::time::timeout(Duration::from_secs(5), driver_answer(&inbox, answer));
+        assert_eq!(waited.await, Ok(None), "the caller keeps the run's files open");
     }
 }
