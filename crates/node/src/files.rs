@@ -48,6 +48,9 @@ pub fn folder_of(path: &Path) -> &Path {
 /// Makes a folder and any that are missing above it, durably. A synced file is still lost in a
 /// power cut if the name of a folder on the way to it is not.
 pub fn create_folder(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(&path)?;

@@ -34,7 +34,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let shape = Shape::SingleProcess { listen: args.listen };
     let cluster = Cluster::prepare(&args.dir, &shape, &args.set)?;
     let data_dir = cluster.claim()?;
-    keelhaul_node::files::create_folder(&data_dir)?;
+    keelhaul_node::files::create_folder(&data_dir)
+        .with_context(|| format!("cannot make {}", data_dir.display()))?;
     let gateway: keelhaul_gateway::Config = load(&cluster, Role::Gateway)?;
     let storage: keelhaul_storage::Config = load(&cluster, Role::Storage)?;
     let keeper: keelhaul_keeper::Config = load(&cluster, Role::Keeper)?;
