@@ -24,7 +24,11 @@ have a lost bucket's id is served".
 
 **Attempt to break it.** The script that found it passed. But a gateway that was cut off from the root
 across the override denied 4 of 8 objects of the bucket once that was made again, and lost both puts
-that it confirmed. The era was added for that.
+that it confirmed. The era was added for that. It then broke the way back from a second restore to the
+first: a gateway that had slept brought the later era, the keeper left restored shards alone, and the
+other gateways stayed refused while the status was healthy. The keeper now tells those shards the era
+too. `p1_h_a_restored_shard_that_is_told_too_late_an_era_is_put_right` printed "gave up waiting until
+the gateway is served again" without that.
 
 **Cost.** A cluster can make about four billion buckets. A gateway's poll of the map reads up to
 1 KiB more. After `resume-collection` or an override of the root, requests that are under way are

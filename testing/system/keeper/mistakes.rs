@@ -3,9 +3,13 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
+use keelhaul_catalog::transport::{AttemptContext, Query, Remote, ShardSet};
 use keelhaul_lab::harness::{Harness, has_problem};
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{Cluster, files_under, keelhaul, random_bytes, wait_until};
+use keelhaul_node::{Node, Role};
 
 /// Ends the members of a shard, does `change` to the data folder of each, and starts them again.
 fn change_folders(cluster: &Cluster, shard: u32, change: impl Fn(&Path)) {
@@ -103,6 +107,40 @@ fn p1_h_a_cluster_that_goes_back_from_a_restore_to_its_old_folders_takes_writes(
     });
     cluster.fill("afterwards", 40);
     cluster.verify();
+}
+
+#[test]
+fn p1_h_a_restored_shard_that_is_told_too_late_an_era_is_put_right() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    let dir = cluster.dir().to_str().unwrap();
+    let (backup, config) = (format!("{dir}/backup"), format!("{dir}/nodes/keeper-0/config.toml"));
+    cluster.fill("kept", 10);
+    cluster.run(&["catalog", "backup", &backup, "--keeper-config", &config]);
+    cluster.kill_all();
+    change_folders(&cluster, 0, set_aside_and_create);
+    cluster.run(&["catalog", "restore", &backup, "--keeper-config", &config]);
+    cluster.start_all();
+    cluster.wait_healthy();
+
+    // It stands for a gateway that slept while the cluster went back from a later restore.
+    cluster.runtime.block_on(async {
+        let keeper: keelhaul_keeper::Config =
+            keelhaul_node::config::load(config.as_ref(), &[]).unwrap();
+        let node = keelhaul_node::Config { metrics: None, ..keeper.node };
+        let node = Node::start(&node, Role::Keeper).await.unwrap();
+        let sleeper = Remote::for_gateway(keeper.catalog.endpoints, &node.client_tls());
+        sleeper.follow_era(u64::MAX);
+        eventually("the shard has heard it", async || {
+            let deadline = tokio::time::Instant::now() + Duration::from_secs(2);
+            let attempt = AttemptContext { tenant: Default::default(), deadline };
+            sleeper.root().read(Query::default(), attempt).await.is_ok()
+        })
+        .await;
+    });
+    wait_until("the gateway is served again", || {
+        let list = cluster.command().args(["ls", "kh://media", "--timeout=2s"]).output();
+        list.unwrap().status.success()
+    });
 }
 
 fn set_a_copy_aside(cluster: &Harness, shard: u32) {

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::Job;
 use super::watch::Observations;
 use crate::timers::ROUND;
-use crate::watermarks::watched;
+use crate::watermarks::{watched, with_keys};
 use crate::{Error, Keeper};
 
 /// An accepted shard is raised by this much, to pass what a storage node that is down may remember.
@@ -67,11 +67,12 @@ impl Watermarks {
         Self { observations, verdicts, answered, era }
     }
 
-    /// Says whether it raised the watermark.
+    /// Says whether it raised the watermark. A shard that is not watched is only told the era.
     async fn compare(
         &self,
         keeper: &Keeper,
         shard: &Shard,
+        is_watched: bool,
         heard_storage: bool,
     ) -> Result<bool, Error> {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
@@ -84,7 +85,9 @@ impl Watermarks {
         if era != self.era.load(Relaxed) {
             watermarks.pass_on_era(id).await?;
         }
-        if shard.accepted {
+        if !is_watched {
+            return Ok(false);
+        } else if shard.accepted {
             watermarks.pardon(id).await?;
         } else if found < reached || has_gone_back {
             keeper.watermarks.set_trust(false);
@@ -114,11 +117,13 @@ impl Job for Watermarks {
         keeper.watermarks.hear(&seen.survey);
         let heard_storage = seen.survey.statuses.values().any(Result::is_ok);
         let compare = async |shard: &Shard| {
-            let raised = timeout(2 * ROUND, self.compare(keeper, shard, heard_storage)).await;
+            let is_watched = watched(&map).any(|it| it.id == shard.id);
+            let raised =
+                timeout(2 * ROUND, self.compare(keeper, shard, is_watched, heard_storage)).await;
             (shard.accepted && matches!(raised, Ok(Ok(true)))).then_some(shard.id)
         };
         let leapt =
-            Vec::from_iter(join_all(watched(&map).map(compare)).await.into_iter().flatten());
+            Vec::from_iter(join_all(with_keys(&map).map(compare)).await.into_iter().flatten());
 
         let verdicts = self.verdicts.get_mut();
         verdicts.forget_unwatched(&map);
