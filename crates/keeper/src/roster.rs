@@ -251,6 +251,11 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
     let draining = |node: &&StorageNode| node.leaving || needed.contains(&node.id);
     changes
         .extend(map.storage_nodes.iter().filter(draining).map(|it| format!("{} drains", it.name)));
+    if !needed.is_empty() && may_hide_a_chunk(map) {
+        changes.extend(map.unaudited_gateways.iter().map(|name| {
+            format!("{name} is to end its uploads or be removed, since nodes that are down may have them")
+        }));
+    }
     for node in &map.storage_nodes {
         if let Some(Site { address, .. }) = &node.next_site {
             changes.push(format!("{} is to answer at {address}, with its disk", node.name));
@@ -325,6 +330,12 @@ pub(crate) fn retired(map: &ClusterMap) -> HashSet<NodeId> {
         draining.retain(|node| !holders.contains(node));
     }
     draining
+}
+
+/// Whether the nodes that are down could between them have a chunk that a gateway is about to commit.
+/// One alone cannot, since a chunk is sealed with a copy or a piece to spare.
+pub(crate) fn may_hide_a_chunk(map: &ClusterMap) -> bool {
+    map.storage_nodes.iter().filter(|node| node.down).count() > 1
 }
 
 /// Records that `nodes` hold nothing that is needed. They were [`retired`] in the `earlier` map, and

@@ -87,7 +87,8 @@ impl Job for Audit {
             if pass.is_resumed {
                 return;
             }
-            if next.unreachable_chunks == 0 {
+            let covers_uploads = pass.follows_event && pass.unaudited_gateways.is_empty();
+            if next.unreachable_chunks == 0 && (covers_uploads || !roster::may_hide_a_chunk(&map)) {
                 roster::release_unneeded(next, &map);
             }
             if map.restored.is_some() {
