@@ -10,7 +10,7 @@ pub fn disk(input: &[u8]) {
     let disk = SimulatedDisk::new(0);
     let file = disk.open("superblock", Mode::Create).expect("a simulated file");
     file.write_slice(input, 0).expect("a simulated write");
-    let _ = Superblock::claim(&disk, "c", "n");
+    let _ = Superblock::claim(&disk, Mode::Existing, "c", "n");
 
     // A fuzzer cannot guess CRCs, so it may ask for them with an entry's last byte.
     let mut bytes = input.to_vec();
