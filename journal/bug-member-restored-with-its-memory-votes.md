@@ -25,7 +25,12 @@ the fix printed "saved writes are missing" in one run, and gave up waiting in an
 run that has had a successor. A run that is put back on itself takes a real snapshot, so that has only
 the unit test `a_run_that_has_gone_back_is_ignored_however_much_it_sends_and_is_told`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Under writes, a leader or a follower of three was frozen, and a twin at its
+address went on from a copy of its folder. The frozen one then came back: to both others, or only to
+one that had been cut off, while the third was paused or killed. In six rounds none of 6,665 writes
+was lost, no read was stale, and the shard ended healthy. In 108 kills, wipes, pauses and one-way
+cuts, some after an upgrade, no sound member was told that it had gone back. A run that is put back
+on itself was not tried.
 
 **Cost.** About 45 bytes more in each write between members. A restored member is refilled whole. If
 most members are put back on snapshots of different moments, the shard may wait for an operator.

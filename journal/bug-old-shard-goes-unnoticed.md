@@ -35,7 +35,10 @@ guards the pardon. The script passed unchanged. The simulator's gateways keep ma
 **Attempt to break it.** A reading found that changes of the map had no mark, so that a lost
 revocation went unnoticed. That was mended. On a debug build, a single lost write, a lost revocation
 and a witness that was paused were then each noticed, and 72 faults with an upgrade in random order
-raised no false alarm.
+raised no false alarm. The first two were noticed on the release program too. When the witness was
+restarted before the copies were put back, a saved object was missing and the status healthy, as is
+said above. So it was when the keeper had run for a minute since the copies, but every node had been
+killed.
 
 **Cost.** A leader reads one more key for each batch, and commits one more entry in each term. Requests
 are about 30 bytes longer. An idle gateway reads each shard that it has written to every second or two.
