@@ -37,8 +37,8 @@ revocation went unnoticed. That was mended. On a debug build, a single lost writ
 and a witness that was paused were then each noticed, and 72 faults with an upgrade in random order
 raised no false alarm. The first two were noticed on the release program too. When the witness was
 restarted before the copies were put back, a saved object was missing and the status healthy, as is
-said above. So it was when the keeper had run for a minute since the copies, but every node had been
-killed.
+said above. The status was also healthy when the keeper had run for most of a minute since the
+copies, but every node had been killed.
 
 **Cost.** A leader reads one more key for each batch, and commits one more entry in each term. Requests
 are about 30 bytes longer. An idle gateway reads each shard that it has written to every second or two.
