@@ -371,7 +371,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Downloads on sockets that were never read starved their own tenant](bug-unread-sockets-starve-their-own-tenant.md)
 - [Credit that is never given back starves its own tenant](bug-unanswered-take-backs-starve-their-own-tenant.md) (open)
 - [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)
-- [A gateway that is removed while it is cut off misses revocations](bug-removed-gateway-misses-a-revocation.md) (open)
+- [A gateway that was removed while it was cut off missed revocations](bug-removed-gateway-misses-a-revocation.md)
 - [A stranger could ask a gateway which nodes it could not reach](bug-strangers-can-question-a-gateway.md)
 ### In the clients and commands
 

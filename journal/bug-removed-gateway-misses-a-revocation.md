@@ -1,17 +1,32 @@
-# A gateway that is removed while it is cut off misses revocations
+# A gateway that was removed while it was cut off missed revocations
 
-**Status:** open. It is what is left of [a wider bug](bug-revoked-token-works-at-a-cut-off-gateway.md).
+It is what was left of [a wider bug](bug-revoked-token-works-at-a-cut-off-gateway.md).
 
 **How it showed.** A gateway was cut off from the root shard, taken out of the topology, and left
 running. `admin revoke` exited with 0, and five seconds later that gateway took the token.
 
-**Cause.** Only the gateways of the map are told of a revocation. This one is still in its own copy of
-the map, so it does not know that it is told nothing.
+**Cause.** Only the gateways of the map were told of a revocation. This one was still in its own copy of
+the map, so it did not know that it was told nothing.
 
-**Fix.** None has been tried. The map could keep a removed gateway among those to tell, until a keeper has
-heard from it that it knows of its removal. One that is silent cannot be told from a machine that is
-gone, so an operator would have to give it up by name. Today's `--give-up` will not do, since it also
-accepts lost objects. A check in `apply` alone would not do either, since a keeper also enrols the
-roster in its config.
+**Fix.** The change of the map that leaves a gateway out, or gives it another address, adds it to
+`former_gateways`. Those must confirm a revocation like the others. A gateway that finds itself only
+there takes itself off, since it now serves only while it reaches the root shard. So removing one that
+runs needs no further step. For one that has stopped, the operator says so with `admin forget-gateway`,
+as `cluster remove` does by itself. No removal waits for any of this.
 
-**Test.** `testing/known-bugs/promises/removed-gateway-misses-a-revocation.py`, which is expected to fail.
+Three other ways were rejected by argument. A refused connection does not prove that a gateway has
+gone, since a firewall can refuse too. `--give-up` also accepts lost objects. A lease would stop every
+gateway during an outage of the root shard.
+
+**Test.** `s_6_a_gateway_that_is_removed_while_it_is_cut_off_is_told_until_it_knows` printed `the
+revocation succeeded, and the removed gateway takes the token` without the fix.
+`s_6_a_dead_gateway_holds_up_no_revocation_once_it_is_known_to_have_stopped` failed too. The script now
+exits with 0. A moved gateway is covered only by a unit test of the roster.
+
+**Attempt to break it.** None yet.
+
+**Cost.** The map and `PolicyChange` each have a new field. After a dead gateway has been removed with
+`admin apply`, or any has been moved, revocations take effect but fail until it is forgotten. A roster
+that would leave more than 1,024 such gateways is refused. A gateway that has taken itself off learns of
+a revocation from the root shard, and so may take the token for a few seconds after the command has
+ended (O-3). Two processes with the same name and the same address count as one gateway.

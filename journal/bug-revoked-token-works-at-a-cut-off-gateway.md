@@ -36,4 +36,4 @@ sentence below was found by reading, and is not covered by those runs.
 **Cost.** While any gateway is down, `admin revoke` fails after five seconds, though the revocation is
 in force wherever it can be. Gateways must reach each other's ports, as the guide to planning already
 asked. An unlisted gateway does not serve through an outage of the root shard. One that is taken out of
-the topology while it is cut off cannot know, which is [still open](bug-removed-gateway-misses-a-revocation.md).
+the topology while it is cut off cannot know, which was [fixed later](bug-removed-gateway-misses-a-revocation.md).

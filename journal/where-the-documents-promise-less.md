@@ -56,4 +56,4 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 | X5 | 10 | It was reproduced, and [is fixed](bug-member-restored-with-its-memory-votes.md) wherever another member has heard from the machine since its snapshot. That entry shows why no fix is possible otherwise. |
 | X20 | 12, 73 | A storage node's disk engine, which is [an open bug](bug-disk-engine-outgrows-the-budget.md), and a member's cache are outside the budget. The node's index [no longer is](bug-index-outgrows-the-budget.md). Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". A member's write buffers were outside it too, and [that is fixed](bug-member-outgrows-its-budget.md). |
 | X25 | 100 | [That is fixed](bug-old-shard-goes-unnoticed.md) while a gateway that confirmed a lost write still runs. That entry shows why no fix is possible once all of those have restarted too. |
-| X27 | 125 | A gateway that was cut off from the root shard did not learn of a revocation. [That is fixed](bug-revoked-token-works-at-a-cut-off-gateway.md), but for one that is [removed meanwhile](bug-removed-gateway-misses-a-revocation.md). A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |
+| X27 | 125 | A gateway that was cut off from the root shard did not learn of a revocation. [That is fixed](bug-revoked-token-works-at-a-cut-off-gateway.md), also for one that is [removed meanwhile](bug-removed-gateway-misses-a-revocation.md). A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |

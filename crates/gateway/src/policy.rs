@@ -115,6 +115,7 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
             }
             map.shards.iter_mut().for_each(|shard| shard.accepted = true);
         }
+        Change::ForgetGateway(name) => map.former_gateways.retain(|it| it.name != name),
     }
     Ok(())
 }

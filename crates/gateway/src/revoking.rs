@@ -7,12 +7,16 @@
 //!
 //! Nothing else counts as confirmation. A gateway whose address refuses connections has probably
 //! stopped, but a firewall can do the same for one that still serves its clients.
+//!
+//! For the same reason, one that has been left out of the roster or moved is still told, at its old
+//! address. That ends when it has [signed off](sign_off), or an operator says that it has stopped.
 
+use std::future::ready;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use keelhaul_model::cluster::{self, Revocation};
+use keelhaul_model::cluster::{self, ClusterMap, Revocation};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Dialer;
 use keelhaul_node::Role;
@@ -23,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::call::Call;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
-use crate::validate;
+use crate::{policy, validate};
 
 /// How the hello begins, which no client's does. The revocation follows.
 const NEWS: &[u8] = b"\0revoked";
@@ -40,6 +44,32 @@ pub(crate) fn is_told(gateway: &Gateway) -> bool {
     gateway.maps.borrow().gateways.iter().any(|it| it.name == gateway.node.name())
 }
 
+/// Takes this gateway off the map's former ones, whenever it finds itself only there. It then
+/// [serves only while it reaches the root shard](crate::reach), and need not be told. Never returns.
+pub(crate) async fn sign_off(gateway: &Gateway) {
+    let name = gateway.node.name();
+    // Of several with its name, it cannot tell which is itself.
+    let is_due = |map: &ClusterMap| {
+        map.gateways.iter().all(|it| it.name != name)
+            && map.former_gateways.iter().filter(|it| it.name == name).count() == 1
+    };
+    let signed_off = |mut map: ClusterMap| {
+        if is_due(&map) {
+            map.former_gateways.retain(|it| it.name != name);
+        }
+        ready(Ok(map))
+    };
+    let mut maps = gateway.maps.clone();
+    loop {
+        if maps.wait_for(|map| is_due(map)).await.is_ok()
+            && let Err(error) = policy::edit(&gateway.catalog, 0, signed_off).await
+        {
+            tracing::debug!(%error, "could not sign off");
+        }
+        sleep(CHECK_EVERY).await;
+    }
+}
+
 /// Acts on another gateway's `hello`, if it tells of a revocation, and gives the refusal for it.
 pub(crate) fn answer(gateway: &Gateway, hello: &[u8]) -> Option<Error> {
     let entry = Revocation::decode(hello.strip_prefix(NEWS)?).map_err(validate::undecodable);
@@ -47,7 +77,8 @@ pub(crate) fn answer(gateway: &Gateway, hello: &[u8]) -> Option<Error> {
     Some(revoked.err().unwrap_or_else(|| Error::new(ErrorKind::Unauthenticated, CONFIRMED)))
 }
 
-/// Succeeds once no gateway of the map takes the tokens of `entry`, which has been committed.
+/// Succeeds once no present or former gateway of the map takes the tokens of `entry`, which has been
+/// committed.
 pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Result<(), Error> {
     let Gateway { access, maps, memory, node, .. } = &**call.gateway;
     access.revoke(entry, Some(&call.session.pass))?;
@@ -57,17 +88,29 @@ pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Re
     let hello = &Bytes::from([NEWS, &entry.encode_to_vec()].concat());
     // The client must still be there to learn which gateways are missing.
     let last_moment = call.context.deadline.map(|it| it - (it - Instant::now()) / 4);
-    let mut others = maps.borrow().gateways.clone();
-    others.retain(|other| other.name != node.name());
-    let calls = stream::iter(others).map(|other| async move {
+    let others = to_tell(&maps.borrow(), node.name());
+    let calls = stream::iter(others).map(|(label, other)| async move {
         let limit = Instant::now() + PATIENCE;
         let told = tell(dialer, &other, hello, last_moment.map_or(limit, |it| it.min(limit))).await;
-        told.err().map(|why| format!("{} ({why})", other.name))
+        told.err().map(|why| format!("{label} ({why})"))
     });
     let results: Vec<_> = calls.buffer_unordered(at_once).collect().await;
     let mut missing = Vec::from_iter(results.into_iter().flatten());
     missing.sort();
     if missing.is_empty() { Ok(()) } else { Err(unconfirmed(&missing)) }
+}
+
+/// The gateways that the one called `own_name` must tell, each with what an operator knows it as.
+fn to_tell(map: &ClusterMap, own_name: &str) -> Vec<(String, cluster::Gateway)> {
+    let present = map.gateways.iter().map(|it| (it.name.clone(), it.clone()));
+    let former = map.former_gateways.iter();
+    let former = former.map(|it| (format!("the former {} at {}", it.name, it.address), it.clone()));
+    let mut all = Vec::from_iter(present.chain(former));
+    // Of several with its name, it cannot tell which is itself.
+    if all.iter().filter(|(_, it)| it.name == own_name).count() == 1 {
+        all.retain(|(_, it)| it.name != own_name);
+    }
+    all
 }
 
 /// Tries until `limit`, and then says what went wrong last.
@@ -95,8 +138,8 @@ fn unconfirmed(gateways: &[String]) -> Error {
     // The names come last, since a long reason is cut short.
     let reason = format!(
         "the revocation is recorded, but a gateway that has not confirmed it may take the token until \
-         it reaches the root shard or is stopped, even if it is taken out of the topology. Revoke again \
-         to check. Not confirmed by: {}",
+         it reaches the root shard or is stopped. If a former one has stopped, say so with `admin \
+         forget-gateway NAME`. Revoke again to check. Not confirmed by: {}",
         gateways.join(", ")
     );
     // A client that tried again by itself would only keep this from the operator.

@@ -15,6 +15,9 @@ use crate::domains::{Domains, check_shard_domains, pieces_per_domain};
 use crate::status::Report;
 use crate::{Error, placement};
 
+/// Every node holds the map, and each revocation dials all of these.
+const MAX_FORMER_GATEWAYS: usize = 1024;
+
 /// The nodes of a cluster, by name. The first keeper to start makes the cluster map from its own.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
@@ -91,6 +94,11 @@ impl Roster {
             )
         } else if self.gateways.is_empty() || self.keepers.is_empty() {
             "a cluster needs a gateway and a keeper".to_owned()
+        } else if self.former_gateways(map).count() > MAX_FORMER_GATEWAYS {
+            format!(
+                "more than {MAX_FORMER_GATEWAYS} former gateways would not be known to have stopped; \
+                 name those that have with `admin forget-gateway`"
+            )
         } else if self.shards.iter().any(Vec::is_empty) {
             "a shard has no members".to_owned()
         } else {
@@ -160,6 +168,7 @@ impl Roster {
             return;
         }
         map.roster_revision = self.revision;
+        map.former_gateways = self.former_gateways(map).cloned().collect();
         let gateways = self.gateways.clone().into_iter();
         map.gateways = gateways.map(|(name, address)| Gateway { name, address }).collect();
         let keepers = self.keepers.clone().into_iter();
@@ -169,6 +178,13 @@ impl Roster {
         // Storage nodes may remember the watermark of an earlier shard that had the same number.
         map.shards[known..].iter_mut().for_each(|added| added.accepted = known > 0);
         self.enrol_storage(map);
+    }
+
+    /// The gateways of `map` that may still run where this roster does not have them. The
+    /// single-process server cannot leave one behind, whatever address it is given.
+    fn former_gateways<'a>(&'a self, map: &'a ClusterMap) -> impl Iterator<Item = &'a Gateway> {
+        let known = map.former_gateways.iter().chain(&map.gateways).filter(|_| self.copies > 1);
+        known.filter(|it| self.gateways.get(&it.name) != Some(&it.address))
     }
 
     fn enrol_shards(&self, shards: &mut Vec<Shard>) {
@@ -414,6 +430,26 @@ pub(crate) mod tests {
             assert_eq!(next.check(&map).is_ok(), is_allowed, "{shards:?}");
             assert_eq!(next.check_follows(&first).is_ok(), is_allowed, "{shards:?}");
         }
+    }
+
+    #[test]
+    fn s_6_gateways_that_are_left_out_or_moved_are_remembered_until_they_are_back() {
+        let with = |gateways: &[(&str, &str)]| Roster {
+            gateways: gateways.iter().map(|it| (it.0.to_owned(), it.1.to_owned())).collect(),
+            ..roster(3, 3)
+        };
+        let mut map = first_map("c", &with(&[("a", "1"), ("b", "2")])).unwrap();
+        for (gateways, former) in [
+            (&[("a", "3")][..], &["1", "2"][..]),
+            (&[("a", "3")], &["1", "2"]),
+            (&[("a", "1"), ("c", "2")], &["2", "3"]),
+        ] {
+            with(gateways).enrol(&mut map);
+            assert_eq!(Vec::from_iter(map.former_gateways.iter().map(|it| &it.address)), former);
+        }
+        map.former_gateways.resize(MAX_FORMER_GATEWAYS, Gateway::default());
+        assert!(with(&[("a", "1"), ("c", "2")]).check(&map).is_ok());
+        assert!(with(&[("a", "1")]).check(&map).is_err());
     }
 
     #[test]

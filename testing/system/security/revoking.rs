@@ -37,6 +37,21 @@ fn revoke(cluster: &Cluster, token: &str) -> Output {
     cluster.command().args(["admin", "revoke", token]).output().unwrap()
 }
 
+/// Gives the cluster its first roster without `gateway`, which is not stopped.
+async fn leave_out(cluster: &Cluster, operator: &Client, gateway: &str) {
+    let id = std::fs::read_to_string(cluster.dir().join("cluster-id")).unwrap();
+    let roster = std::fs::read(cluster.dir().join("roster.json")).unwrap();
+    let mut roster: serde_json::Value = serde_json::from_slice(&roster).unwrap();
+    roster["gateways"].as_object_mut().unwrap().remove(gateway).unwrap();
+    roster["revision"] = (roster["revision"].as_u64().unwrap() + 1).into();
+    operator.admin_apply(id.trim(), roster.to_string().as_bytes()).await.unwrap();
+}
+
+fn cut_off_from_the_catalog(lab: &Lab, gateway: &str) {
+    let members = lab.names("catalog");
+    lab.network().partition(&[gateway], &Vec::from_iter(members.iter().map(|it| &**it)));
+}
+
 #[test]
 fn s_6_a_revocation_reaches_a_gateway_that_is_cut_off_from_the_catalog() {
     Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(1), |lab| {
@@ -44,9 +59,7 @@ fn s_6_a_revocation_reaches_a_gateway_that_is_cut_off_from_the_catalog() {
             let (stolen, admin) = (mint(lab, &[]), mint(lab, &["--admin"]));
             let thief = client_at(lab, "gateway-0", &stolen);
             thief.ready().await.unwrap();
-            let members = lab.names("catalog");
-            lab.network()
-                .partition(&["gateway-0"], &Vec::from_iter(members.iter().map(|it| &**it)));
+            cut_off_from_the_catalog(lab, "gateway-0");
 
             let (operator, entry) = (client_at(lab, "gateway-1", &admin), revocation_of(&stolen));
             operator.admin_policy(Some(Change::Revoke(entry.clone()))).await.unwrap();
@@ -100,12 +113,7 @@ async fn s_6_an_operator_who_revokes_their_own_token_is_answered_and_cannot_undo
 async fn s_6_a_gateway_that_is_not_in_the_map_serves_only_while_it_reaches_the_root_shard() {
     let farm = Farm::replicated(|_| {}).await;
     let (cluster, token) = (&farm.cluster, mint(&farm.cluster, &[]));
-    let id = std::fs::read_to_string(cluster.dir().join("cluster-id")).unwrap();
-    let roster = std::fs::read(cluster.dir().join("roster.json")).unwrap();
-    let mut roster: serde_json::Value = serde_json::from_slice(&roster).unwrap();
-    roster["gateways"].as_object_mut().unwrap().remove("gateway-1").unwrap();
-    roster["revision"] = (roster["revision"].as_u64().unwrap() + 1).into();
-    farm.client.admin_apply(id.trim(), roster.to_string().as_bytes()).await.unwrap();
+    leave_out(cluster, &farm.client, "gateway-1").await;
     // It has seen that map once it has read the policy.
     let admin = mint(cluster, &["--admin"]);
     client_at(cluster, "gateway-1", &admin).admin_policy(None).await.unwrap();
@@ -120,4 +128,43 @@ async fn s_6_a_gateway_that_is_not_in_the_map_serves_only_while_it_reaches_the_r
     eventually("the listed one serves", async || serves("gateway-0").await).await;
     cluster.names("catalog").iter().for_each(|member| cluster.resume(member));
     eventually("the unlisted one serves again", async || serves("gateway-1").await).await;
+}
+
+#[test]
+fn s_6_a_gateway_that_is_removed_while_it_is_cut_off_is_told_until_it_knows() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(1), |lab| {
+        Runtime::new().unwrap().block_on(async {
+            let (stolen, admin) = (mint(lab, &[]), mint(lab, &["--admin"]));
+            let operator = client_at(lab, "gateway-1", &admin);
+            let revoke = || operator.admin_policy(Some(Change::Revoke(revocation_of(&stolen))));
+            cut_off_from_the_catalog(lab, "gateway-0");
+            leave_out(lab, &operator, "gateway-0").await;
+            eventually("the revocation succeeds", async || revoke().await.is_ok()).await;
+            let is_taken = !is_refused(client_at(lab, "gateway-0", &stolen)).await;
+            assert!(!is_taken, "the revocation succeeded, and the removed gateway takes the token");
+
+            lab.network().partition(&["gateway-0"], &["gateway-1"]);
+            let error = revoke().await.expect_err("it cannot have confirmed this");
+            assert!(error.to_string().contains("the former gateway-0"), "{error}");
+
+            // It now reaches the catalog, but still cannot be told.
+            lab.network().heal();
+            lab.network().partition(&["gateway-0"], &["gateway-1"]);
+            eventually("it has signed off", async || revoke().await.is_ok()).await;
+        });
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_a_dead_gateway_holds_up_no_revocation_once_it_is_known_to_have_stopped() {
+    let cluster = Cluster::builder().gateways(3).storage(3).catalog_shards(1).start();
+    let (stolen, admin) = (mint(&cluster, &[]), mint(&cluster, &["--admin"]));
+    cluster.kill("gateway-2");
+    cluster.run(&["cluster", "remove", cluster.dir().to_str().unwrap(), "gateway-2"]);
+    cluster.kill("gateway-1");
+    leave_out(&cluster, &client_at(&cluster, "gateway-0", &admin), "gateway-1").await;
+    let said = String::from_utf8(revoke(&cluster, &stolen).stderr).unwrap();
+    assert!(said.contains("the former gateway-1") && !said.contains("gateway-2"), "{said}");
+    cluster.run(&["admin", "forget-gateway", "gateway-1"]);
+    assert!(revoke(&cluster, &stolen).status.success());
 }

@@ -10,6 +10,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_model::ShardId;
+use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_node::{Role, Shutdown, files};
 use rustix::process::Signal;
 
@@ -107,6 +108,7 @@ impl Cluster {
             || self.topology.nodes.iter().zip(&self.units).filter(|(n, _)| is_part_of(n, name));
         let folders: Vec<_> =
             leaving().map(|(node, _)| deploy::node_dir(&self.dir, &node.name)).collect();
+        let is_gateway = leaving().any(|(node, _)| node.role == Role::Gateway);
         // Locked, so that a supervisor cannot start them again before the topology has lost them.
         self.edit(|dir, topology| {
             let units = Unit::all(dir, topology);
@@ -123,6 +125,9 @@ impl Cluster {
                     folder.display()
                 );
             }
+        }
+        if is_gateway {
+            self.client()?.admin_policy(Some(Change::ForgetGateway(name.to_owned()))).await?;
         }
         self.apply(true, if give_up { Losses::GivenUp(&[]) } else { Losses::None }).await
     }

@@ -30,6 +30,9 @@ pub(crate) enum Command {
         #[arg(long)]
         undo: bool,
     },
+    /// Say that a gateway which was removed or moved has stopped at its old address, so that
+    /// revocations no longer wait for it
+    ForgetGateway { name: String },
     /// Set the most that a tenant may have of each gateway. A limit that is left out is lifted
     Limit {
         tenant: String,
@@ -71,6 +74,7 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
             let entry = token.map_or(Ok(by_subject), revocation_of)?;
             if undo { Change::Reinstate(entry) } else { Change::Revoke(entry) }
         }
+        Command::ForgetGateway { name } => Change::ForgetGateway(name),
         Command::Limit { tenant, connections, streams, memory } => {
             let memory_bytes = memory.map(|size| size.0);
             Change::Limit(TenantLimits { tenant, connections, streams, memory_bytes })
