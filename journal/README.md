@@ -369,7 +369,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Links that were dialled late took the pages of admitted streams](bug-links-take-the-pages-of-admitted-streams.md)
 - [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
 - [Downloads on sockets that were never read starved their own tenant](bug-unread-sockets-starve-their-own-tenant.md)
-- [Credit that is never given back starves its own tenant](bug-unanswered-take-backs-starve-their-own-tenant.md) (open)
+- [Credit that was never given back starved its own tenant](bug-unanswered-take-backs-starve-their-own-tenant.md)
+- [A download that must be decoded waits for credit that is never given back](bug-decoding-waits-for-unanswered-take-backs.md) (open)
 - [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)
 - [A gateway that was removed while it was cut off missed revocations](bug-removed-gateway-misses-a-revocation.md)
 - [A stranger could ask a gateway which nodes it could not reach](bug-strangers-can-question-a-gateway.md)

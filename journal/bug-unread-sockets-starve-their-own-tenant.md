@@ -17,7 +17,7 @@ sends its answer after its blocks while memory is short, so that it too can read
 
 **Test.** `p5_g_p5_i_sockets_that_are_not_read_leave_their_own_tenant_its_pages` printed `pages came only
 when a connection was closed` without the fix. `p5_g_downloads_on_a_slow_link_all_end_while_others_wait_for_memory`
-guards the other side. The script now exits with 0. The same connections can still keep
+guards the other side. The script now exits with 0. The same connections could still keep
 [the credit of uploads](bug-unanswered-take-backs-starve-their-own-tenant.md).
 
 **Attempt to break it.** Beside forty connections that read nothing, or 200 KB a second, a download

@@ -64,6 +64,7 @@ impl Config {
             max_streams: self.max_streams,
             drain_timeout: self.drain_timeout.0,
             sheds_backlog: true,
+            sets_a_page_aside: true,
             ..Default::default()
         }
     }

@@ -26,6 +26,9 @@ pub struct Config {
     /// Whether blocks that wait long for the socket count as having no credit while others wait for
     /// memory. It is for a server whose streams can fetch their blocks again, and whose peers may be rude.
     pub sheds_backlog: bool,
+    /// Whether each connection has a page that no other can take. It is for a server whose peers may
+    /// keep credit that they do not use, and costs it 16 KiB for each.
+    pub sets_a_page_aside: bool,
     /// While streams are open, how long the peer may be quiet before it is pinged. Shorter notices a
     /// dead peer sooner, and wakes both ends of a connection whose streams are all stalled more often.
     pub ping_after: Duration,
@@ -52,6 +55,7 @@ impl Default for Config {
             max_window: 1024,
             opening_allowance: 128,
             sheds_backlog: false,
+            sets_a_page_aside: false,
             ping_after: Duration::from_secs(1),
             ping_every: Duration::from_secs(5),
             dead_after: Duration::from_secs(10),

@@ -15,7 +15,7 @@ use rustls::pki_types::CertificateDer;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
-use crate::budget::{Budget, Charge, Purpose};
+use crate::budget::{Budget, Charge, OwnPage, Purpose};
 use crate::config::PEER_GRACE;
 use crate::driver::Driver;
 use crate::socket::{CONNECTION_BYTES, Socket};
@@ -238,7 +238,11 @@ impl Connections {
             let _ = new.socket.move_here();
         }
         let reserved = S::reserved_slots(&new.admitted.session);
-        let shared = Shared::server(&new.budget, &new.admitted.tenant, &server.config, reserved);
+        // No other peer can fill a budget that is this one's own.
+        let needs_page = server.config.sets_a_page_aside && new.budget.is(&server.budget);
+        let own_page = needs_page.then(|| OwnPage::set_aside(&new.budget)).flatten();
+        let shared =
+            Shared::server(&new.budget, &new.admitted.tenant, &server.config, reserved, own_page);
         let driver = Driver::new(shared.clone(), new.socket, new.charge);
         let state = Arc::downgrade(&shared);
         service.connected(&new.admitted.session, Probe(state.clone()));

@@ -178,6 +178,25 @@ impl Scene {
         Some(Unread { streams, valve, _connection: connection, _heartbeat: heartbeat })
     }
 
+    /// Begins uploads on sockets that are not read, until their credit has taken every page.
+    async fn keep_every_page(&self) -> Vec<Option<Unread>> {
+        let mut held = Vec::new();
+        // Each is given credit that its client never sees, and so cannot give back.
+        let upload = |_: &Connection| {
+            let put = Operation::Put(Put { resume: false, ..put("unsent") });
+            Some(Open { body: vec![self.owner.block(0)], ..request(put, Credit::None) })
+        };
+        eventually("no page is left", async || {
+            held.extend(join_all((0..24).map(|_| self.open_unread(upload))).await);
+            // Their lookups fill the budget too, but only for a moment.
+            sleep(Duration::from_secs(2)).await;
+            let used = self.metric("memory_granted_bytes") + self.metric("memory_overhead_bytes");
+            used > BUDGET / 100 * 87
+        })
+        .await;
+        held
+    }
+
     /// Resumes one upload on every slot, and ends all those attempts but the last. That one goes
     /// through another gateway, if there is one.
     async fn overtake_uploads(&self) -> Held {
@@ -298,22 +317,25 @@ async fn s_7_an_operator_is_served_though_their_own_tenant_has_filled_the_gatewa
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p5_g_p5_i_credit_that_is_never_given_back_stops_no_other_connection_of_its_tenant() {
+    let scene = Scene::new(3).await;
+    let connection = scene.owner.dial().await.unwrap();
+    let _held = scene.keep_every_page().await;
+    let unread = scene.metric("open_requests");
+    for name in [LARGE, SMALL] {
+        let download = read_all(&connection, Operation::Get(get(name)));
+        assert_eq!(in_time("a download", download).await, stored(name).len());
+    }
+    let upload = Upload::begin(&connection, put("clip")).await.unwrap();
+    in_time("an upload", finish(&scene.owner, upload, 5)).await;
+    let left = scene.metric("open_requests");
+    assert!(left >= unread, "pages came only after an unread connection was closed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn s_7_a_keeper_is_asked_though_unread_connections_hold_every_page() {
     let scene = Scene::new(3).await;
-    let mut held = Vec::new();
-    // Each is given credit that its client never sees, and so cannot give back.
-    let upload = |_: &Connection| {
-        let put = Operation::Put(Put { resume: false, ..put("unsent") });
-        Some(Open { body: vec![scene.owner.block(0)], ..request(put, Credit::None) })
-    };
-    eventually("no page is left", async || {
-        held.extend(join_all((0..24).map(|_| scene.open_unread(upload))).await);
-        // Their lookups fill the budget too, but only for a moment.
-        sleep(Duration::from_secs(2)).await;
-        let used = scene.metric("memory_granted_bytes") + scene.metric("memory_overhead_bytes");
-        used > BUDGET / 100 * 87
-    })
-    .await;
+    let _held = scene.keep_every_page().await;
     let unread = scene.metric("open_requests");
     scene.farm.cluster.wait_healthy();
     scene.farm.admin(&["apply", scene.farm.dir()]);

@@ -2,14 +2,17 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::task::{Poll, Waker};
 use std::{fmt, iter, mem};
 
 use parking_lot::Mutex;
 
-use super::{Block, Budget, Buffer, Charge, Class, PAGE_BYTES, Page, Purpose, Tenant};
+use super::{
+    Block, Budget, Buffer, Charge, Class, FirstPage, OwnPage, PAGE_BYTES, Page, PageWait, Purpose,
+    Tenant,
+};
 
 /// A tenant, a connection or a stream, as a holder of pages. Clones are the same account.
 ///
@@ -25,6 +28,10 @@ pub(super) struct Node {
     /// Set in place of a parent.
     tenant: Option<Arc<Tenant>>,
     class: Class,
+    /// Set for a connection that has one.
+    own_page: Option<Arc<OwnPage>>,
+    /// It has been lent its connection's own page, which the next that it frees will replace.
+    owes_page: AtomicBool,
     /// In eighths: how many pages it may hold for each that its parent could still take.
     weight: u64,
     /// Its own pages and its children's. A root keeps this count in its tenant instead.
@@ -47,7 +54,7 @@ const STREAM_WEIGHT: u64 = 1;
 
 impl Account {
     pub(super) fn root(budget: Budget, tenant: Arc<Tenant>, class: Class) -> Self {
-        Self::new(budget, None, Some(tenant), class, TENANT_WEIGHT)
+        Self::new(budget, None, Some(tenant), class, TENANT_WEIGHT, None)
     }
 
     pub(crate) fn tenant(&self) -> Arc<Tenant> {
@@ -57,8 +64,12 @@ impl Account {
     /// A new account within this one's share.
     #[must_use]
     pub fn child(&self) -> Self {
+        self.child_with(None)
+    }
+
+    pub(super) fn child_with(&self, own_page: Option<Arc<OwnPage>>) -> Self {
         let weight = if self.0.parent.is_none() { CONNECTION_WEIGHT } else { STREAM_WEIGHT };
-        Self::new(self.0.budget.clone(), Some(self.clone()), None, self.0.class, weight)
+        Self::new(self.0.budget.clone(), Some(self.clone()), None, self.0.class, weight, own_page)
     }
 
     fn new(
@@ -67,9 +78,21 @@ impl Account {
         tenant: Option<Arc<Tenant>>,
         class: Class,
         weight: u64,
+        own_page: Option<Arc<OwnPage>>,
     ) -> Self {
-        let (held, wake_below, watchers) = Default::default();
-        Self(Arc::new(Node { budget, parent, tenant, class, weight, held, wake_below, watchers }))
+        let (owes_page, held, wake_below, watchers) = Default::default();
+        Self(Arc::new(Node {
+            budget,
+            parent,
+            tenant,
+            class,
+            own_page,
+            owes_page,
+            weight,
+            held,
+            wake_below,
+            watchers,
+        }))
     }
 
     /// The budget that this account is part of.
@@ -94,7 +117,10 @@ impl Account {
                 return lease;
             }
             if held == 0 {
-                return self.adopt(self.for_progress(PAGE_BYTES).await);
+                if let Some(page) = self.try_first_page() {
+                    return self.adopt(page);
+                }
+                return self.adopt(self.wait_for_first_page().await);
             }
             poll_fn(|cx| match self.watch(held, cx.waker()) {
                 true => Poll::Pending,
@@ -163,8 +189,18 @@ impl Account {
     }
 
     /// The memory for a page that a stream cannot move without, if it need not wait for it.
-    pub(crate) fn try_first_page(&self) -> Option<Charge> {
-        self.try_for_progress(PAGE_BYTES)
+    pub(crate) fn try_first_page(&self) -> Option<FirstPage> {
+        self.try_for_progress(PAGE_BYTES).map(FirstPage::Shared)
+    }
+
+    /// Waits for that memory. Any account of the same connection may [adopt](Self::adopt) it.
+    pub(crate) fn wait_for_first_page(&self) -> PageWait {
+        let enqueue = || self.budget().enqueue(Purpose::Progress, Some(self.tenant()), PAGE_BYTES);
+        PageWait::new(self.own_page(), enqueue)
+    }
+
+    fn own_page(&self) -> Option<&OwnPage> {
+        self.lineage().find_map(|node| node.own_page.as_deref())
     }
 
     /// Memory that a stream cannot move without.
@@ -180,10 +216,18 @@ impl Account {
         charge.or_else(|| self.tenant().take_reserve_pages(self.budget(), bytes))
     }
 
-    /// Turns a charge for one page into a lease of it.
-    pub(crate) fn adopt(&self, charge: Charge) -> Lease {
-        assert_eq!(charge.bytes, PAGE_BYTES);
-        charge.into_pages();
+    /// Turns the memory for one page into a lease of it.
+    pub(crate) fn adopt(&self, page: FirstPage) -> Lease {
+        match page {
+            FirstPage::Shared(charge) => {
+                assert_eq!(charge.bytes, PAGE_BYTES);
+                charge.into_pages();
+            }
+            FirstPage::Own(turn) => {
+                self.own_page().expect("the turn is for its connection's page").lend(turn);
+                self.0.owes_page.store(true, SeqCst);
+            }
+        }
         self.count(1)
     }
 
@@ -236,7 +280,12 @@ impl Account {
 
     pub(super) fn release(&self, pages: u32) {
         // The budget first, so that whoever is woken finds the pages there.
-        self.budget().release(u64::from(pages) * PAGE_BYTES);
+        let owes_page = &self.0.owes_page;
+        let repays = pages > 0 && owes_page.load(Relaxed) && owes_page.swap(false, SeqCst);
+        if repays {
+            self.own_page().expect("it was lent that page").put_back();
+        }
+        self.budget().release(u64::from(pages - u32::from(repays)) * PAGE_BYTES);
         self.uncount(pages);
     }
 
@@ -332,6 +381,32 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn p5_g_a_connections_streams_take_turns_with_its_own_page() {
+        let budget = Budget::new(100 << 20);
+        let connection = budget.account_of("farm", Class::Ordinary, OwnPage::set_aside(&budget));
+        let hoard =
+            Vec::from_iter(iter::from_fn(|| budget.try_take(Purpose::Progress, PAGE_BYTES)));
+        let (full, one, other) = (budget.usage(), connection.child(), connection.child());
+        let first = one.lease(16).now_or_never().unwrap();
+        assert_eq!((first.pages(), budget.usage().granted), (1, PAGE_BYTES));
+        let (stranger, mut second) = (budget.account("farm"), Box::pin(other.lease(16)));
+        let mut strangers_wait = Box::pin(stranger.lease(1));
+        assert!((&mut strangers_wait).now_or_never().is_none());
+        assert!((&mut second).now_or_never().is_none());
+        drop(first);
+        assert!(strangers_wait.now_or_never().is_none());
+        drop(second.now_or_never().unwrap());
+        assert_eq!(budget.usage(), full);
+
+        // The page outlives its connection.
+        let last = one.lease(1).now_or_never().unwrap();
+        drop((connection, one, other, hoard));
+        drop(last);
+        assert_eq!(budget.usage(), Budget::new(100 << 20).usage());
+        assert_eq!(budget.overhead_percent(), 0);
+    }
 
     #[test]
     fn p5_i_a_newcomer_can_decode_though_another_tenant_has_filled_the_budget() {

@@ -9,6 +9,7 @@ mod account;
 mod ceilings;
 mod free_list;
 mod links;
+mod own_page;
 mod page;
 mod tenant;
 
@@ -28,6 +29,7 @@ use tokio::sync::{Notify, oneshot};
 pub use self::account::{Account, Lease};
 pub use self::free_list::trim_free_pages;
 pub use self::links::LinkMemory;
+pub(crate) use self::own_page::{FirstPage, OwnPage, PageWait};
 pub(crate) use self::page::Buffer;
 pub use self::page::{Block, Page};
 pub use self::tenant::Quota;
@@ -204,19 +206,28 @@ impl Budget {
 
     /// A new account under `tenant`'s, with a connection's share.
     pub fn account(&self, tenant: &str) -> Account {
-        self.account_of(tenant, Class::Ordinary)
+        self.account_of(tenant, Class::Ordinary, None)
     }
 
-    pub(crate) fn account_of(&self, tenant: &str, class: Class) -> Account {
+    pub(crate) fn account_of(
+        &self,
+        tenant: &str,
+        class: Class,
+        own_page: Option<Arc<OwnPage>>,
+    ) -> Account {
         let key = (tenant.to_owned(), class);
         let mut tenants = self.0.tenants.lock();
         if let Some(node) = tenants.get(&key).and_then(Weak::upgrade) {
-            return Account(node).child();
+            return Account(node).child_with(own_page);
         }
         tenants.retain(|_, node| node.strong_count() > 0);
         let account = Account::root(self.clone(), self.tenant(tenant), class);
         tenants.insert(key, Arc::downgrade(&account.0));
-        account.child()
+        account.child_with(own_page)
+    }
+
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 
     /// Waits for memory that is not pages, and that will be given back soon.
@@ -424,7 +435,7 @@ impl Drop for Inner {
 pub struct Charge {
     budget: Budget,
     bytes: u64,
-    /// All of `bytes`, or none.
+    /// All that was taken, or none.
     lasting: u64,
     _claim: Option<Claim>,
 }

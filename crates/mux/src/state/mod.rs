@@ -39,7 +39,7 @@ use self::receiver::Receiver;
 use self::server::ServerEnd;
 pub(crate) use self::stream::StreamState;
 use self::supply::Supply;
-use crate::budget::{Account, Block, Budget, Charge, Class};
+use crate::budget::{Account, Block, Budget, Charge, Class, OwnPage};
 use crate::{Config, Credit, Error, Loss, Open, Repeatable, StreamSnapshot};
 
 /// A connection's state, and its accounts, which need no lock.
@@ -83,7 +83,7 @@ impl Wakers {
 
 impl Shared {
     pub(crate) fn client(budget: &Budget, config: &Config, signals: Arc<Signals>) -> Arc<Self> {
-        Self::new(budget, "", config, |_| End::Client(ClientEnd::new(signals)))
+        Self::new(budget, "", config, None, |_| End::Client(ClientEnd::new(signals)))
     }
 
     /// It may grant `reserved_slots` for small operations, beside its ordinary ones.
@@ -92,19 +92,21 @@ impl Shared {
         tenant: &str,
         config: &Config,
         reserved_slots: u32,
+        own_page: Option<Arc<OwnPage>>,
     ) -> Arc<Self> {
         let end = |account: &Account| End::Server(ServerEnd::new(account, config, reserved_slots));
-        Self::new(budget, tenant, config, end)
+        Self::new(budget, tenant, config, own_page, end)
     }
 
     fn new(
         budget: &Budget,
         tenant: &str,
         config: &Config,
+        own_page: Option<Arc<OwnPage>>,
         end: impl FnOnce(&Account) -> End,
     ) -> Arc<Self> {
-        let [account, small_account] =
-            [Class::Ordinary, Class::Small].map(|class| budget.account_of(tenant, class));
+        let [account, small_account] = [Class::Ordinary, Class::Small]
+            .map(|class| budget.account_of(tenant, class, own_page.clone()));
         let (wire, now) = (end(&account), Instant::now());
         let mut state = State {
             supply: Supply::new(wire.side(), account.clone(), config),

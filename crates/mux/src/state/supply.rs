@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use futures::FutureExt;
 use keelhaul_wire::policy::{Bounds, Shortage};
 use keelhaul_wire::{Side, StreamId};
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 use super::entry::{Entry, Interest};
 use super::receiver::Receiver;
 use crate::Config;
-use crate::budget::{Account, Lease, PAGE_BYTES, Purpose, QueueEntry};
+use crate::budget::{Account, Lease, PAGE_BYTES, PageWait};
 
 /// What a connection's streams share in getting pages for their credit.
 #[derive(Debug)]
@@ -27,7 +28,7 @@ pub(super) struct Supply {
     /// Streams waiting for a page from the reserve, each at most once.
     pub(super) starving: VecDeque<StreamId>,
     /// The connection waits in the budget's queue for the first of those.
-    pub(super) queue_entry: Option<QueueEntry>,
+    pub(super) queue_entry: Option<PageWait>,
     freed: Arc<Freed>,
     /// The budget's count of refusals at the last tick.
     refusals: u64,
@@ -88,11 +89,13 @@ impl Supply {
 
     /// A page from the reserve for the `account` of a starving stream, or else `cx` is woken later.
     pub(super) fn poll_reserve(&mut self, account: &Account, cx: &mut Context) -> Option<Lease> {
-        let charge = account.try_first_page().or_else(|| {
-            let (entry, tenant) = (&mut self.queue_entry, &account.tenant());
-            account.budget().poll_take(entry, tenant, Purpose::Progress, PAGE_BYTES, cx)
+        let page = account.try_first_page().or_else(|| {
+            let wait = self.queue_entry.get_or_insert_with(|| account.wait_for_first_page());
+            let Poll::Ready(page) = wait.poll_unpin(cx) else { return None };
+            self.queue_entry = None;
+            Some(page)
         });
-        Some(account.adopt(charge?))
+        Some(account.adopt(page?))
     }
 
     /// The streams that may be due for renewal. `driver` is woken when there are more.

@@ -30,7 +30,7 @@ impl Pair {
         let mut random = StdRng::seed_from_u64(seed);
         let (budget, config) = (Budget::new(random.random_range(1..40) << 18), Config::default());
         let client = Shared::client(&budget, &config, Arc::new(Signals::new()));
-        let ends = [client, Shared::server(&budget, "farm", &config, 2)];
+        let ends = [client, Shared::server(&budget, "farm", &config, 2, None)];
         let (decoders, clients, servers, blocks_read) = Default::default();
         Self { random, budget, ends, decoders, clients, servers, now: Instant::now(), blocks_read }
     }

@@ -1,12 +1,13 @@
-"""Connections that never answer a take-back keep the credit that their tenant's other connections need.
+"""A download that must be decoded waits for credit that other connections of its tenant never give back.
 
-Forty connections begin uploads, ask for credit, read nothing, and send pings so that they stay open. A
-download of the same tenant, on a connection that is read well, then gets no page until they are closed.
-The control is that download before they ask.
+Two storage nodes of seven are dead. Forty connections begin uploads, ask for credit, read nothing, and send
+pings so that they stay open. The download's connection has one page of its own, but decoding needs six at
+once. The control is that download before they ask.
 """
 
 import contextlib
 import os
+import signal
 import sys
 import threading
 import time
@@ -25,11 +26,15 @@ def download(connection):
 
 
 def scene(cleanup):
-    farm = Cluster(cleanup, "--gateways=1", "--storage=3", "--gateway-memory=64MiB")
+    farm = Cluster(cleanup, "--gateways=1", "--storage=7", "--gateway-memory=64MiB")
     address, token = farm.nodes["gateway-0"]["address"], farm.token("farm", "all:*")
     config = farm.config_for(token, "farm")
     farm.must("mb", "kh://video", config=config)
     farm.must("cp", "-", "kh://video/large", config=config, stdin=bytes(8 * MIB))
+    if not farm.metrics()["coded_bytes_total"]:
+        raise NoScene("the object was not coded")
+    for name in ("storage-0", "storage-1"):
+        os.kill(farm.nodes[name]["pid"], signal.SIGKILL)
     sound = Crowd(cleanup).add(Connection(address, token))
     if sound.want_slots(2) < 2 or not download(sound):
         raise NoScene("the control fails")
@@ -54,7 +59,7 @@ def scene(cleanup):
             connection.want(connection.opened, 16)
     time.sleep(4)
     note(f"% in pages, % in overhead, waiters: {farm.budget()}")
-    return [] if download(sound) else ["a download on a connection that is read gets no page"]
+    return [] if download(sound) else ["a download that must be decoded gets no pages"]
 
 
 main(scene)
