@@ -28,6 +28,8 @@ were not charged. That was mended, and the test now has lists too. On the releas
 puts then peaked at 59 MiB, thirty lists at 64, and a refill at 72. **While a range moved to a new
 shard, a member held 94 MiB,** which is over the 72 that the script allowed. That is not mended.
 
+What a range move holds is [an open bug](bug-range-move-outgrows-a-members-budget.md).
+
 **Cost.** Five sixteenths of a member's budget, and 80 MiB at most, are no longer there for
 connections. Below 256 MiB, it flushes and compacts more often. RocksDB's threads share two arenas.
 Lists take more round trips while a member is short of memory.
