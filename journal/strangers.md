@@ -67,10 +67,23 @@ A monitoring port allows only 128 silent connections. An auditor's had used up a
 descriptors, after the limit on those was lowered, and the node had taken that for a failing disk.
 It now answers `Busy`.
 
+## A gateway with almost no CPU
+
+The test of the gateway failed once on an overloaded machine. With 40 busy loops and other work on
+its eight cores, it failed in 8 runs of 12, when a newcomer's dial had waited ten seconds. The thread
+that makes the handshakes then got 6% of a core. A newcomer cannot be told from the 3,200 strangers
+that are ahead of it until each has had its handshake, and those take about 0.6 s of CPU together. A
+profile showed no waste: the largest item was the key exchange, at 7%. The request for a client's
+certificate, which was new, was not among the larger items.
+
+Nothing was changed, in the system or in the test. Serving the newest first would starve a newcomer
+that came just before a burst. Handshakes on several threads would let strangers take every core from
+the streams that are running. Both were rejected by argument.
+
 ## Limits
 
 - Strangers that send a byte, or finish TLS, still delay a new client by up to about two seconds for
-  each 4,000 of them.
+  each 4,000 of them, and by longer if the gateway gets less than a third of a core.
 - Beyond about 8,000 the kernel's queue overflows, and it drops honest dials along with the rest.
 - During such a flood a gateway with a small budget has a short grace (25 ms at 64 MiB), which a
   distant client may miss.
