@@ -22,13 +22,15 @@ the fix printed "a new bucket has objects", and
 `p1_h_a_gateway_that_has_missed_a_loss_of_the_root_is_refused`, which printed "a gateway that may
 have a lost bucket's id is served".
 
-**Attempt to break it.** The script that found it passed. But a gateway that was cut off from the root
-across the override denied 4 of 8 objects of the bucket once that was made again, and lost both puts
-that it confirmed. The era was added for that. It then broke the way back from a second restore to the
-first: a gateway that had slept brought the later era, the keeper left restored shards alone, and the
-other gateways stayed refused while the status was healthy. The keeper now tells those shards the era
-too. `p1_h_a_restored_shard_that_is_told_too_late_an_era_is_put_right` printed "gave up waiting until
-the gateway is served again" without that.
+**Attempt to break it.** The script that found it passed. But a gateway that was cut off from the
+root across the override denied 4 of 8 objects of the bucket once that was made again, and lost both
+puts that it confirmed. The era was added for that. It then broke the way back from a second restore
+to the first: a gateway that had slept brought the later era, the keeper left restored shards alone,
+and the other gateways stayed refused while the status was healthy. The keeper now tells those
+shards the era too. `p1_h_a_restored_shard_that_is_told_too_late_an_era_is_put_right` printed "gave
+up waiting until the gateway is served again" without that. The same steps on the release program
+then had both gateways served again within seconds. Three overrides, a root on copies from before
+them, `resume-collection` and a new shard each left a cluster that served.
 
 **Cost.** A cluster can make about four billion buckets. A gateway's poll of the map reads up to
 1 KiB more. After `resume-collection` or an override of the root, requests that are under way are

@@ -13,7 +13,9 @@ lets a node go. One node alone cannot have all of a chunk that was sealed.
 **Test.** `p1_b_dead_nodes_are_not_let_go_while_a_gateway_may_be_about_to_commit_what_they_hold`
 printed `[]`, for the changes that remained.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Two storage nodes and a gateway were killed, and the nodes taken out of the
+topology. `apply` waited, and named the gateway. Once that was taken out too, it ended in four
+seconds, and all 200 objects read back.
 
 **Cost.** With two storage nodes and a gateway down, `apply` waits, and names the gateway, until
 that is back or has been removed, or the nodes are given up.

@@ -23,7 +23,9 @@ revocation succeeded, and the removed gateway takes the token` without the fix.
 `s_6_a_dead_gateway_holds_up_no_revocation_once_it_is_known_to_have_stopped` failed too. The script now
 exits with 0. A moved gateway is covered only by a unit test of the roster.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, a gateway was cut off from the root shard and its peers,
+and removed with `admin apply`. The revocation failed before and after, and named it. The status was
+healthy meanwhile, though that gateway still took the token. A move and a restore were not tried.
 
 **Cost.** The map and `PolicyChange` each have a new field. After a dead gateway has been removed with
 `admin apply`, or any has been moved, revocations take effect but fail until it is forgotten. A roster

@@ -22,7 +22,10 @@ first pages would not do, since the surplus and further connections together pas
 `s_7_a_keeper_is_asked_…`, from which that was moved unchanged. The script now exits with 0, and its
 download takes a tenth of a second. So does that of a coded object whose nodes are all up.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, 25 such connections held all the pages of a gateway of 64
+MiB, with copies and with coding. The same tenant's downloads, uploads, copy, list and `cp -r` of 40
+files each ended within half a second, with the right bytes. The budget then came back to what it
+had been.
 
 **Cost.** Each client's connection takes 176 KiB of a gateway's budget, where it took 160 KiB: 38 MiB more
 for 2,400 connections. The page takes no real memory while it is idle. Each release of pages reads one
