@@ -8,51 +8,58 @@ break [the fix for resends](bug-resend-of-a-saved-write-is-called-a-failure.md).
 key has no result yet, and the clients took it to mean that it never would. (`BucketExists` and
 `BucketNotEmpty` were suspected too, but they have always been recorded as results.)
 
-**Why no record can mend it.** Take two runs. In one, a request is sent before the refusal, and is
-delayed. In the other, the same bytes are sent once the bucket has been made. Every node receives the
-same things in the same order, and the second must succeed, since a key must work once its bucket
-exists. So the first succeeds too. Asking whether the caller still waits does not help, since it may be
-waiting, and HTTP has no way to ask. The refusal can be certain only if the earlier sender had put
-something into its request that it had read from the cluster.
-
 **Fix.**
 
-- For a key that may have been sent before, those four answers leave the outcome unknown, with the
-  cause attached, in Rust, Python, Go and S3 (O-14). What can never pass stays certain: an upload that
-  has ended, with its bucket or otherwise, and the results of making and deleting buckets.
-- The commands must exit with 3 for a missing bucket. So they first read the bucket's generation, and
-  *bind* their key to it, or to none (O-72). The commit checks that, and nothing is recorded, so writes
-  to missing buckets fill no shard. A copy's missing source bucket is now its key's result, as a missing
-  source always was. At first the libraries still called that unknown, for ever. The answer now says
-  that it is a result: without that, `test_p3_a_a_copy_from_a_missing_bucket_has_a_result` got `500 != 404`.
+- For a key that may have been sent before, `PartMismatch`, `StorageFull` and a copy's `SourceChanged`
+  leave the outcome unknown, with the cause attached, in Rust, Python, Go and S3 (O-14). What can never
+  pass stays certain: an upload that has ended, and the results of making and deleting buckets.
+- A missing bucket must be certain: the commands exit with 3, and S3 says `NoSuchBucket`. So the
+  libraries *bind* every chosen key to its bucket's generation (O-72), which the commit checks. A call's
+  first request is bound to no bucket, and its refusal names the generation. That comes from the
+  object's own shard, after it has looked for the receipt, so it needs no cache, no other right, and
+  no more of the root shard than before. Nothing is recorded, so writes to missing buckets fill no shard.
+- A copy's missing source bucket is now its key's result, as a missing source always was. The answer
+  says so: without that, `test_p3_a_a_copy_from_a_missing_bucket_has_a_result` got `500 != 404`.
 - A gateway that finds a bucket deleted looks the key up once more. The bucket could have been open,
   and the write committed, between its first look and its read of the bucket.
 
-**What is left.** A command's binding does not stop a library's unbound call with the same identity and
-key. By the argument above nothing can, while the exit code must be 3 and a client need not bind. The
-command's message says that the outcome is unknown in that case, but a script that reads only the code
-is misled, so this stays a known issue, with
-`testing/known-bugs/clients/librarys-call-commits-after-a-commands-exit-3.py`. Our own libraries could
-bind every chosen key, at the cost of a read of the root shard for each client and bucket. That has not
-been tried, and would not cover other clients.
+At first only the commands bound their keys, and the libraries called a missing bucket unknown. A
+library's upload could then commit after a command with its key had exited with 3. The script that
+showed that now exits with 0, unchanged.
 
-**Test.** Without the fix, `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit`
-printed `"bucket not found", and then Ok(Written { version: 1, ...`;
-`p2_e_no_earlier_run_of_a_command_takes_effect_after_its_bucket_was_not_found`, `left: Some(0)`;
-`o_72_a_bound_key_takes_effect_in_no_later_bucket_and_keeps_its_result`, `left: Ok(Written ...`;
+**What is left.** An earlier call whose *first* request is the one that waits has learned no
+generation yet. If it is still running when the bucket is made, it binds to that, commits, and tells
+its own caller so. One that has given up, or been killed, cannot. The same goes for an HTTP request
+that is delayed before any front has read it, and for a client that does not bind, running or not.
+`testing/known-bugs/clients/late-attempt-commits-after-a-definite-resend.py`, the script that first
+showed the bug, is such a case. It passed while the answer was unknown, and fails again now.
+
+Take two runs. In one, a call begins before the refusal, and its first request is delayed. In the
+other, it begins once the bucket has been made. Every node receives the same things in the same order,
+and the second must succeed, since a key must work once its bucket exists. So the first succeeds too.
+Only a clock could tell them apart, and no answer may depend on one. So either a missing bucket is never
+certain for a chosen key, or this is left. Scripts rely on the exit code, so it is left.
+
+**Test.** Without the binding, `p2_e_no_earlier_call_takes_effect_after_its_bucket_was_not_found` printed
+`left: [Err(OutcomeUnknown), Ok(Written { version: 1, ...`;
+`o_72_a_chosen_key_works_once_its_bucket_exists_and_keeps_its_result`, `left: [Some(OutcomeUnknown), ...`;
+and Go's `TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound`, `got <nil>, not the definite
+failure`. Without the first fix,
+`p2_e_no_earlier_run_of_a_command_takes_effect_after_its_bucket_was_not_found` printed `left: Some(0)`;
 `p3_e_a_key_is_looked_up_after_its_bucket_has_been_seen_to_be_gone`, `Err(BucketNotFound)`;
-Go's `TestP2eAnObstacleThatCanPassSaysNothingOfAnEarlierCall`, `bucket not found, not an unknown
-outcome`; and S3's `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect`, `400 != 500`.
-`StorageFull` and `SourceChanged` have only a unit test. The script that showed it exited with 0,
-unchanged. Four assertions [had required the bug](changing-fault-tests.md#later-changes).
+and S3's `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect`, `400 != 500`.
+`StorageFull` and `SourceChanged` have only a unit test. Some tests
+[were changed](changing-fault-tests.md#later-changes).
 
-**Attempt to break it.** An earlier put waited in a paused gateway, for a bucket that was deleted or
+**Attempt to break it.** None yet of the libraries' binding. This was of the first fix.
+An earlier put waited in a paused gateway, for a bucket that was deleted or
 had never been made, and came from a command, from Python or through S3. No resend of its own kind
 was told of a certain failure and then overtaken, where five of six had been. A command's resend
 after Python's call still exited with 3, as above. Of 13 keyed S3 writes that met a missing bucket
 or object, none got a 4xx and later took effect. Bound keys met no false refusal in five generations
 of a bucket, with two shards added, a narrow token and a parallel put.
 
-**Cost.** The first use of a chosen key on a missing bucket or a full cluster now reads "the outcome is
-unknown", followed by the cause, and through S3 it is a 500. A command with a key makes one more
-request, which needs the root shard. The protocol has two new fields, which a client may ignore.
+**Cost.** The first use of a chosen key on a full cluster now reads "the outcome is unknown", followed by
+the cause, and through S3 it is a 500. A put, a copy, a delete or the start of an upload that has a
+chosen key makes one more round trip, to its own shard. Writes with the library's keys make none. The
+protocol has two new fields, which a client may ignore.

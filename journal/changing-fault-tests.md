@@ -62,7 +62,9 @@ Each was made with the fix that it links to, and checked by someone else.
 | The harness of the audit's misuse was split into `answers.py` and `runner.py`, and two scenarios of `disks.py` give their dead nodes up with `--give-up` | The split is as strict: the record and its checks moved word for word, the runner's limit is still 165 s, and the other four files changed only their imports. The flag is right where three nodes go, since a change may no longer lose objects without it. **It was too lax where two go,** which loses nothing and so must need no flag. Those two scenarios pass none again. **And no scenario could run,** nor could the recorder: since `12413eea` the Go puppet's reply had two more fields, which `clients.py` refused. The review mended that, and [ran them all](../docs/testing/audit.md#the-latest-runs). A further reader agrees with both mendings. |
 | Harnesses fail on a kill that the test did not send, and on a panic of raft-engine that reports neither a failed call nor damage. The audit's scenarios fail on a crash | These only add checks. Two tests say that they kill nodes by a command of their own. A second reader found no check that was removed. |
 | [The wait until a gateway has stopped working on stalled requests](bug-test-of-unread-lists-times-out-under-load.md) has its two minutes anew whenever a request ends | A second reader agrees. It only sets the scene, and its limit was one on the machine's speed. The load and every check are the same, and a gateway that neither ends a request nor comes to rest still fails. |
-| [Four assertions of a certain `BucketNotFound` or `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, `client/bad_input.rs`, `client/multipart.rs` and Go's `faults_test.go` | They required the bug. Each now expects the same certain failure from a key that is bound or known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. A second reader compared each with the old one, and found none laxer: an unknown outcome must still carry its exact cause. |
+| [An assertion of a certain `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/multipart.rs` | It required the bug. It now expects the same certain failure from a key that is known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. A second reader found neither laxer. Three assertions of a certain `BucketNotFound` were changed with it, and are back as they were. |
+| [Two tests in which a small put takes effect before any answer has come](bug-late-attempt-commits-after-a-definite-resend.md), `p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again` and `p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again`, use a key that the library made | Not reviewed yet. A put with a chosen key now waits to be bound, so neither could set its scene. The faults and every check are the same. |
+| [The tests that a missing bucket is unknown under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, Go's `faults_test.go` and `test_repeats.py` | Not reviewed yet. They now require a certain failure, and in Rust and Go, that an upload under way cannot commit after it. That is less than `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` asked, whose first request waited in a paused gateway. That case is a known issue again. |
 | The simulator's test that a success before the sync is caught needs three of the short run's fourteen seeds to catch it, and not one of the first six | The first version, which asked for one of fourteen, was **too lax**, and the review asked for this share. Any change to the source gives each seed another history, and two more messages in a handshake left none of the six with a power cut that loses data. Of seeds 0 to 39, 22 caught the defect, and of the fourteen, ten. The claim is still that the short run notices. The review accepts this version. |
 | `s_7_a_keeper_is_asked_…` holds every page with the credit of uploads, since [unread downloads](bug-unread-sockets-starve-their-own-tenant.md) no longer can | A second reader agrees, by reading. The old scene required the bug. It has as many unread connections, must fill the same 87% of the budget, and makes the same checks. Without the budget for keepers it still prints `the answers came only after an unread connection was closed`. |
 | Python's test of Ctrl-C at any point of a wrapper's `close` makes each close in a frame of its own, which keeps an exception | A second reader agrees, by reading. On 3.13 it had not ended after two minutes: what each interrupt left behind added steps to the next close. It still interrupts at every step, now always those of the search of the heap too, and still fails without the abort on errors. Its checks are the same. It ignores finalizers' errors as before, but with a native hook, since it failed when the interrupt fell in pytest's. |

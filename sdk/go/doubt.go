@@ -34,8 +34,9 @@ func (o *operation) hadNoEffect(err error) bool {
 	case ErrKeyReused:
 		return o.doubt.attempts == 0 || !o.doubt.bodyMayChange
 	}
-	// Any other obstacle may have passed by the time that an earlier call's attempt arrives.
-	if code == ErrUploadNotFound || (code == ErrBucketNotFound && o.endsWithBucket()) {
+	// Earlier calls have named an upload, or bound their key to a bucket, that is now gone (O-72). Any
+	// other obstacle may have passed by the time that their attempts arrive.
+	if code == ErrUploadNotFound || (code == ErrBucketNotFound && (o.endsWithBucket() || o.mustBind())) {
 		return o.doubt.attempts == 0 // the key's result was looked for first
 	}
 	// An invalid request was never valid, unless the trouble is its key's date, by this gateway's clock.

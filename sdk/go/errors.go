@@ -173,6 +173,8 @@ type verdict struct {
 	retryAfter time.Duration
 	// foundNothing, with ErrBucketNotFound, says that it is a copy's result (O-71).
 	foundNothing bool
+	// generation, with ErrBucketNotFound, is that of a bucket to which the key is not bound (O-72).
+	generation *uint64
 }
 
 func (v *verdict) Error() string {
@@ -189,7 +191,7 @@ func interpret(err error) error {
 	if closed, ok := errors.AsType[*mux.Closed](err); ok {
 		var failure pb.Failure
 		_ = proto.Unmarshal(closed.Payload, &failure) // the code alone decides (O-11)
-		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing}
+		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing, failure.Generation}
 	}
 	switch {
 	case errors.Is(err, mux.ErrStalled):

@@ -315,19 +315,44 @@ func TestO14TheResendOfASavedWriteIsUnknownUntilTheCatalogHasAnswered(t *testing
 			}
 		}
 	}
+	expectFailure(t, errorOf(s.PutBytes(ctx, "nowhere", "a", nil, options)), keelhaul.ErrBucketNotFound)
+}
+
+// lateReader calls before when it is first read.
+type lateReader struct {
+	io.ReadSeeker
+	before func()
+}
+
+func (r lateReader) Read(p []byte) (int, error) {
+	r.before()
+	return r.ReadSeeker.Read(p)
+}
+
+func TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound(t *testing.T) {
+	s, ctx, key := newStore(t), t.Context(), keelhaul.Key{ID: "k"}
+	options, data := &keelhaul.PutOptions{Key: key}, random(4*part)
+	body := lateReader{bytes.NewReader(data[:1]), sync.OnceFunc(func() {
+		if err := s.DeleteBucket(ctx, s.bucket, nil); err != nil {
+			t.Fatal(err)
+		}
+		expectFailure(t, errorOf(s.PutBytes(ctx, s.bucket, "a", data[:1], options)), keelhaul.ErrBucketNotFound)
+		expectFailure(t, errorOf(s.PutParallel(ctx, s.bucket, "b", bytes.NewReader(data), 4*part, options)), keelhaul.ErrBucketNotFound)
+		expectFailure(t, errorOf(s.Delete(ctx, s.bucket, "c", &keelhaul.DeleteOptions{Key: key})), keelhaul.ErrBucketNotFound)
+		must(s.CreateBucket(ctx, s.bucket, nil))
+	})}
+	expectFailure(t, errorOf(s.Put(ctx, s.bucket, "a", body, options)), keelhaul.ErrBucketNotFound)
+	must(s.PutBytes(ctx, s.bucket, "a", data[:1], options))
+	must(s.PutParallel(ctx, s.bucket, "b", bytes.NewReader(data), 4*part, options))
+	must(s.Delete(ctx, s.bucket, "c", &keelhaul.DeleteOptions{Key: key}))
 }
 
 func TestP2eAnObstacleThatCanPassSaysNothingOfAnEarlierCall(t *testing.T) {
 	s, ctx, key := newStore(t), t.Context(), keelhaul.Key{ID: "k"}
-	options, upload := &keelhaul.PutOptions{Key: key}, must(s.CreateMultipart(ctx, s.bucket, "a", nil))
-	for err, cause := range map[error]error{
-		errorOf(s.PutBytes(ctx, "nowhere", "a", nil, options)):                                           keelhaul.ErrBucketNotFound,
-		errorOf(s.PutParallel(ctx, "nowhere", "a", bytes.NewReader(random(4*part)), 4*part, options)):    keelhaul.ErrBucketNotFound,
-		errorOf(upload.Complete(ctx, []keelhaul.Part{{Number: 1}}, &keelhaul.CompleteOptions{Key: key})): keelhaul.ErrPartMismatch,
-	} {
-		if it, _ := errors.AsType[*keelhaul.Error](err); it == nil || !it.Unknown || !errors.Is(it.Err, cause) {
-			t.Errorf("got %v, not an unknown outcome", err)
-		}
+	upload := must(s.CreateMultipart(ctx, s.bucket, "a", nil))
+	err := errorOf(upload.Complete(ctx, []keelhaul.Part{{Number: 1}}, &keelhaul.CompleteOptions{Key: key}))
+	if it, _ := errors.AsType[*keelhaul.Error](err); it == nil || !it.Unknown || !errors.Is(it.Err, keelhaul.ErrPartMismatch) {
+		t.Errorf("got %v, not an unknown outcome", err)
 	}
 	expectFailure(t, errorOf(s.PutBytes(ctx, "nowhere", "a", nil, nil)), keelhaul.ErrBucketNotFound)
 	expectFailure(t, errorOf(s.Copy(ctx, s.bucket, "b", "nowhere", "a", &keelhaul.CopyOptions{Key: key})), keelhaul.ErrBucketNotFound)

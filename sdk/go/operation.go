@@ -109,6 +109,9 @@ func (o *operation) enqueue(opening mux.Opening, avoid *gateway) (*connection, e
 		o.key.Origin = conn.origin
 		cryptorand.Read(o.key.Id)
 	}
+	if o.isUnbound() {
+		o.key.Generation = new(uint64(noBucket))
+	}
 	if o.opened = time.Now(); o.waitMs != nil {
 		opening.Wait = max(time.Until(o.waitsUntil), 0)
 		*o.waitMs = uint32((opening.Wait + time.Millisecond - 1).Milliseconds())
@@ -201,7 +204,9 @@ func (o *operation) recover(err error) error {
 		o.load.Record(health.Longest, time.Now())
 	}
 	o.hangUp(code.refused() || code.failed())
-	err = interpret(err)
+	if err = interpret(err); o.bind(err) {
+		return nil
+	}
 	if passing := lost || (answered && !code.failed()) || errors.Is(err, ErrCorrupt); !passing {
 		return o.fail(err)
 	}

@@ -37,6 +37,12 @@ func (c *Client) PutParallel(ctx context.Context, bucket, name string, body io.R
 	put.Size = &size
 	whole := section{io.NewSectionReader(body, 0, size), watchFile(body)}
 	if leastParts*partUnit <= size && size <= maxObjectSize && c.config.Connections > 1 {
+		// A Put that takes over must not go on in a later bucket.
+		key := put.Key.wire()
+		if err := c.bindPut(ctx, bucket, name, key); err != nil {
+			return ObjectInfo{}, err
+		}
+		put.Key.generation = key.Generation
 		info, err := c.putInParts(ctx, bucket, name, whole, &put)
 		if !isSettledByPut(err) {
 			return info, err

@@ -35,7 +35,7 @@ type Metadata struct {
 //
 // The client cannot know what has been sent with a Key that it is given. So such a write fails for
 // certain only when the cluster has shown that no earlier call can take effect either. Any other
-// error, even for want of a bucket or of room, is ErrOutcomeUnknown.
+// error, even for want of room, is ErrOutcomeUnknown.
 type Key struct {
 	// ID has 1 to 128 bytes.
 	ID string
@@ -44,6 +44,9 @@ type Key struct {
 	// Origin tells whether the cluster has been restored from a backup since the client made the
 	// key. Keep it with Issued, and leave it zero in your own.
 	Origin uint64
+
+	// generation carries a binding from one step of a call to the next (O-72).
+	generation *uint64
 }
 
 // Condition is what must be true of an object for a request to go ahead; otherwise it ends with
@@ -99,7 +102,7 @@ func Last(n int64) Range {
 }
 
 func (k Key) wire() *pb.IdempotencyKey {
-	key := &pb.IdempotencyKey{Id: []byte(k.ID)}
+	key := &pb.IdempotencyKey{Id: []byte(k.ID), Generation: k.generation}
 	if !k.Issued.IsZero() {
 		key.IssuedMs, key.Origin = uint64(k.Issued.UnixMilli()), &k.Origin
 	}

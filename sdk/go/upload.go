@@ -108,6 +108,11 @@ func (u *upload) from(body io.Reader) (ObjectInfo, error) {
 }
 
 func (u *upload) run(body source) (ObjectInfo, error) {
+	if u.isUnbound() {
+		if err := u.client.bindPut(u.ctx, u.bucket, u.name, u.key); err != nil {
+			return ObjectInfo{}, err
+		}
+	}
 	// Under the caller's own key, an earlier process may have left a checkpoint.
 	u.tried = len(u.key.Id) > 0 && body.rereadable()
 	u.doubt.bodyMayChange = body.rereadable()

@@ -8,6 +8,9 @@ pub enum Error {
     /// The tenant has no such bucket.
     #[error("bucket not found")]
     BucketNotFound,
+    /// The bucket has this generation, and the write's key is bound to another.
+    #[error("the key is bound to another generation of its bucket")]
+    OtherGeneration(u64),
     /// The tenant already has a bucket of that name.
     #[error("the bucket exists")]
     BucketExists,
@@ -91,6 +94,9 @@ impl From<Error> for keelhaul_model::Error {
         let kind = match error {
             // The kind says all there is to say about these.
             Error::BucketNotFound => return ErrorKind::BucketNotFound.into(),
+            Error::OtherGeneration(found) => {
+                return Self { generation: Some(found), ..ErrorKind::BucketNotFound.into() };
+            }
             Error::BucketExists => return ErrorKind::BucketExists.into(),
             Error::BucketNotEmpty => return ErrorKind::BucketNotEmpty.into(),
             Error::NoFeed => return ErrorKind::NoFeed.into(),

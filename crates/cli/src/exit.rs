@@ -16,17 +16,6 @@ pub(crate) fn code(error: &anyhow::Error) -> u8 {
     }
 }
 
-/// The error of a command that had an idempotency key. Its binding stops only the attempts that
-/// were bound too, so a missing bucket says nothing of a library's call with the same key.
-pub(crate) fn with_key(error: anyhow::Error) -> anyhow::Error {
-    match error.chain().find_map(kind) {
-        Some(ErrorKind::BucketNotFound) => {
-            error.context("the outcome is unknown if a library has sent this key too, and otherwise it has failed")
-        }
-        _ => error,
-    }
-}
-
 fn kind(cause: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
     let of_client = cause.downcast_ref().map(keelhaul_client::Error::kind);
     of_client.or(cause.downcast_ref::<keelhaul_model::Error>().map(|error| error.kind))

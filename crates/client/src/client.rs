@@ -215,21 +215,9 @@ impl Client {
         Ok(link.make_key(rand::random(), Instant::now()))
     }
 
-    /// Binds `key` to the bucket that has this name now, or to none if there is none, at the cost of
-    /// one request. A write of an object with the result never takes effect in a later bucket.
-    ///
-    /// If every run of a job binds its key anew, then `BucketNotFound` is a certain failure, of this
-    /// run and of all that had bound theirs before it. With a key that is not bound, it leaves the
-    /// outcome unknown, since an earlier run's attempt may arrive once the bucket has been made.
-    pub async fn bind_key(&self, bucket: &str, key: Key) -> Result<Key> {
-        const NO_BUCKET: u64 = u64::MAX;
-        match self.bucket_settings(bucket).await {
-            Ok(settings) => Ok(key.bound_to(settings.generation)),
-            Err(error) if error.kind() == ErrorKind::BucketNotFound => Ok(key.bound_to(NO_BUCKET)),
-            Err(error) if error.kind() == ErrorKind::Invalid => Err(error),
-            // An earlier run may have been saved.
-            Err(error) => Err(error.in_doubt()),
-        }
+    /// A view for streams that are no attempts at the application's operations.
+    pub(crate) fn unobserved(&self) -> Self {
+        Self { observer: None, ..self.clone() }
     }
 
     pub(crate) fn pool(&self) -> &Arc<Pool> {

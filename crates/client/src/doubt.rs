@@ -90,7 +90,8 @@ impl Doubt {
                 Kind::BucketNotFound if error.found_nothing => Word::Result,
                 // The key's result is looked for before any of these is given.
                 Kind::UploadNotFound => Word::Never,
-                Kind::BucketNotFound if self.ends_with_bucket || key.is_bound() => Word::Never,
+                // Earlier calls have bound a chosen key to a bucket that is now gone (O-72).
+                Kind::BucketNotFound if self.ends_with_bucket || !key.is_dated() => Word::Never,
                 // A completion tests this at its commit, but a copy only as it begins (O-70).
                 Kind::SourceChanged if self.ends_with_bucket => Word::Never,
                 // It was never valid, unless the trouble is its key's date, by this gateway's clock.
@@ -131,14 +132,16 @@ mod tests {
     #[test]
     fn o_14_only_the_catalog_settles_a_key_that_another_call_may_have_had() {
         let unasked = [Busy, Unavailable, Forbidden, Unauthenticated, KeyExpired, SizeMismatch];
-        let passing = [BucketNotFound, PartMismatch, SourceChanged, StorageFull];
+        let passing = [PartMismatch, SourceChanged, StorageFull];
         for kind in unasked.into_iter().chain(passing) {
             let made = Key::dated([0; 16], 1, None);
             assert_eq!(verdict(0, made.clone(), kind), kind);
             assert_eq!(verdict(0, made, kind), OutcomeUnknown);
             assert_eq!(verdict(0, Key::new("job"), kind), OutcomeUnknown);
         }
-        for kind in [ConditionFailed, KeyReused, BucketExists, UploadNotFound, Invalid] {
+        for kind in
+            [ConditionFailed, KeyReused, BucketNotFound, BucketExists, UploadNotFound, Invalid]
+        {
             assert_eq!(verdict(0, Key::new("job"), kind), kind);
         }
     }

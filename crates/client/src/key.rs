@@ -16,13 +16,13 @@ use keelhaul_model::object::IdempotencyKey;
 ///
 /// The library cannot know what has been sent with a key from [`Key::new`]. So a write that has one,
 /// or any key that has been used before, fails for certain only when the cluster has shown that no
-/// earlier call can take effect either. After any other error, even for want of a bucket or of room,
-/// its [outcome is unknown](crate::Error::is_outcome_unknown).
+/// earlier call can take effect either. After any other error, even for want of room, its
+/// [outcome is unknown](crate::Error::is_outcome_unknown).
 #[derive(Clone, Debug)]
 pub struct Key {
     id: Bytes,
     issued_ms: u64,
-    /// The only generation of its bucket in which it may take effect.
+    /// The only generation of its bucket in which this call may take effect, once that is known.
     generation: Option<u64>,
     /// Of the catalog that there was when the library made it.
     origin: Option<u64>,
@@ -68,8 +68,9 @@ impl Key {
         Self { generation: Some(generation), ..self }
     }
 
-    pub(crate) fn is_bound(&self) -> bool {
-        self.generation.is_some()
+    /// Whether the application chose it, and this call has yet to learn its bucket's generation.
+    pub(crate) fn needs_binding(&self) -> bool {
+        !self.is_dated() && self.generation.is_none()
     }
 
     pub(crate) fn begin_call(&self) {

@@ -102,8 +102,7 @@ impl Operation {
 
     /// A put that stands by for this one, with the same key, and will never send its end mark.
     pub(crate) fn stand_in(&self) -> Self {
-        let key = if let Effect::Write(key) = &self.effect { Some(key.for_step()) } else { None };
-        Self::put(&Client { observer: None, ..self.client.clone() }, key)
+        Self::put(&self.client.unobserved(), self.key().map(Key::for_step))
     }
 
     /// A change of settings. Having no key, it has no receipt that could settle a doubt.
@@ -196,7 +195,10 @@ impl Operation {
             Effect::Undated(id) => Some(Key::dated(*id, u64::MAX, Some(u64::MAX)).to_wire()),
             Effect::Write(key) => Some(key.to_wire()),
         };
-        let operation = request(key);
+        let mut operation = request(key);
+        if self.key().is_some_and(Key::needs_binding) {
+            bind_to_no_bucket(&mut operation);
+        }
         self.doubt.note_request(&operation);
         let request = Request { id: self.id, time_left_ms: u32::MAX, operation: Some(operation) };
         if request.encoded_len() > MAX_MESSAGE {
@@ -256,6 +258,12 @@ impl Operation {
     pub(crate) async fn recover(&mut self, exchange: Exchange, fault: Fault) -> Result<()> {
         let gateway = exchange.gateway.clone();
         self.end_attempt(exchange, &fault);
+        if let (Effect::Write(key), Fault::Answered(error)) = (&mut self.effect, &fault)
+            && let Some(generation) = error.generation.filter(|_| key.needs_binding())
+        {
+            *key = key.clone().bound_to(generation);
+            return Ok(());
+        }
         if let Fault::Answered(error) = &fault
             && matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
         {
@@ -283,8 +291,11 @@ impl Operation {
 
     /// The error for an operation that makes no more attempts.
     pub(crate) fn give_up(&self, fault: Fault) -> Error {
-        let key = if let Effect::Write(key) = &self.effect { Some(key) } else { None };
-        self.doubt.verdict(fault, key)
+        self.doubt.verdict(fault, self.key())
+    }
+
+    pub(crate) fn key(&self) -> Option<&Key> {
+        if let Effect::Write(key) = &self.effect { Some(key) } else { None }
     }
 }
 
@@ -321,6 +332,21 @@ impl FirstFrame {
             },
         }
     }
+}
+
+/// Keeps a write of an object from taking effect, so that it only gets its key's result, or else its
+/// bucket's generation (O-72). A request that names an upload needs no binding, since that ends with
+/// its bucket.
+fn bind_to_no_bucket(operation: &mut request::Operation) {
+    use request::Operation as Kind;
+    let key = match operation {
+        Kind::Put(it) if it.part.is_none() => &mut it.key,
+        Kind::Delete(it) => &mut it.key,
+        Kind::Copy(it) => &mut it.key,
+        Kind::CreateMultipart(it) => &mut it.key,
+        _ => return,
+    };
+    key.iter_mut().for_each(|key| key.generation = Some(u64::MAX));
 }
 
 /// A write that is missing here has a key from the far future, which every gateway refuses (O-16).

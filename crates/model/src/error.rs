@@ -23,12 +23,20 @@ pub struct Error {
     pub retry_after: Duration,
     /// A write's condition was false because there was no object, or a copy's source has no bucket.
     pub found_nothing: bool,
+    /// That of the bucket which a write found, in place of the one that its key is bound to (O-72).
+    pub generation: Option<u64>,
 }
 
 impl Error {
     /// An error with no retry delay.
     pub fn new(kind: ErrorKind, reason: impl Into<String>) -> Self {
-        Self { kind, reason: reason.into(), retry_after: Duration::ZERO, found_nothing: false }
+        Self {
+            kind,
+            reason: reason.into(),
+            retry_after: Duration::ZERO,
+            found_nothing: false,
+            generation: None,
+        }
     }
 
     /// Asks the peer to wait before it tries again.
@@ -48,6 +56,7 @@ impl Error {
             reason: self.reason[..self.reason.floor_char_boundary(MAX_REASON_BYTES)].to_owned(),
             retry_after_ms: self.retry_after.as_millis().try_into().unwrap_or(u32::MAX),
             found_nothing: self.found_nothing,
+            generation: self.generation,
         };
         (self.kind.code(), failure.encode_to_vec().into())
     }
@@ -60,6 +69,7 @@ impl Error {
             reason: failure.reason,
             retry_after: Duration::from_millis(failure.retry_after_ms.into()),
             found_nothing: failure.found_nothing,
+            generation: failure.generation,
         }
     }
 }

@@ -263,8 +263,6 @@ async fn bad_names_ranges_keys_and_metadata_are_refused() {
         assert!(matches!(refusal, ErrorKind::BadRange | ErrorKind::Invalid), "{refusal}");
     }
     let nowhere = client.put("nowhere", "clip", random_bytes(3, 8 * MIB), keyed("k")).await;
-    assert_eq!(nowhere.unwrap_err().cause_kind(), ErrorKind::BucketNotFound);
-    let nowhere = client.put("nowhere", "clip", random_bytes(3, 8 * MIB), Default::default()).await;
     assert_eq!(nowhere.unwrap_err().kind(), ErrorKind::BucketNotFound);
     farm.assert_holds("clip", OLD).await;
 }

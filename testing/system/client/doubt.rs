@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_client::{
-    Client, Config, DeleteOptions, ErrorKind, Key, MultipartOptions, PutOptions,
+    Config, CopyOptions, DeleteOptions, ErrorKind, Key, MultipartOptions, PutOptions,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
 use keelhaul_lab::{MIB, random_bytes};
@@ -89,50 +89,58 @@ async fn o_14_the_resend_of_a_saved_write_is_unknown_until_the_catalog_has_answe
         assert!(!unused.unwrap_err().is_outcome_unknown());
     }
     assert_eq!(farm.client.put(BUCKET, "claim", body.clone(), keyed("k")).await.unwrap(), first);
-    let key = Some(farm.client.bind_key("nowhere", Key::new("k")).await.unwrap());
-    let nowhere = farm.client.put("nowhere", "claim", body, PutOptions { key, ..keyed("k") }).await;
+    let nowhere = farm.client.put("nowhere", "claim", body, keyed("k")).await;
     assert_eq!(nowhere.unwrap_err().kind(), ErrorKind::BucketNotFound);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit() {
-    let farm = Farm::replicated(|_| {}).await;
-    let [first, second] = ["gateway-0", "gateway-1"].map(|name| {
-        let gateways = vec![farm.cluster.node(name).address];
-        connect(&farm.cluster, |config| (config.gateways, config.discover) = (gateways, false)).0
-    });
-    first.ready().await.unwrap();
-    let put = async |client: &Client| client.put("late", "a", Bytes::from("1"), keyed("k")).await;
-    farm.cluster.pause("gateway-0");
-    let (earlier, resend) = tokio::join!(put(&first), async {
-        let resend = put(&second).await.unwrap_err();
-        second.create_bucket("late").await.unwrap();
-        farm.cluster.resume("gateway-0");
-        resend
-    });
-    assert!(resend.is_outcome_unknown(), "\"{resend}\", and then {earlier:?}");
-    assert_eq!(resend.cause_kind(), ErrorKind::BucketNotFound);
-    assert_eq!(put(&second).await.unwrap(), earlier.unwrap());
+async fn p2_e_no_earlier_call_takes_effect_after_its_bucket_was_not_found() {
+    let farm = Farm::single().await;
+    let client = &farm.client;
+    let body = random_bytes(1, 3 * MIB);
+    let put =
+        async || client.put(BUCKET, "a", body.clone(), keyed("k")).await.map_err(|it| it.kind());
+    let mut earlier = client.upload(BUCKET, "a", None, keyed("k"));
+    // The last of these waits until the gateway has begun to take the upload.
+    for piece in body.chunks(MIB) {
+        earlier.write(body.slice_ref(piece)).await.unwrap();
+    }
+    client.delete_bucket(BUCKET).await.unwrap();
+    let resend = put().await;
+    client.create_bucket(BUCKET).await.unwrap();
+    let earlier = earlier.finish().await.map_err(|it| it.kind());
+    assert_eq!([resend, earlier], [Err(ErrorKind::BucketNotFound), Err(ErrorKind::BucketNotFound)]);
+    assert_eq!(client.head(BUCKET, "a", None).await.unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(put().await.unwrap().version, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn o_72_a_bound_key_takes_effect_in_no_later_bucket_and_keeps_its_result() {
+async fn o_72_a_chosen_key_works_once_its_bucket_exists_and_keeps_its_result() {
     let farm = Farm::single().await;
     let client = &farm.client;
-    let bind = async || Some(client.bind_key("late", Key::new("k")).await.unwrap());
-    let put = async |key: &Option<Key>| {
-        let options = PutOptions { key: key.clone(), ..PutOptions::default() };
-        client.put("late", "a", Bytes::from("1"), options).await.map_err(|error| error.kind())
+    let writes = async |id: &'static str| {
+        let key = || Some(Key::new(id));
+        let put = client.put("late", "a", Bytes::from("1"), keyed(id)).await;
+        let options = CopyOptions { key: key(), ..CopyOptions::default() };
+        let copy = client.copy(BUCKET, "source", "late", "b", options).await;
+        let options = MultipartOptions { key: key(), ..MultipartOptions::default() };
+        let upload = client.create_multipart("late", "c", options).await;
+        let delete =
+            client.delete("late", "d", DeleteOptions { key: key(), condition: None }).await;
+        [put.map(drop), copy.map(drop), upload.map(drop), delete.map(drop)]
+            .map(|result| result.err().map(|error| error.kind()))
     };
-    let before = bind().await;
-    client.create_bucket("late").await.unwrap();
-    assert_eq!(put(&before).await, Err(ErrorKind::BucketNotFound));
-    let options = MultipartOptions { key: before.clone(), ..MultipartOptions::default() };
-    let upload = client.create_multipart("late", "a", options).await;
-    assert_eq!(upload.unwrap_err().kind(), ErrorKind::BucketNotFound);
-
-    let saved = put(&bind().await).await.unwrap();
-    assert_eq!(put(&before).await, Ok(saved));
+    client.put(BUCKET, "source", Bytes::from("1"), PutOptions::default()).await.unwrap();
+    for id in ["first", "second"] {
+        assert_eq!(writes(id).await, [Some(ErrorKind::BucketNotFound); 4]);
+        client.create_bucket("late").await.unwrap();
+        assert_eq!(writes(id).await, [None; 4]);
+        for name in ["a", "b"] {
+            assert!(client.delete("late", name, DeleteOptions::default()).await.unwrap().is_some());
+        }
+        client.delete_bucket("late").await.unwrap();
+        assert_eq!(writes(id).await, [None; 4]);
+    }
 }
 
 #[test]
@@ -144,7 +152,7 @@ fn p2_e_no_earlier_run_of_a_command_takes_effect_after_its_bucket_was_not_found(
     earlier.stdin.as_mut().unwrap().write_all(&random_bytes(1, 3 * MIB)).unwrap();
     shell.ok("rb kh://farm");
     shell.fails(PUT, 3, "bucket not found");
-    shell.fails("rm kh://farm/a --idempotency-key other", 3, "unknown if a library has sent");
+    shell.fails("rm kh://farm/a --idempotency-key other", 3, "bucket not found");
     shell.ok("mb kh://farm");
     assert_eq!(earlier.wait().unwrap().code(), Some(3));
     shell.fails("stat kh://farm/a", 3, "not found");

@@ -111,15 +111,22 @@ async fn p4_g_a_download_cut_short_is_an_error_for_good() {
     assert_eq!(download.next().await.unwrap_err().kind(), ErrorKind::Unavailable);
 }
 
+/// A key with which a small put can take effect before any answer has come. A chosen one would wait
+/// to be bound (O-72).
+async fn sent_at_once(client: &keelhaul_client::Client) -> PutOptions {
+    PutOptions { key: Some(client.new_key().await.unwrap()), ..PutOptions::default() }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again() {
     // A small put may pass over any one connection of several. Without discovery, the gateway that
     // is dialled first is also the one to which the connection returns.
     let farm = Farm::replicated(|config| (config.connections, config.discover) = (1, false)).await;
     let (client, victim) = (&farm.client, farm.log.gateway_at(0));
+    let options = sent_at_once(client).await;
     farm.log.take_attempts();
     farm.cluster.pause(&victim);
-    let first = client.put(BUCKET, "thumb", Bytes::from("first"), keyed("k")).await.unwrap();
+    let first = client.put(BUCKET, "thumb", Bytes::from("first"), options.clone()).await.unwrap();
     let attempts = farm.log.take_attempts();
     assert!(*attempts[0].gateway == victim, "{attempts:?}");
     assert!(matches!(attempts[0].outcome, AttemptOutcome::Unknown(_)), "{attempts:?}");
@@ -129,7 +136,7 @@ async fn p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again() {
     farm.cluster.resume(&victim);
     eventually("the place goes home", async || farm.log.gateway_at(0) == victim).await;
     let replay = async || {
-        let written = client.put(BUCKET, "thumb", Bytes::from("first"), keyed("k")).await;
+        let written = client.put(BUCKET, "thumb", Bytes::from("first"), options.clone()).await;
         assert_eq!(written.unwrap(), first);
         *farm.log.take_attempts().last().unwrap().gateway == victim
     };
@@ -330,6 +337,7 @@ async fn p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again() {
         let body = random_bytes(7, 100);
         let (source, gate) = Gated::new(&body, is_replayable, body.len());
         gate.open();
+        let options = sent_at_once(&client).await;
         delay.send_replace(Duration::from_secs(3600));
         let lose_the_answer = async {
             let committed = async { while farm.read(name).await.is_err() {} };
@@ -338,7 +346,7 @@ async fn p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again() {
             delay.send_replace(Duration::ZERO);
             client.drop_connections();
         };
-        let (put, ()) = tokio::join!(client.put(BUCKET, name, source, keyed("k")), lose_the_answer);
+        let (put, ()) = tokio::join!(client.put(BUCKET, name, source, options), lose_the_answer);
         put.unwrap();
         let attempts = log.take_attempts();
         assert!(attempts.len() > 1 && bytes_sent(&attempts) == body.len(), "{attempts:?}");

@@ -9,7 +9,6 @@ use super::buckets::{BucketName, Buckets};
 use super::retry::Retry;
 use crate::format::commands::{Entry, Swap};
 use crate::format::keys::Space;
-use crate::format::records::Bucket;
 use crate::{Error, Result, format};
 
 impl BucketName<'_> {
@@ -72,10 +71,8 @@ impl Buckets<'_> {
     ) -> Result<(BucketSettings, Vec<Entry>)> {
         let keys = [Space::Bucket.key(name), Space::Settings.key(name)];
         let values = self.router.maps.root.shard.values(keys.clone(), retry).await?;
-        let [Some(bucket), settings] = &values else { return Err(Error::BucketNotFound) };
-        let Bucket { generation, .. } = format::decode(bucket)?;
-        let settings =
-            BucketSettings { generation, ..format::decode_value(settings)?.unwrap_or_default() };
+        let [Some(_bucket), settings] = &values else { return Err(Error::BucketNotFound) };
+        let settings = format::decode_value(settings)?.unwrap_or_default();
         let checks = keys.into_iter().zip(values).map(|(key, value)| Entry { key, value });
         Ok((settings, checks.collect()))
     }

@@ -92,10 +92,13 @@ pub(crate) struct Failure {
     code: u32,
     #[prost(string, tag = "2")]
     detail: String,
+    /// If it is set, this is [`Error::OtherGeneration`], whatever the code.
+    #[prost(uint64, optional, tag = "3")]
+    generation: Option<u64>,
 }
 
 /// The order is part of the format, so add only at the end.
-const ERRORS: [fn(String) -> Error; 10] = [
+const ERRORS: [fn(String) -> Error; 9] = [
     Error::Invalid,
     Error::Corrupt,
     |_| Error::UploadNotFound,
@@ -105,7 +108,6 @@ const ERRORS: [fn(String) -> Error; 10] = [
     |_| Error::KeyExpired,
     |_| Error::Superseded,
     |_| Error::Full,
-    |_| Error::BucketNotFound,
 ];
 
 impl From<Error> for Failure {
@@ -115,12 +117,16 @@ impl From<Error> for Failure {
             other => other.to_string(),
         };
         let code = ERRORS.iter().position(|make| make(detail.clone()) == error);
-        Self { code: code.unwrap_or_default() as u32, detail }
+        let generation = if let Error::OtherGeneration(found) = error { Some(found) } else { None };
+        Self { code: code.unwrap_or_default() as u32, detail, generation }
     }
 }
 
 impl From<Failure> for Error {
-    fn from(Failure { code, detail }: Failure) -> Self {
+    fn from(Failure { code, detail, generation }: Failure) -> Self {
+        if let Some(found) = generation {
+            return Self::OtherGeneration(found);
+        }
         match ERRORS.get(code as usize) {
             Some(make) => make(detail),
             None => Self::Unavailable(detail),

@@ -110,10 +110,9 @@ impl<'a> View<'a> {
 
     /// Fails if `key` is bound to another generation of the name's bucket, which must be open (O-72).
     pub(super) fn check_generation(&mut self, key: &WriteKey, at: &NamePosition) -> Result<()> {
-        match key.generation {
-            Some(generation) if generation != self.generation(at)? => Err(Error::BucketNotFound),
-            _ => Ok(()),
-        }
+        let Some(bound) = key.generation else { return Ok(()) };
+        let found = self.generation(at)?;
+        if found == bound { Ok(()) } else { Err(Error::OtherGeneration(found)) }
     }
 
     pub(super) fn bucket_state_key(&self, bucket_id: BucketId) -> Bytes {

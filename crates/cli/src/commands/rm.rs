@@ -1,13 +1,10 @@
 //! `keelhaul rm`: removes an object, or a folder of them.
 
-use std::convert::identity;
-
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, Key};
 
-use crate::exit;
 use crate::remote::{Cluster, Patterns, Url, batch, output};
 
 #[derive(clap::Args)]
@@ -42,16 +39,12 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     if args.recursive {
         return remove_folder(&client, &args).await;
     }
+    let options = DeleteOptions {
+        key: args.idempotency_key.map(Key::new),
+        condition: args.if_version.map(Condition::Version),
+    };
     url.expect_object()?;
-    let key = url.bind(&client, args.idempotency_key.map(Key::new)).await?;
-    let explain = if key.is_some() { exit::with_key } else { identity };
-    let options = DeleteOptions { key, condition: args.if_version.map(Condition::Version) };
-    match client
-        .delete(&url.bucket, &url.name, options)
-        .await
-        .with_context(|| url.clone())
-        .map_err(explain)?
-    {
+    match client.delete(&url.bucket, &url.name, options).await.with_context(|| url.clone())? {
         None if !args.force => Err(keelhaul_model::Error::from(ErrorKind::NotFound)).context(url),
         _ => Ok(()),
     }

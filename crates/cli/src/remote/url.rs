@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use keelhaul_client::{Client, ErrorKind, Key, ListOptions, ObjectInfo};
+use keelhaul_client::{Client, ErrorKind, ListOptions, ObjectInfo};
 
 const SCHEME: &str = "kh://";
 
@@ -64,17 +64,6 @@ impl Url {
             }
             found => found.map(Some).with_context(|| self.clone()),
         }
-    }
-
-    /// A command's idempotency key, bound to the bucket that there is now. Exit code 3 for a missing
-    /// bucket then holds for an earlier run too, whose request may still be on its way.
-    pub(crate) async fn bind(
-        &self,
-        client: &Client,
-        key: Option<Key>,
-    ) -> anyhow::Result<Option<Key>> {
-        let Some(key) = key else { return Ok(None) };
-        client.bind_key(&self.bucket, key).await.map(Some).with_context(|| self.clone())
     }
 
     /// Lists every name that starts with this one.

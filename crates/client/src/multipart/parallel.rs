@@ -43,6 +43,8 @@ impl Client {
             && source.is_replayable()
             && self.connections() > 1
         {
+            // A plain put that takes over must not go on in a later bucket.
+            self.bind_put(bucket, name, &mut options.key).await?;
             // Boxed, so that the many small puts do not carry room for it.
             match Box::pin(self.put_in_parts(bucket, name, &source, size, &options)).await {
                 Ok(Some(written)) => return Ok(written),

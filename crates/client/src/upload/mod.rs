@@ -1,6 +1,7 @@
 //! Uploads: the attempts of one put, and what they carry over from one to the next.
 
 mod backlog;
+mod bind;
 mod burst;
 mod checksum;
 mod handle;
@@ -76,8 +77,11 @@ impl Client {
         (bucket, name): (&str, &str),
         part: Option<PartId>,
         source: impl Source,
-        options: PutOptions,
+        mut options: PutOptions,
     ) -> Result<ObjectInfo> {
+        if part.is_none() {
+            self.bind_put(bucket, name, &mut options.key).await?;
+        }
         let size = source.size();
         let is_key_kept = options.key.is_some();
         let mut operation = Operation::put(self, options.key);

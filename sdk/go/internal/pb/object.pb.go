@@ -256,7 +256,9 @@ type Failure struct {
 	RetryAfterMs uint32 `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With ConditionFailed, from a write: it was for want of any object that its condition was false.
 	// With BucketNotFound, from a copy: the bucket is its source's, and this is its key's result.
-	FoundNothing  bool `protobuf:"varint,3,opt,name=found_nothing,json=foundNothing,proto3" json:"found_nothing,omitempty"`
+	FoundNothing bool `protobuf:"varint,3,opt,name=found_nothing,json=foundNothing,proto3" json:"found_nothing,omitempty"`
+	// With BucketNotFound: the bucket exists, with this generation, but the key is bound to another (O-72).
+	Generation    *uint64 `protobuf:"varint,4,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *Failure) GetFoundNothing() bool {
 		return x.FoundNothing
 	}
 	return false
+}
+
+func (x *Failure) GetGeneration() uint64 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
 }
 
 // The payload of OPEN.
@@ -3691,11 +3700,9 @@ type BucketSettings struct {
 	// Rises with every change.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Stored, and never interpreted. The S3 front keeps a policy, an ACL, CORS rules and tags here.
-	Documents   map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RevokedUrls []*RevokedUrl     `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
-	Lifecycle   []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
-	// No setting: it tells this bucket from earlier and later ones of its name (O-72).
-	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Documents     map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RevokedUrls   []*RevokedUrl     `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
+	Lifecycle     []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3756,13 +3763,6 @@ func (x *BucketSettings) GetLifecycle() []*LifecycleRule {
 		return x.Lifecycle
 	}
 	return nil
-}
-
-func (x *BucketSettings) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
 }
 
 // A URL for a prefix, which S3 fronts are to refuse.
@@ -4287,11 +4287,15 @@ const file_object_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x1b\n" +
 	"\x06origin\x18\n" +
 	" \x01(\x04H\x00R\x06origin\x88\x01\x01B\t\n" +
-	"\a_origin\"l\n" +
+	"\a_origin\"\xa0\x01\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12#\n" +
-	"\rfound_nothing\x18\x03 \x01(\bR\ffoundNothing\"\xa0\n" +
+	"\rfound_nothing\x18\x03 \x01(\bR\ffoundNothing\x12#\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04H\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\xa0\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
@@ -4573,15 +4577,12 @@ const file_object_proto_rawDesc = "" +
 	"\tLifecycle\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
 	"\x06changeB\v\n" +
-	"\t_revision\"\xd6\x02\n" +
+	"\t_revision\"\xb6\x02\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
 	"\frevoked_urls\x18\x03 \x03(\v2\x1b.keelhaul.object.RevokedUrlR\vrevokedUrls\x12<\n" +
-	"\tlifecycle\x18\x04 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\tlifecycle\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\x1a<\n" +
+	"\tlifecycle\x18\x04 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\tlifecycle\x1a<\n" +
 	"\x0eDocumentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"6\n" +
@@ -4766,6 +4767,7 @@ func file_object_proto_init() {
 		return
 	}
 	file_object_proto_msgTypes[1].OneofWrappers = []any{}
+	file_object_proto_msgTypes[2].OneofWrappers = []any{}
 	file_object_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Put)(nil),
 		(*Request_Get)(nil),

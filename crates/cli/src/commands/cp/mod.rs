@@ -7,7 +7,6 @@ mod original;
 mod plan;
 mod transfer;
 
-use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +22,7 @@ use tokio_util::task::TaskTracker;
 pub(super) use self::plan::Pair;
 use self::plan::Tree;
 pub(super) use self::transfer::Copier;
-use crate::exit::{self, Interrupted};
+use crate::exit::Interrupted;
 use crate::remote::{Cluster, Location, Patterns, batch};
 
 #[derive(clap::Args)]
@@ -88,10 +87,7 @@ pub(super) struct Job {
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run(Args { job, idempotency_key, size }: Args) -> anyhow::Result<()> {
-    let explain = if idempotency_key.is_some() { exit::with_key } else { identity };
-    job.run(Mode::Copy, idempotency_key.map(Key::new), size.map(|size| size.0))
-        .await
-        .map_err(explain)
+    job.run(Mode::Copy, idempotency_key.map(Key::new), size.map(|size| size.0)).await
 }
 
 impl Job {
@@ -115,11 +111,8 @@ impl Job {
         ensure!(is_single || self.if_version.is_none(), "--if-version is for one SOURCE");
         ensure!(is_single || size.is_none(), "--size is for one SOURCE");
         let absent = self.if_absent.then_some(Condition::Absent);
-        let client = self.cluster.connect()?;
-        let key =
-            if let Location::Remote(url) = &dest { url.bind(&client, key).await? } else { None };
         let copier = Arc::new(Copier {
-            client,
+            client: self.cluster.connect()?,
             mode,
             key,
             condition: self.if_version.map(Condition::Version).or(absent),

@@ -1,0 +1,50 @@
+//! Binding a put's key to its bucket's generation, before any of the body is read (O-72).
+
+use keelhaul_model::ErrorKind::{ConditionFailed, KeyReused};
+use keelhaul_model::object::{Put, request};
+
+use crate::error::Fault;
+use crate::operation::{Opening, Operation};
+use crate::{Client, Key, Result};
+
+impl Client {
+    /// Binds `key`, if the application chose it. One that has a result already is left as it is.
+    pub(crate) async fn bind_put(
+        &self,
+        bucket: &str,
+        name: &str,
+        key: &mut Option<Key>,
+    ) -> Result<()> {
+        if key.as_ref().is_some_and(Key::needs_binding) {
+            // Boxed, so that the many puts with no such key do not carry room for it.
+            *key = Box::pin(self.ask_generation(bucket, name, key.clone())).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks by a put that is bound to no bucket, and has no body. So it needs only the rights and
+    /// the shard that the real one does.
+    async fn ask_generation(
+        &self,
+        bucket: &str,
+        name: &str,
+        key: Option<Key>,
+    ) -> Result<Option<Key>> {
+        let request = |key| {
+            let (bucket, name) = (bucket.to_owned(), name.to_owned());
+            request::Operation::Put(Put { bucket, name, key, resume: true, ..Put::default() })
+        };
+        let mut question = Operation::put(&self.unobserved(), key);
+        while question.key().is_some_and(Key::needs_binding) {
+            let opening = Opening { is_small: true, ..Opening::default() };
+            let exchange = question.open(&request, opening).await?;
+            match question.wait("the bucket's generation", exchange.stream.head()).await {
+                // The key has a result, which the real put will get.
+                Ok(_) => break,
+                Err(Fault::Answered(it)) if matches!(it.kind, KeyReused | ConditionFailed) => break,
+                Err(fault) => question.recover(exchange, fault).await?,
+            }
+        }
+        Ok(question.key().cloned())
+    }
+}
