@@ -556,17 +556,25 @@ class Judge:
                 [it for it in calls if it.earliest], 2 * len(states), mirror=True
             ):
                 it.latest = at or math.inf
-            blind = sorted((it for it in blind if it.earliest), key=lambda it: it.latest)
+        matches = {}
+
+        def match(at, tried):
+            """Finds a delete for this removal, and another for any removal that had taken it."""
+            for number, it in enumerate(blind):
+                is_open = number not in tried and it.earliest and it.earliest <= at <= it.latest
+                if is_open and it.fits(at):
+                    tried.add(number)
+                    if number not in matches or match(matches[number], tried):
+                        matches[number] = at
+                        return True
+            return False
+
         for at in sorted(unclaimed):
-            match = next(
-                (it for it in blind if it.earliest <= at <= it.latest and it.fits(at)), None
-            )
             self.check(
                 [1, 3, 57],
-                match,
+                match(at, set()),
                 f"an object went, and no delete was under way: {changes[at // 2 - 1]} of {name[:30]!r}",
             )
-            blind = [it for it in blind if it is not match]
 
     def judge_copies_that_gave_way(self, name, states):
         """A copy onto itself that was superseded at rest must have met a change of its name."""
