@@ -337,6 +337,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [What a failed write left on a node that was cut off held up its groups' moves](bug-failed-write-holds-up-a-move.md)
 - [A storage node's disk engine is outside its memory budget](bug-disk-engine-outgrows-the-budget.md) (open)
 - [Silent nodes were let go while a gateway could still commit what they held](bug-nodes-go-before-a-late-commit.md)
+- [`resume-collection` can accept a loss that comes after it](bug-resume-collection-pardons-a-later-loss.md) (open)
 
 ### In gateways and the S3 front
 
@@ -424,6 +425,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`object_store`'s `BufReader` mixes two versions](bug-object-store-buffered-reader-mixes-two-versions.md) (open)
 - [`cluster start` succeeded for a node that then refused its data folder](bug-start-succeeds-for-a-node-that-refuses-its-folder.md)
 - [One failed call on its data folder stopped `keelhaul serve`](bug-one-failed-mkdir-stops-serve.md)
+- [A copy can fail while one gateway is cut off from one shard](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md) (open)
 
 ### In the tests
 

@@ -40,6 +40,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | The test of [a `close` that a failing task sends to a thread](bug-python-close-from-another-job.md) accepts a `RuntimeError`, and its sound job calls `commit` | Such a `close` is now refused whether or not the task has failed. The old object must still be there after both failing jobs. Two further readers agree that it is as strict about what is saved. It no longer promises that a sound job's `close` on a thread saves, which is the fix's cost. |
 | The script of [an exception that a writer cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) keeps only the case of two wrappers | It was first run unchanged, and listed only that case. The other two are now in the ordinary suite. That case was then mended for a wrapper in Python, which is in the ordinary suite too, so the script's wrapper is now native. It has gained a twin that ends well. A second reader agrees: it still fails if the job that raised is saved, and each case that left it has a test that must keep the old object. |
 | [The check of the promises](../docs/testing/audit.md#the-list-of-promises) does not count a resend that ends as `Superseded` among its three, if it is a copy onto itself | It was wrong: its own other resends had replaced the object during each of the three, so O-44 required that answer. The write must still be settled, and each such answer at rest must now have met another write of its name. A second reader agrees, by reading. |
+| That check's judge matches removals to the deletes that were told no version by an exact matching | Not reviewed yet. It was wrong: it gave one removal the only delete that could explain the next, although a conditional delete explained the first (seed 30402). Each removal still needs a delete of its own, under the same tests. That record fails if either is taken out. |
 | That check knows a node that is down by its address | It was wrong: the report calls a member by its shard and address. Exactly that one node must still be down. A second reader agrees. |
 | [The checker's reference](bug-checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |
 | [Harnesses fail on a panic or a crash](bug-tests-pass-though-a-node-panics.md). Three tests say that their node is to stop, and five start their front through the lab | These only add checks. No assertion or limit changed. |
