@@ -51,13 +51,14 @@ and S3's `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect`,
 `StorageFull` and `SourceChanged` have only a unit test. Some tests
 [were changed](changing-fault-tests.md#later-changes).
 
-**Attempt to break it.** None yet of the libraries' binding. This was of the first fix.
-An earlier put waited in a paused gateway, for a bucket that was deleted or
-had never been made, and came from a command, from Python or through S3. No resend of its own kind
-was told of a certain failure and then overtaken, where five of six had been. A command's resend
-after Python's call still exited with 3, as above. Of 13 keyed S3 writes that met a missing bucket
-or object, none got a 4xx and later took effect. Bound keys met no false refusal in five generations
-of a bucket, with two shards added, a narrow token and a parallel put.
+**Attempt to break it.** On a debug build, an earlier put waited in a paused gateway, for a bucket
+that was deleted or had never been made. If its call had given up, it never took effect. Nor did a
+parallel put of the command or of Go whose bucket was deleted and made again under it. **But if the
+call was still waiting, it took effect after a certain failure in six cases of ten:** after Python's
+resend, S3's and a command's. While the libraries called that answer unknown, only the command's two
+did. Chosen keys met no false refusal with the root shard paused, with a narrow token, in five
+generations of a bucket with two shards added, or after 1,500 deletes that raced the bucket's
+deletion.
 
 **Cost.** The first use of a chosen key on a full cluster now reads "the outcome is unknown", followed by
 the cause, and through S3 it is a 500. A put, a copy, a delete or the start of an upload that has a

@@ -15,6 +15,8 @@ inbox and the files.
 the two halves of the sending by hand. Without the fix it printed "the caller keeps the run's files
 open". No test with real nodes can hit that moment.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Under writes, the leader's sync was failed 43 times in two minutes. It was
+ready again each time, and none of 24,422 names that were looked up was missing. That was not run
+without the fix, and is unlikely to have met the race.
 
 **Cost.** Each batch of commands takes one more short lock.

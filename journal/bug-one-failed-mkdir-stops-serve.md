@@ -9,6 +9,8 @@ Input/output error (os error 5)']`, and `File exists` for a failed `statx`. Noth
 
 **Test.** `AUDIT_CALLS='^(mkdir|statx) \. ' testing/audit/run search '*serve_start.error'` now notes no stop. CI does not run it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A data folder that was a link served, and a dangling link or a plain file
+was refused by name, with nothing made. When every `mkdir` of an existing folder failed, and not
+just one, the server still stopped, at `data/chunks`, and named it.
 
 **Cost.** None. A first start, which has no data yet, still stops if it cannot make its folder.

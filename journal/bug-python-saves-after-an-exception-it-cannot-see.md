@@ -19,7 +19,8 @@ its function ended where it was raised, or by raising one again. Without that,
 `test_a_retry_that_gave_up_does_not_abort_a_job_that_carried_on` printed `RuntimeError: a wrapper
 has failed`. The mended search was then tried on 18 ways of raising in a wrapper, such as through
 `with`, `finally`, `except*` and an `ExitStack`. It missed only a wrapper that removes its
-exception's traceback, which leaves as little as native code does.
+exception's traceback, which leaves as little as native code does. The same held after the search
+had been made cheaper.
 
 The search also looked for each error that the job had kept: with 10,000 of those and a million objects, `close` took 38 s, and now
 0.07 s. `test_a_close_does_not_search_the_heap_for_each_error_that_was_kept` printed `assert 301 < 10`.

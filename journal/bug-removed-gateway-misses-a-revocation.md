@@ -25,7 +25,9 @@ exits with 0. A moved gateway is covered only by a unit test of the roster.
 
 **Attempt to break it.** On a debug build, a gateway was cut off from the root shard and its peers,
 and removed with `admin apply`. The revocation failed before and after, and named it. The status was
-healthy meanwhile, though that gateway still took the token. A move and a restore were not tried.
+healthy meanwhile, though that gateway still took the token. One that was moved and then removed,
+behind a firewall that refused connections, failed revocations until it was forgotten. One that saw
+its own removal held none up, even once it was dead. A restore was not tried.
 
 **Cost.** The map and `PolicyChange` each have a new field. After a dead gateway has been removed with
 `admin apply`, or any has been moved, revocations take effect but fail until it is forgotten. A roster

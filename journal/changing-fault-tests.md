@@ -40,7 +40,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | The test of [a `close` that a failing task sends to a thread](bug-python-close-from-another-job.md) accepts a `RuntimeError`, and its sound job calls `commit` | Such a `close` is now refused whether or not the task has failed. The old object must still be there after both failing jobs. Two further readers agree that it is as strict about what is saved. It no longer promises that a sound job's `close` on a thread saves, which is the fix's cost. |
 | The script of [an exception that a writer cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) keeps only the case of two wrappers | It was first run unchanged, and listed only that case. The other two are now in the ordinary suite. That case was then mended for a wrapper in Python, which is in the ordinary suite too, so the script's wrapper is now native. It has gained a twin that ends well. A second reader agrees: it still fails if the job that raised is saved, and each case that left it has a test that must keep the old object. |
 | [The check of the promises](../docs/testing/audit.md#the-list-of-promises) does not count a resend that ends as `Superseded` among its three, if it is a copy onto itself | It was wrong: its own other resends had replaced the object during each of the three, so O-44 required that answer. The write must still be settled, and each such answer at rest must now have met another write of its name. A second reader agrees, by reading. |
-| That check's judge matches removals to the deletes that were told no version by an exact matching | Not reviewed yet. It was wrong: it gave one removal the only delete that could explain the next, although a conditional delete explained the first (seed 30402). Each removal still needs a delete of its own, under the same tests. That record fails if either is taken out. |
+| That check's judge matches removals to the deletes that were told no version by an exact matching | A second reader agrees, by reading. It was wrong: it gave one removal the only delete that could explain the next, although a conditional delete explained the first (seed 30402). Each removal still needs a delete of its own, under the same tests. That record fails if either is taken out. |
 | That check knows a node that is down by its address | It was wrong: the report calls a member by its shard and address. Exactly that one node must still be down. A second reader agrees. |
 | [The checker's reference](bug-checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |
 | [Harnesses fail on a panic or a crash](bug-tests-pass-though-a-node-panics.md). Three tests say that their node is to stop, and five start their front through the lab | These only add checks. No assertion or limit changed. |
@@ -64,10 +64,11 @@ Each was made with the fix that it links to, and checked by someone else.
 | Harnesses fail on a kill that the test did not send, and on a panic of raft-engine that reports neither a failed call nor damage. The audit's scenarios fail on a crash | These only add checks. Two tests say that they kill nodes by a command of their own. A second reader found no check that was removed. |
 | [The wait until a gateway has stopped working on stalled requests](bug-test-of-unread-lists-times-out-under-load.md) has its two minutes anew whenever a request ends | A second reader agrees. It only sets the scene, and its limit was one on the machine's speed. The load and every check are the same, and a gateway that neither ends a request nor comes to rest still fails. |
 | [An assertion of a certain `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/multipart.rs` | It required the bug. It now expects the same certain failure from a key that is known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. A second reader found neither laxer. Three assertions of a certain `BucketNotFound` were changed with it, and are back as they were. |
-| [Two tests in which a small put takes effect before any answer has come](bug-late-attempt-commits-after-a-definite-resend.md), `p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again` and `p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again`, use a key that the library made | Not reviewed yet. A put with a chosen key now waits to be bound, so neither could set its scene. The faults and every check are the same. |
-| [The tests that a missing bucket is unknown under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, Go's `faults_test.go` and `test_repeats.py` | Not reviewed yet. They now require a certain failure, and in Rust and Go, that an upload under way cannot commit after it. That is less than `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` asked, whose first request waited in a paused gateway. That case is a known issue again. |
+| [Two tests in which a small put takes effect before any answer has come](bug-late-attempt-commits-after-a-definite-resend.md), `p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again` and `p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again`, use a key that the library made | A second reader agrees that they are as strict. A put with a chosen key now waits to be bound, so neither could set its scene. The faults and every check are the same. |
+| [The tests that a missing bucket is unknown under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, Go's `faults_test.go` and `test_repeats.py` | **They are laxer,** as a second reader confirmed on running nodes. They now require a certain failure, and in Rust and Go, that an upload under way cannot commit after it. That is less than `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` asked, whose first request waited in a paused gateway. That case is a known issue again. |
 | The simulator's test that a success before the sync is caught needs three of the short run's fourteen seeds to catch it, and not one of the first six | The first version, which asked for one of fourteen, was **too lax**, and the review asked for this share. Any change to the source gives each seed another history, and two more messages in a handshake left none of the six with a power cut that loses data. Of seeds 0 to 39, 22 caught the defect, and of the fourteen, ten. The claim is still that the short run notices. The review accepts this version. |
 | `s_7_a_keeper_is_asked_…` holds every page with the credit of uploads, since [unread downloads](bug-unread-sockets-starve-their-own-tenant.md) no longer can | A second reader agrees, by reading. The old scene required the bug. It has as many unread connections, must fill the same 87% of the budget, and makes the same checks. Without the budget for keepers it still prints `the answers came only after an unread connection was closed`. |
 | Python's test of Ctrl-C at any point of a wrapper's `close` makes each close in a frame of its own, which keeps an exception | A second reader agrees, by reading. On 3.13 it had not ended after two minutes: what each interrupt left behind added steps to the next close. It still interrupts at every step, now always those of the search of the heap too, and still fails without the abort on errors. Its checks are the same. It ignores finalizers' errors as before, but with a native hook, since it failed when the interrupt fell in pytest's. |
 | The mutant `lost-member-as-witness` counts an empty disk as intact, where it only stopped leaving it out | The old one passed 1,000 seeds, and by reading changes nothing: since [two bad disks of five](../docs/operate/catalog.md#three-members-or-five) are survived, the witnesses are also counted by whether they are intact. The new one plants the defect that its `meaning` names, with the same seeds. A second reader agrees, by reading. |
 | `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 80 MiB during lists, where it allowed 48 | **It is laxer,** and was changed after it had failed once, by 1 MiB. The limit for writes is the same. The new limit is also above the 72 MiB of [the script that showed the bug](bug-member-outgrows-its-budget.md). It still fails without the fix, at 134 MiB. |
+| [The test that fails each call of a member's start](bug-one-failed-thread-ends-a-node.md) fails every thread, and not only those after the log is opened | Stricter, as a second reader agrees: it no longer excuses a crash, and its other checks are the same. |
