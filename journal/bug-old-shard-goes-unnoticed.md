@@ -25,6 +25,8 @@ Every process and every shard then holds what it would hold had those writes nev
 Their chunks are on the disks, but so are those of an upload whose gateway died before its commit.
 Until a witness reaches the old copy, other gateways get its old answers, for the same reason. A mark
 is also lost if it is more than 64 leaders old, or if its leader was deposed as it answered.
+This is [a known issue](../README.md#known-issues). Its test is expected to fail:
+`testing/known-bugs/promises/old-shard-passes-once-its-witnesses-restart.py`.
 
 **Test.** `p1_h_a_copy_from_while_no_keeper_ran_is_refused_until_the_latest_folders_are_back` and
 `p1_h_a_root_from_while_no_keeper_ran_is_refused_until_it_is_accepted`, which without the fix printed
