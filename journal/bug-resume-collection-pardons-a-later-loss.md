@@ -1,17 +1,29 @@
-# `resume-collection` can accept a loss that comes after it
+# `resume-collection` could cover a later loss
 
-**Status:** open.
+**How it showed.** `admin resume-collection` was run with nothing wrong, and the keepers were stopped.
+Twenty objects were saved, and a shard was put back on copies from before them. When the keepers
+started, nine objects were gone, and the status was healthy. Seeds 30401 and 30402 of
+[the audit](../docs/testing/audit.md#the-list-of-promises) found it. It is against promises 90, 94 and 100.
 
-**How it showed.** In seeds 30401 and 30402 of [the audit](../docs/testing/audit.md#the-list-of-promises),
-a shard that had gone back in time went unnoticed, although its witnesses still ran. In the script,
-`admin resume-collection` succeeds on a sound cluster, the keepers are killed, and the shard is then
-put back on old copies. The cluster was healthy with 10 of 20 saved objects. Without the command, or
-with 6 s between it and the kill, the loss was noticed. In the audit's runs, putting the latest folders
-back then left the cluster unhealthy. This is against promises 90, 94 and 100.
+**Cause.** The command only set a flag on each shard in the cluster map. The keeper that next saw the
+flag [pardoned](bug-old-shard-goes-unnoticed.md) the shard and raised its [watermark](watermarks.md),
+whatever it had lost by then. A new shard had the same flag, and so the same pardon.
 
-**Cause.** By reading: the command only marks each shard as accepted. The keeper pardons it later, and
-so accepts whatever the shard holds by then.
+**Fix.** Nothing is noted down for later. The gateway passes the command to a keeper, which does it
+while the operator waits. Each shard gets its pardon and its new watermark in one write, so a keeper
+that dies leaves each shard either accepted or as it was. The hold of a restore is lifted last. The
+keeper first writes the map back unchanged, which fails if the root has lost the map that it holds.
 
-**Fix.** None has been tried yet.
+The flag is left for new shards only. It gives no pardon, and excuses only a watermark that has never
+been raised. No storage node is told of the shard's watermark until the flag is off.
 
-**Test.** `testing/known-bugs/promises/resume-collection-pardons-a-later-loss.py`.
+**Test.** `p1_h_an_acceptance_does_not_cover_a_later_loss` and
+`p1_h_an_acceptance_that_no_keeper_hears_is_not_kept_for_later`, which without the fix both printed
+"the old copy answers". The script passed unchanged. No test kills a keeper in the middle of the
+command, or covers the pardon of a new shard.
+
+**Attempt to break it.** None yet.
+
+**Cost.** The command now fails unless a keeper, a storage node and every shard with keys answer. If
+it fails half way after a restore, the folders from before the restore still pass, since no storage node
+has been told. Old folders still open. An acceptance that an older version left pending must be given again.

@@ -32,9 +32,9 @@ minute.
 ## No state to clear
 
 "Behind" is worked out anew each time, and is not recorded. So putting the real folders back ends it
-with no command. To keep the old ones, the operator runs `resume-collection`, which marks every
-shard as *accepted*, and the keeper raises each above what is remembered. A new shard begins as
-accepted, since an earlier one may have had its number.
+with no command. To keep the old ones, the operator runs `resume-collection`, for which a keeper
+[at once](bug-resume-collection-pardons-a-later-loss.md) raises each shard above what is remembered. A new
+shard is raised so too, since an earlier one may have had its number.
 
 Watermarks are not raised while a [restore](restore.md) holds collection. The folders from before
 the restore therefore still pass, and the runbook's way back needs no command either.

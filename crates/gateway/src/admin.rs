@@ -11,7 +11,7 @@ use keelhaul_model::object::{AdminApply, AdminPolicy, AdminView};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Credit, Dialer, Open};
 use keelhaul_node::Role;
-use keelhaul_node::document::{self, stream_error};
+use keelhaul_node::document::{self, RESUME_COLLECTION, stream_error};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::OnceCell;
@@ -113,6 +113,14 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
             author.spare_for(2 * revoking::PATIENCE);
         }
         let policy = policy::change(catalog, change.clone(), author).await?;
+        if let Some(Change::ResumeCollection(_)) = change {
+            // It must not take effect long after the operator has given up.
+            tokio::select! {
+                biased;
+                error = call.stream.closed() => return Err(gone(error)),
+                answer = ask_any_keeper(call, RESUME_COLLECTION) => answer?,
+            };
+        }
         is_committed = change.is_some();
         if let Some(entry) = revocation {
             revoking::tell_every_gateway(call, entry).await?;
@@ -128,31 +136,35 @@ fn check_token(call: Call<'_>) -> Result<(), Error> {
     call.session.pass.claims.admin.then_some(()).ok_or_else(forbidden)
 }
 
-async fn ask_any_keeper(call: Call<'_>, roster: &[u8]) -> Result<Vec<u8>, Error> {
+async fn ask_any_keeper(call: Call<'_>, request: &[u8]) -> Result<Vec<u8>, Error> {
     let (budget, _turn) = call.gateway.memory.for_a_keeper().await;
     let dialer = call.gateway.node.dialer(keelhaul_mux::Config::default());
     let dialer = Dialer { budget: budget.clone(), ..dialer };
     let map = call.gateway.maps.borrow().clone();
+    let mut reason = "no keeper answers".to_owned();
     for keeper in &map.keepers {
-        match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, roster)).await {
+        match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, request)).await {
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
-            Ok(Err(error)) => tracing::debug!(keeper = keeper.name, %error, "no answer"),
+            Ok(Err(error)) => {
+                tracing::debug!(keeper = keeper.name, %error, "no answer");
+                reason = format!("no keeper confirms it ({}: {error})", keeper.name);
+            }
             Err(_) => tracing::debug!(keeper = keeper.name, "no answer in time"),
         }
     }
-    // A roster may have been applied all the same, and applying it twice does no harm.
-    Err(Error::new(ErrorKind::OutcomeUnknown, "no keeper answers"))
+    // It may have been done all the same, and doing it twice does no harm.
+    Err(Error::new(ErrorKind::OutcomeUnknown, reason))
 }
 
-/// A keeper applies the roster that it is sent. If there is none, it answers with its report.
-async fn ask(dialer: &Dialer, keeper: &Keeper, roster: &[u8]) -> Result<Vec<u8>, Error> {
+/// A keeper carries out the request that it is sent. If that is empty, it answers with its report.
+async fn ask(dialer: &Dialer, keeper: &Keeper, request: &[u8]) -> Result<Vec<u8>, Error> {
     let server_name = Role::Keeper.node_dns_name(&keeper.name);
     let dial = timeout(PEER_TIMEOUT, dialer.dial(&keeper.address, &server_name, Bytes::new()));
     let (connection, _) = dial.await.map_err(|_| ErrorKind::TimedOut)?.map_err(stream_error)?;
     let open = Open { credit: Credit::Window, ..Open::new(Bytes::new()) };
     let stream = connection.open(open).await.map_err(stream_error)?;
-    document::send(&stream, roster).await.map_err(stream_error)?;
+    document::send(&stream, request).await.map_err(stream_error)?;
     stream.end(Bytes::new());
     let report = document::receive(&stream, MAX_REPORT_BYTES).await?;
     stream.answer().await.map_err(stream_error)?;

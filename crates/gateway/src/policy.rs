@@ -109,12 +109,8 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
                 map.expiry_rules.push(rule);
             }
         }
-        Change::ResumeCollection(_) => {
-            if map.restored.take().is_some_and(|restored| !restored.audited) {
-                return Err(invalid("the keeper has yet to audit the restored catalog"));
-            }
-            map.shards.iter_mut().for_each(|shard| shard.accepted = true);
-        }
+        // That is for a keeper to do.
+        Change::ResumeCollection(_) => {}
         Change::ForgetGateway(name) => map.former_gateways.retain(|it| it.name != name),
     }
     Ok(())

@@ -16,6 +16,7 @@
 //! | drops a group from a node | the node refuses if it has heard of a later epoch |
 //! | moves a key range | each step compares what the last one left in the shards |
 
+mod acceptance;
 mod compare;
 mod config;
 mod domains;

@@ -176,7 +176,7 @@ impl Roster {
         let known = map.shards.len();
         self.enrol_shards(&mut map.shards);
         // Storage nodes may remember the watermark of an earlier shard that had the same number.
-        map.shards[known..].iter_mut().for_each(|added| added.accepted = known > 0);
+        map.shards[known..].iter_mut().for_each(|added| added.is_new = known > 0);
         self.enrol_storage(map);
     }
 

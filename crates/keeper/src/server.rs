@@ -1,5 +1,5 @@
 //! Serves operators, through gateways. A stream with no body asks for the health report, and one
-//! with a body brings a roster.
+//! with a body brings a roster, or is [`RESUME_COLLECTION`].
 
 use std::sync::Arc;
 
@@ -8,12 +8,12 @@ use keelhaul_env::net::TcpListener;
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
-use keelhaul_node::document::{self, stream_error};
+use keelhaul_node::document::{self, RESUME_COLLECTION, stream_error};
 use keelhaul_node::{Peer, Role, Shutdown};
 use tokio::sync::Semaphore;
 
 use crate::own_status::OwnStatus;
-use crate::{Keeper, Roster, report, roster};
+use crate::{Keeper, Roster, acceptance, report, roster};
 
 /// A report asks something of every node. Requests cannot share one, since each is owed a view
 /// that is no older than itself.
@@ -61,6 +61,7 @@ impl Reporter {
     async fn answer(&self, stream: &ServerStream) -> Result<(), Error> {
         match &document::receive(stream, MAX_ROSTER_BYTES).await?[..] {
             [] => self.send_report(stream).await,
+            RESUME_COLLECTION => acceptance::accept_catalog(&self.keeper).await,
             roster => self.apply(roster).await.map_err(|error| match error {
                 crate::Error::Roster(_) => Error::new(ErrorKind::Invalid, error.to_string()),
                 _ => Error::new(ErrorKind::Unavailable, error.to_string()),

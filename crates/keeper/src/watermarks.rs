@@ -7,12 +7,17 @@
 
 use std::collections::BTreeMap;
 
+use keelhaul_catalog::Progress;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, Shard};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::survey::Survey;
+
+/// A new or accepted shard is raised by this much, to pass what a storage node that is down may
+/// remember.
+pub(crate) const LEAP: u64 = 1 << 20;
 
 /// What this keeper knows of the watermarks.
 #[derive(Default)]
@@ -58,6 +63,12 @@ impl KnownWatermarks {
         // `self` holds the sender, so the wait cannot fail.
         let _ = self.is_trusted.subscribe().wait_for(|it| *it == wanted).await;
     }
+}
+
+/// Whether `shard` has lost writes. Until a new shard's watermark is first raised, what is remembered
+/// under its number is of an earlier shard.
+pub(crate) fn is_behind(shard: &Shard, found: &Progress, reached: u64) -> bool {
+    found.has_gone_back || found.watermark < reached && !(shard.is_new && found.watermark == 0)
 }
 
 pub(crate) fn with_keys(map: &ClusterMap) -> impl Iterator<Item = &Shard> {

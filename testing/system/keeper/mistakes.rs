@@ -201,8 +201,7 @@ fn p1_h_an_old_root_is_noticed_after_every_node_has_stopped_and_is_used_only_onc
 }
 
 /// The gateway is the only witness. It says nothing until the copy has been through an election.
-fn go_back_while_no_keeper_runs(shard: u32, write: impl Fn(&Harness)) -> Harness {
-    let cluster = collecting_soon(2);
+fn go_back_while_no_keeper_runs(cluster: Harness, shard: u32, write: impl Fn(&Harness)) -> Harness {
     cluster.names("keeper").iter().for_each(|keeper| cluster.kill(keeper));
     set_a_copy_aside(&cluster, shard);
     write(&cluster);
@@ -227,7 +226,7 @@ fn go_back_while_no_keeper_runs(shard: u32, write: impl Fn(&Harness)) -> Harness
 
 #[test]
 fn p1_h_a_copy_from_while_no_keeper_ran_is_refused_until_the_latest_folders_are_back() {
-    let cluster = go_back_while_no_keeper_runs(1, |cluster| cluster.fill("newer", 40));
+    let cluster = go_back_while_no_keeper_runs(collecting_soon(2), 1, |it| it.fill("newer", 40));
     change_folders(&cluster, 1, exchange);
     cluster.wait_healthy();
     cluster.verify();
@@ -236,11 +235,27 @@ fn p1_h_a_copy_from_while_no_keeper_ran_is_refused_until_the_latest_folders_are_
 #[test]
 fn p1_h_a_root_from_while_no_keeper_ran_is_refused_until_it_is_accepted() {
     let change_the_map = |it: &Harness| drop(it.run(&["admin", "limit", "guests", "--streams=5"]));
-    let cluster = go_back_while_no_keeper_runs(0, change_the_map);
+    let cluster = go_back_while_no_keeper_runs(collecting_soon(2), 0, change_the_map);
     cluster.run(&["admin", "resume-collection"]);
     cluster.wait_healthy();
     cluster.fill("newer", 40);
     cluster.verify();
+}
+
+#[test]
+fn p1_h_an_acceptance_does_not_cover_a_later_loss() {
+    let cluster = collecting_soon(2);
+    cluster.run(&["admin", "resume-collection"]);
+    go_back_while_no_keeper_runs(cluster, 1, |it| it.fill("newer", 40));
+}
+
+#[test]
+fn p1_h_an_acceptance_that_no_keeper_hears_is_not_kept_for_later() {
+    go_back_while_no_keeper_runs(collecting_soon(2), 1, |cluster| {
+        // It fails, but what matters is that it leaves nothing behind.
+        cluster.command().args(["admin", "resume-collection"]).output().unwrap();
+        cluster.fill("newer", 40);
+    });
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub struct Progress {
     pub watermark: u64,
     /// A gateway has [shown](crate::transport::remote::lineage) that it lacks a confirmed write.
     pub has_gone_back: bool,
-    /// How often it has been [pardoned](Watermarks::pardon).
+    /// How often it has been [pardoned](Watermarks::accept).
     pub pardons: u64,
     /// What it takes the [era](Lineage::era) to be.
     pub era: u64,
@@ -38,12 +38,18 @@ impl Watermarks<'_> {
         Ok(Progress { watermark, has_gone_back, pardons, era })
     }
 
-    /// Has a shard serve gateways again, whatever it has lost so far.
-    pub async fn pardon(self, shard: ShardId) -> Result<()> {
+    /// Has a shard serve gateways again, whatever it has lost so far. The same write puts its
+    /// watermark `leap` above both what it is and what it had `reached`.
+    pub async fn accept(self, shard: ShardId, reached: u64, leap: u64) -> Result<()> {
         let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
         loop {
-            let [stored] = shard.values([Lineage::KEY], retry).await?;
-            if shard.swap(Lineage::read(&stored)?.pardoned().swap(stored), retry).await? {
+            let [mark, stored] = shard.values([WATERMARK, Lineage::KEY], retry).await?;
+            let found = format::decode_value::<Counter>(&mark)?.unwrap_or_default().value;
+            let value = found.max(reached).saturating_add(leap);
+            let mut swap = Lineage::read(&stored)?.pardoned().swap(stored);
+            swap.checks.push(Entry { key: WATERMARK, value: mark });
+            swap.writes.push(Entry::new(WATERMARK, Some(&Counter { value })));
+            if shard.swap(swap, retry).await? {
                 return Ok(());
             }
         }

@@ -15,11 +15,9 @@ use tokio::time::timeout;
 use super::Job;
 use super::watch::Observations;
 use crate::timers::ROUND;
-use crate::watermarks::{watched, with_keys};
+use crate::watermarks::{LEAP, is_behind, watched, with_keys};
 use crate::{Error, Keeper};
 
-/// An accepted shard is raised by this much, to pass what a storage node that is down may remember.
-const LEAP: u64 = 1 << 20;
 /// Only the gateways know of writes from while no keeper led, and a new leader gives them so many
 /// rounds to say so. If it raised an old copy first, the latest folders would then seem to be behind.
 const WITNESS_ROUNDS: u64 = 2;
@@ -77,8 +75,8 @@ impl Watermarks {
     ) -> Result<bool, Error> {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
         let reached = keeper.watermarks.reached(id);
-        let Progress { watermark: found, has_gone_back, pardons, era } =
-            watermarks.read(id).await?;
+        let progress = watermarks.read(id).await?;
+        let Progress { watermark: found, pardons, era, .. } = progress;
         if id == ShardId(0) {
             self.era.store(keeper.map().origin.wrapping_add(pardons), Relaxed);
         }
@@ -87,9 +85,7 @@ impl Watermarks {
         }
         if !is_watched {
             return Ok(false);
-        } else if shard.accepted {
-            watermarks.pardon(id).await?;
-        } else if found < reached || has_gone_back {
+        } else if is_behind(shard, &progress, reached) {
             keeper.watermarks.set_trust(false);
             if self.verdicts.lock().note(id, Verdict::Behind, heard_storage) {
                 tracing::error!(shard = %id, found, reached, "a shard has gone back in time");
@@ -98,13 +94,16 @@ impl Watermarks {
         }
         self.verdicts.lock().note(id, Verdict::Current, heard_storage);
         let answers = *self.answered.lock().entry(id).and_modify(|it| *it += 1).or_insert(1);
-        if answers <= WITNESS_ROUNDS && found > 0 && !shard.accepted {
+        if answers <= WITNESS_ROUNDS && found > 0 && !shard.is_new {
             return Ok(false);
         }
-        let next = found.max(reached).saturating_add(if shard.accepted { LEAP } else { 1 });
+        let next = found.max(reached).saturating_add(if shard.is_new { LEAP } else { 1 });
         // With nobody to compare it with, an old shard would be raised until it passed.
         let is_raised = heard_storage && watermarks.raise(id, found, next).await?;
-        keeper.watermarks.record(id, if is_raised { next } else { found });
+        // Nothing is remembered of a shard for as long as a copy of it could still pass for new.
+        if !shard.is_new {
+            keeper.watermarks.record(id, if is_raised { next } else { found });
+        }
         Ok(is_raised)
     }
 }
@@ -120,7 +119,7 @@ impl Job for Watermarks {
             let is_watched = watched(&map).any(|it| it.id == shard.id);
             let raised =
                 timeout(2 * ROUND, self.compare(keeper, shard, is_watched, heard_storage)).await;
-            (shard.accepted && matches!(raised, Ok(Ok(true)))).then_some(shard.id)
+            (shard.is_new && matches!(raised, Ok(Ok(true)))).then_some(shard.id)
         };
         let leapt =
             Vec::from_iter(join_all(with_keys(&map).map(compare)).await.into_iter().flatten());
@@ -130,7 +129,7 @@ impl Job for Watermarks {
         keeper.watermarks.set_trust(verdicts.are_all_current(&map));
         if !leapt.is_empty() {
             let update = keeper.edit_map(|map| {
-                map.shards.iter_mut().for_each(|it| it.accepted &= !leapt.contains(&it.id));
+                map.shards.iter_mut().for_each(|it| it.is_new &= !leapt.contains(&it.id));
                 Ok(())
             });
             update.await?;

@@ -12,7 +12,7 @@ use crate::Keeper;
 use crate::status::ShardReport;
 use crate::survey::Survey;
 use crate::timers::ROUND;
-use crate::watermarks::with_keys;
+use crate::watermarks::{is_behind, with_keys};
 
 /// Finds out which shards serve their keys. Gives a problem for each that has a leader, and does not.
 pub(super) async fn probe_ranges(keeper: &Keeper, shards: &mut [ShardReport]) -> Vec<String> {
@@ -47,11 +47,11 @@ pub(super) async fn watermark_problems(
     shards: &[ShardReport],
 ) -> Vec<WatermarkProblem> {
     keeper.watermarks.hear(survey);
-    let compare = |&Shard { id, accepted, .. }: &Shard| {
-        // Such a shard is known to be old, but it is still a problem if it refuses the gateways.
-        let is_excused = accepted || survey.map.restored.is_some();
-        let reached = if is_excused { 0 } else { keeper.watermarks.reached(id) };
-        compare_watermark(id, reached, keeper.catalog.watermarks().read(id))
+    // A restored shard is known to be old, but it is still a problem if it refuses the gateways.
+    let is_excused = survey.map.restored.is_some();
+    let compare = async |shard: &Shard| {
+        let reached = if is_excused { 0 } else { keeper.watermarks.reached(shard.id) };
+        compare_watermark(shard, reached, keeper.catalog.watermarks().read(shard.id)).await
     };
     let serves = |id| shards.iter().any(|report| report.shard == id && report.serves);
     let compared = with_keys(&survey.map).filter(|shard| serves(shard.id));
@@ -59,14 +59,15 @@ pub(super) async fn watermark_problems(
 }
 
 async fn compare_watermark(
-    shard: ShardId,
+    shard: &Shard,
     reached: u64,
     read: impl Future<Output = Result<Progress, keelhaul_catalog::Error>>,
 ) -> Option<WatermarkProblem> {
     match timeout(2 * ROUND, read).await {
-        Ok(Ok(found)) => (found.watermark < reached || found.has_gone_back)
-            .then_some(WatermarkProblem::Behind(shard)),
-        Ok(Err(_)) | Err(_) => Some(WatermarkProblem::Unread(shard)),
+        Ok(Ok(found)) => {
+            is_behind(shard, &found, reached).then_some(WatermarkProblem::Behind(shard.id))
+        }
+        Ok(Err(_)) | Err(_) => Some(WatermarkProblem::Unread(shard.id)),
     }
 }
 
@@ -101,14 +102,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_watermark_that_cannot_be_read_is_a_problem() {
-        let shard = ShardId(1);
+        let shard = &Shard { id: ShardId(1), ..Shard::default() };
         let answered = |answer: Result<u64, _>| {
             let progress = answer.map(|watermark| Progress { watermark, ..Progress::default() });
             compare_watermark(shard, 7, ready(progress))
         };
         assert_eq!(answered(Ok(7)).await, None);
-        assert_eq!(answered(Ok(6)).await, Some(WatermarkProblem::Behind(shard)));
-        let unread = Some(WatermarkProblem::Unread(shard));
+        assert_eq!(answered(Ok(6)).await, Some(WatermarkProblem::Behind(shard.id)));
+        let unread = Some(WatermarkProblem::Unread(shard.id));
         assert_eq!(answered(Err(keelhaul_catalog::Error::Conflict)).await, unread);
         assert_eq!(compare_watermark(shard, 7, pending()).await, unread);
     }

@@ -1,0 +1,60 @@
+//! What `admin resume-collection` does: it accepts the catalog as it is now.
+//!
+//! All of it is done while the operator waits. An acceptance that was noted down, to be carried out
+//! later, would also cover whatever the shards had lost by then. So each shard takes it in one write,
+//! and a keeper that dies half way leaves the other shards as they were.
+
+use std::sync::Arc;
+
+use keelhaul_model::chunk::Status;
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::{Error, ErrorKind};
+use tokio::time::timeout;
+
+use crate::Keeper;
+use crate::survey::Survey;
+use crate::timers::REQUEST_TIMEOUT;
+use crate::watermarks::{LEAP, with_keys};
+
+pub(crate) async fn accept_catalog(keeper: &Keeper) -> Result<(), Error> {
+    let late = |_| Error::new(ErrorKind::TimedOut, "a shard does not answer");
+    timeout(REQUEST_TIMEOUT, accept(keeper)).await.map_err(late)?
+}
+
+async fn accept(keeper: &Keeper) -> Result<(), Error> {
+    let map = confirm_map(keeper).await?;
+    if map.restored.is_some_and(|restored| !restored.audited) {
+        let reason = "the keeper has yet to audit the restored catalog";
+        return Err(Error::new(ErrorKind::Invalid, reason));
+    }
+    let survey = Survey::take(&keeper.storage, map.clone(), &Status::default()).await;
+    if !survey.statuses.values().any(Result::is_ok) {
+        return Err(Error::new(ErrorKind::Unavailable, "no storage node answers"));
+    }
+    keeper.watermarks.hear(&survey);
+
+    // The root is first, so the others are told the era that its pardon begins.
+    let watermarks = keeper.catalog.watermarks();
+    for shard in with_keys(&map) {
+        watermarks.accept(shard.id, keeper.watermarks.reached(shard.id), LEAP).await?;
+        watermarks.pass_on_era(shard.id).await?;
+    }
+    let release = keeper.edit_map(|next| {
+        next.restored.take_if(|restored| Some(*restored) == map.restored);
+        Ok(())
+    });
+    release.await.map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))
+}
+
+/// Writes the map back as it is. That fails if the root has lost the map that this keeper has, by
+/// which it must not go on to collect.
+async fn confirm_map(keeper: &Keeper) -> Result<Arc<ClusterMap>, keelhaul_catalog::Error> {
+    let _alone = keeper.map_edits.lock().await;
+    loop {
+        let map = keeper.catalog.refresh_map().await?;
+        match keeper.catalog.update_map(ClusterMap::clone(&map)).await {
+            Err(keelhaul_catalog::Error::Conflict) => {}
+            outcome => return outcome,
+        }
+    }
+}
