@@ -72,3 +72,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | The mutant `lost-member-as-witness` counts an empty disk as intact, where it only stopped leaving it out | The old one passed 1,000 seeds, and by reading changes nothing: since [two bad disks of five](../docs/operate/catalog.md#three-members-or-five) are survived, the witnesses are also counted by whether they are intact. The new one plants the defect that its `meaning` names, with the same seeds. A second reader agrees, by reading. |
 | `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 80 MiB during lists, where it allowed 48 | **It is laxer,** and was changed after it had failed once, by 1 MiB. The limit for writes is the same. The new limit is also above the 72 MiB of [the script that showed the bug](bug-member-outgrows-its-budget.md). It still fails without the fix, at 134 MiB. |
 | [The test that fails each call of a member's start](bug-one-failed-thread-ends-a-node.md) fails every thread, and not only those after the log is opened | Stricter, as a second reader agrees: it no longer excuses a crash, and its other checks are the same. |
+| The script of [the open bug in a range move's memory](bug-range-move-outgrows-a-members-budget.md) has 64 writers during the move | Stricter: the limit is the same. With no load it passed once although the bug is there. No second reader has checked it yet. |
