@@ -70,6 +70,6 @@ Each was made with the fix that it links to, and checked by someone else.
 | `s_7_a_keeper_is_asked_…` holds every page with the credit of uploads, since [unread downloads](bug-unread-sockets-starve-their-own-tenant.md) no longer can | A second reader agrees, by reading. The old scene required the bug. It has as many unread connections, must fill the same 87% of the budget, and makes the same checks. Without the budget for keepers it still prints `the answers came only after an unread connection was closed`. |
 | Python's test of Ctrl-C at any point of a wrapper's `close` makes each close in a frame of its own, which keeps an exception | A second reader agrees, by reading. On 3.13 it had not ended after two minutes: what each interrupt left behind added steps to the next close. It still interrupts at every step, now always those of the search of the heap too, and still fails without the abort on errors. Its checks are the same. It ignores finalizers' errors as before, but with a native hook, since it failed when the interrupt fell in pytest's. |
 | The mutant `lost-member-as-witness` counts an empty disk as intact, where it only stopped leaving it out | The old one passed 1,000 seeds, and by reading changes nothing: since [two bad disks of five](../docs/operate/catalog.md#three-members-or-five) are survived, the witnesses are also counted by whether they are intact. The new one plants the defect that its `meaning` names, with the same seeds. A second reader agrees, by reading. |
-| `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 80 MiB during lists, where it allowed 48 | **It is laxer,** and was changed after it had failed once, by 1 MiB. The limit for writes is the same. The new limit is also above the 72 MiB of [the script that showed the bug](bug-member-outgrows-its-budget.md). It still fails without the fix, at 134 MiB. |
+| `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 72 MiB during lists, where it allowed 48 | **It is laxer than its first form,** which failed once, by 1 MiB, and left nothing for the allocator when lists fill the budget. The limit was then made 80, which a review refused. It is now the budget, the cache and 32 MiB for the program, as in [the script that showed the bug](bug-member-outgrows-its-budget.md). The limit for writes is still 48. Lists have peaked at 56 MiB, and at 134 without the fix. No second reader has checked the 72 yet. |
 | [The test that fails each call of a member's start](bug-one-failed-thread-ends-a-node.md) fails every thread, and not only those after the log is opened | Stricter, as a second reader agrees: it no longer excuses a crash, and its other checks are the same. |
 | The script of [the open bug in a range move's memory](bug-range-move-outgrows-a-members-budget.md) has 64 writers during the move | Stricter: the limit is the same. With no load it passed once although the bug is there. No second reader has checked it yet. |

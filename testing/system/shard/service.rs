@@ -244,8 +244,9 @@ cases!(systemd_hears_of_readiness: one(1), three(3));
 async fn p5_l_a_member_stays_within_its_budget_and_its_cache() {
     /// Its budget, its cache, and what it holds when it is idle. Writes use a third of the budget.
     const WRITES_MIB: u64 = 32 + 8 + 8;
-    /// Lists may use all of the budget, and what they free stays with the allocator for a second.
-    const LISTS_MIB: u64 = WRITES_MIB + 32;
+    /// Its budget, its cache, and 32 MiB for the program, whose allocator keeps what lists have
+    /// freed for a second. Lists may use all of the budget.
+    const LISTS_MIB: u64 = 32 + 8 + 32;
     let mut shard = Shard::plan(3, "cache = '8MiB'");
     for member in &mut shard.members {
         member.create();
