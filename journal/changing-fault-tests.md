@@ -73,3 +73,5 @@ Each was made with the fix that it links to, and checked by someone else.
 | `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 72 MiB during lists, where it allowed 48 | **It is laxer than its first form,** which failed once, by 1 MiB, and left nothing for the allocator when lists fill the budget. The limit was then made 80, which a review refused. It is now the budget, the cache and 32 MiB for the program, as in [the script that showed the bug](bug-member-outgrows-its-budget.md). The limit for writes is still 48. Lists have peaked at 56 MiB, and at 134 without the fix. No second reader has checked the 72 yet. |
 | [The test that fails each call of a member's start](bug-one-failed-thread-ends-a-node.md) fails every thread, and not only those after the log is opened | Stricter, as a second reader agrees: it no longer excuses a crash, and its other checks are the same. |
 | The script of [the open bug in a range move's memory](bug-range-move-outgrows-a-members-budget.md) has 64 writers during the move | Stricter: the limit is the same. With no load it passed once although the bug is there. No second reader has checked it yet. |
+| The planted defect `old-disk-votes` also has the leader ignore [the gateways' marks](bug-old-shard-goes-unnoticed.md) | Not reviewed yet. With the marks, the planted shard refused its reads, so the checker named P1.f and not the lost writes of P1.a. The test itself is unchanged. |
+| `a_file_goes_up_across_and_down` waits for health with the lab's own wait | Not reviewed yet. Its wait panicked at the first report that was not healthy, so it never waited, and a new server [has such a report for about a second](bug-late-commit-escapes-the-audit.md). The limit is the same, and it still requires both forms of the command to succeed. |

@@ -37,7 +37,8 @@ fn a_file_goes_up_across_and_down() {
     shell.fails("rb kh://farm", 1, "not empty");
     shell.ok("rm -r kh://farm");
     shell.ok("rb kh://farm");
-    wait_until("it is healthy", || shell.json("admin status --json")["healthy"] == true);
+    shell.cluster.wait_healthy();
+    assert_eq!(shell.json("admin status --json")["healthy"], true);
     assert!(shell.ok("admin status").contains("healthy"));
 }
 

@@ -9,6 +9,7 @@ use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::lineage::{Lineage, Mark};
 use keelhaul_catalog::transport::remote::protocol::{Execute, Operation, Query, Read, Request};
 use keelhaul_model::Term;
+use keelhaul_model::defect::Defect;
 
 use super::Run;
 use crate::engine::{Database, Engine, Tier};
@@ -42,6 +43,7 @@ impl<E: Engine> Run<E> {
             }
             let last_write = status.applied.last_write;
             let own = shown.filter(|mark| mark.creation == self.creation.digest());
+            let own = own.filter(|_| !Defect::OldDiskVotes.is_planted());
             // Until a gateway has written, there is no mark that another's write could hide.
             let is_marked = shown.is_some() || lineage.term > Term::NONE;
             let next = match own
