@@ -259,7 +259,7 @@ than the times.
 ## Bugs
 
 Each of these says how one bug showed, what caused it, how it was fixed, which test guards it, and what
-the fix cost. [What they cost together](cost-of-the-fixes.md) was timed once for all of them.
+the fix cost. [What they cost together](cost-of-the-fixes.md) was timed for all of them at once.
 The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### In the catalog

@@ -1,9 +1,10 @@
-# The fixes to the known bugs cost no speed that could be measured
+# What the fixes to the known bugs cost
 
-Several [fixes](README.md#bugs) touch the path of every request, so they were timed together. The
-ranges before and after overlap in every row. The farm still fits in the same memory.
+Several [fixes](README.md#bugs) touch the path of every request, so they were timed together, twice.
+The first time, the ranges before and after overlapped in every row. [The second time](#the-later-fixes),
+only `farm-full` was worse. The farm still fits in the same memory.
 
-**Status:** measured at `3bff815`, against `0924388`.
+**Status:** measured at `3bff815` and at `07db3bf4`, against `0924388`.
 
 Each build ran three times, in turn, on one machine of 32 cores that had other tenants. The cluster had
 one gateway, three storage nodes and a shard of three, with its disks in memory. Each cell is the median,
@@ -31,3 +32,26 @@ These costs are real, and this does not show them:
   and `mv` reads each file twice.
 - A gateway [sets memory aside](bug-one-tenant-stops-lists-and-revocation.md), so one that is filled to its
   ceiling admits fewer streams. By arithmetic, that is a tenth fewer in 1 GiB. `farm-full` does not reach it.
+
+## The later fixes
+
+The same was done at `07db3bf4`, on a quieter machine. In the last of its three runs the host held the
+machine's cores back for 140 s in all, against 3 to 12 s in the others.
+
+| Workload | | Before | After |
+|---|---|---|---|
+| `small-get` | thousand calls in 8 s | 315 (286 to 332) | 343 (222 to 353) |
+| `small-put` | thousand calls in 8 s | 189 (161 to 189) | 194 (186 to 196) |
+| `bulk-put` | calls in 5 s | 1,142 (651 to 1,184) | 1,170 (1,109 to 1,188) |
+| `bulk-get` | calls in 5 s | 3,258 (3,179 to 3,341) | 3,343 (3,220 to 3,365) |
+| `farm-mix`, in 256 MiB | failed calls | 0 | 0 |
+| | small put's p99, ms | 5.8 (5.5 to 7.9) | 5.7 (5.7 to 6.0) |
+| `farm-full`, in 4 GiB | failed calls, of 140,000 | 0 | **10 (0 to 18)** |
+| | most streams open | 293,644 (293,605 to 293,664) | 293,671 (293,667 to 294,171) |
+| | small get's p99, ms | 12 (12 to 14) | **18 (16 to 123)** |
+| All six | seconds of CPU | 1,895 (1,873 to 1,924) | 1,867 (1,857 to 1,940) |
+
+It does not show these:
+
+- Every upload of a file [reads it twice](bug-edit-that-moves-no-time-is-saved-torn.md).
+- A write with the caller's own key [makes one more round trip](bug-late-attempt-commits-after-a-definite-resend.md).

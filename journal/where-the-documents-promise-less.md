@@ -1,9 +1,9 @@
 # Each place where the documents promised less was judged
 
 [The list of promises](../testing/audit/promise-check/promise-list.md) ends with 29 places, X1 to X29,
-where the documents promised less than the requirements. Two are closed, and seven are narrower than
-they were. Sixteen break no promise, or cannot be otherwise. **Four stay, with no fix tried: three are
-open bugs with tests, and one was not reproduced.**
+where the documents promised less than the requirements. Two are closed, and ten are narrower than
+they were. Sixteen break no promise, or cannot be otherwise. **One, X20, is mended only in part, and
+has open bugs with tests.**
 
 **Status:** in force. It was written by reading the documents and the entries that it links to, by
 someone who wrote none of the fixes. X3, X13 and X14 were also tried by
@@ -23,10 +23,13 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 | X1 | [One fast clock](bug-fast-leader-forgets-receipts.md) takes about two seconds off a wait at most. [No number of fast clocks](bug-fast-clocks-forget-a-chosen-key.md) purges a receipt early while the wall clocks are right. | Fast clocks on most members, or on a single server, shorten the other waits, and a receipt's if wall clocks are wrong too. That entry shows that no node can tell a run in which all clocks are fast from a right one. |
 | X2 | [A slow clock on the machine that restores](bug-restore-with-a-slow-clock.md) is refused. [A library's key names its restore](bug-slow-gateway-refuses-writes-after-a-restore.md), so no clock lets it apply twice. | A restore undoes later writes, and the receipts of chosen keys, because it is told to. Versions still rest on its clock. Restore one backup twice, on empty members whose clocks all show the same time as before: the second restore has exactly the inputs of the first, so it cannot number its versions above those that followed the first. The same goes for the dates of keys that name no origin. |
 | X3 | [A crowded machine](bug-one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bug-two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
+| X5 | A member that is restored with its memory [is noticed](bug-member-restored-with-its-memory-votes.md) wherever another has heard from it since its snapshot. | That entry shows why no fix is possible otherwise. |
 | X13 | A write [honours its key or refuses it](bug-idempotency-key-not-honoured.md), and the copy of a part refuses it. | With no key, a repeat is byte for byte a new request, and promise 3 is about keys. |
 | X22 | A shard of three rides out [a clean restart or a failed sync](bug-three-down-after-one-restart.md) beside a dead member. | After a crash it waits, since that disk may be an old copy. To serve then would break promise 10. |
 | X24 | The audit [waits for the uploads that are under way](bug-late-commit-escapes-the-audit.md). | Damage that nothing has read cannot be known. That entry names two narrow cases that it does not wait for. |
+| X25 | A shard that has gone back [is noticed](bug-old-shard-goes-unnoticed.md) while a gateway that confirmed a lost write still runs. | That entry shows why no fix is possible once all of those have restarted too. It is a known issue. |
 | X26 | A node is given up [only by `--give-up`](bug-power-cut-gives-up-live-nodes.md). | The operator then asks for the loss, and has been told which objects it costs. |
+| X27 | A revocation [reaches a gateway that is cut off](bug-revoked-token-works-at-a-cut-off-gateway.md), or [removed meanwhile](bug-removed-gateway-misses-a-revocation.md), or else it fails. | A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |
 
 ## No promise is broken, or nothing else is possible
 
@@ -53,7 +56,4 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 
 | | Against | |
 |---|---|---|
-| X5 | 10 | It was reproduced, and [is fixed](bug-member-restored-with-its-memory-votes.md) wherever another member has heard from the machine since its snapshot. That entry shows why no fix is possible otherwise. |
-| X20 | 12, 73 | A storage node's disk engine, which is [an open bug](bug-disk-engine-outgrows-the-budget.md), and a member's cache are outside the budget. The node's index [no longer is](bug-index-outgrows-the-budget.md). Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". A member's write buffers were outside it too, and [that is fixed](bug-member-outgrows-its-budget.md). |
-| X25 | 100 | [That is fixed](bug-old-shard-goes-unnoticed.md) while a gateway that confirmed a lost write still runs. That entry shows why no fix is possible once all of those have restarted too. |
-| X27 | 125 | A gateway that was cut off from the root shard did not learn of a revocation. [That is fixed](bug-revoked-token-works-at-a-cut-off-gateway.md), also for one that is [removed meanwhile](bug-removed-gateway-misses-a-revocation.md). A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |
+| X20 | 12, 73 | A storage node's disk engine, which is [an open bug](bug-disk-engine-outgrows-the-budget.md), and a member's cache are outside the budget. The node's index [no longer is](bug-index-outgrows-the-budget.md). Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". A member's write buffers were outside it too, and [that is fixed](bug-member-outgrows-its-budget.md), but for [an open bug](bug-range-move-outgrows-a-members-budget.md) while a range moves. |
