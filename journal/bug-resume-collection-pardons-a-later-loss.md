@@ -22,7 +22,18 @@ been raised. No storage node is told of the shard's watermark until the flag is 
 "the old copy answers". The script passed unchanged. No test kills a keeper in the middle of the
 command, or covers the pardon of a new shard.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, a later loss was noticed after a command that succeeded,
+after one that found no keeper, and in a shard that had just been added. While the command waited for
+a shard that was down, the keepers were killed, or paused, or the operator gave up. The old copies were
+then noticed each time, and the latest folders brought every object back. A loss in the root, and one
+in another shard, could each be accepted. **One case broke it,** and is below.
+
+**What is left (open).** If the gateway is paused while the keeper waits for a shard, the command times
+out, but the keeper does not hear of that, and goes on for the rest of its 10 s. Old copies that started in that
+time were accepted: the status was healthy, with 10 of 20 saved objects. A shorter wait would only narrow
+this. The fix that is left to try is for the command to read each shard's state first, and to accept
+only that state. It changes the protocol, and has not been tried. The test is expected to fail:
+`testing/known-bugs/promises/resume-collection-goes-on-after-it-timed-out.py`.
 
 **Cost.** The command now fails unless a keeper, a storage node and every shard with keys answer. If
 it fails half way after a restore, the folders from before the restore still pass, since no storage node
