@@ -40,7 +40,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | The test of [a `close` that a failing task sends to a thread](bug-python-close-from-another-job.md) accepts a `RuntimeError`, and its sound job calls `commit` | Such a `close` is now refused whether or not the task has failed. The old object must still be there after both failing jobs. Two further readers agree that it is as strict about what is saved. It no longer promises that a sound job's `close` on a thread saves, which is the fix's cost. |
 | The script of [an exception that a writer cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) keeps only the case of two wrappers | It was first run unchanged, and listed only that case. The other two are now in the ordinary suite. That case was then mended for a wrapper in Python, which is in the ordinary suite too, so the script's wrapper is now native. It has gained a twin that ends well. A second reader agrees: it still fails if the job that raised is saved, and each case that left it has a test that must keep the old object. |
 | [The check of the promises](../docs/testing/audit.md#the-list-of-promises) does not count a resend that ends as `Superseded` among its three, if it is a copy onto itself | It was wrong: its own other resends had replaced the object during each of the three, so O-44 required that answer. The write must still be settled, and each such answer at rest must now have met another write of its name. A second reader agrees, by reading. |
-| That check's judge matches removals to the deletes that were told no version by an exact matching | A second reader agrees, by reading. It was wrong: it gave one removal the only delete that could explain the next, although a conditional delete explained the first (seed 30402). Each removal still needs a delete of its own, under the same tests. That record fails if either is taken out. |
+| That check's judge matches removals to the deletes that were told no version by an exact matching | A second reader agrees, by reading. It was wrong: it gave one removal the only delete that could explain the next, although a conditional delete explained the first (seed 30402). Each removal still needs a delete of its own, under the same tests. That record fails if either is taken out. A further reader compared the matching with a search of every assignment, on 30,000 random cases, and they agreed on all. |
 | That check knows a node that is down by its address | It was wrong: the report calls a member by its shard and address. Exactly that one node must still be down. A second reader agrees. |
 | [The checker's reference](bug-checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |
 | [Harnesses fail on a panic or a crash](bug-tests-pass-though-a-node-panics.md). Three tests say that their node is to stop, and five start their front through the lab | These only add checks. No assertion or limit changed. |
@@ -70,8 +70,8 @@ Each was made with the fix that it links to, and checked by someone else.
 | `s_7_a_keeper_is_asked_…` holds every page with the credit of uploads, since [unread downloads](bug-unread-sockets-starve-their-own-tenant.md) no longer can | A second reader agrees, by reading. The old scene required the bug. It has as many unread connections, must fill the same 87% of the budget, and makes the same checks. Without the budget for keepers it still prints `the answers came only after an unread connection was closed`. |
 | Python's test of Ctrl-C at any point of a wrapper's `close` makes each close in a frame of its own, which keeps an exception | A second reader agrees, by reading. On 3.13 it had not ended after two minutes: what each interrupt left behind added steps to the next close. It still interrupts at every step, now always those of the search of the heap too, and still fails without the abort on errors. Its checks are the same. It ignores finalizers' errors as before, but with a native hook, since it failed when the interrupt fell in pytest's. |
 | The mutant `lost-member-as-witness` counts an empty disk as intact, where it only stopped leaving it out | The old one passed 1,000 seeds, and by reading changes nothing: since [two bad disks of five](../docs/operate/catalog.md#three-members-or-five) are survived, the witnesses are also counted by whether they are intact. The new one plants the defect that its `meaning` names, with the same seeds. A second reader agrees, by reading. |
-| `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 72 MiB during lists, where it allowed 48 | **It is laxer than its first form,** which failed once, by 1 MiB, and left nothing for the allocator when lists fill the budget. The limit was then made 80, which a review refused. It is now the budget, the cache and 32 MiB for the program, as in [the script that showed the bug](bug-member-outgrows-its-budget.md). The limit for writes is still 48. Lists have peaked at 56 MiB, and at 134 without the fix. No second reader has checked the 72 yet. |
+| `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 72 MiB during lists, where it allowed 48 | **It is laxer than its first form,** which failed once, by 1 MiB, and left nothing for the allocator when lists fill the budget. The limit was then made 80, which a review refused. It is now the budget, the cache and 32 MiB for the program, as in [the script that showed the bug](bug-member-outgrows-its-budget.md). The limit for writes is still 48. Lists have peaked at 56 MiB, and at 134 without the fix. A second reader confirms that 72 is that script's limit, which is older than the fix, and accepts it. |
 | [The test that fails each call of a member's start](bug-one-failed-thread-ends-a-node.md) fails every thread, and not only those after the log is opened | Stricter, as a second reader agrees: it no longer excuses a crash, and its other checks are the same. |
-| The script of [the open bug in a range move's memory](bug-range-move-outgrows-a-members-budget.md) has 64 writers during the move | Stricter: the limit is the same. With no load it passed once although the bug is there. No second reader has checked it yet. |
-| The planted defect `old-disk-votes` also has the leader ignore [the gateways' marks](bug-old-shard-goes-unnoticed.md) | Not reviewed yet. With the marks, the planted shard refused its reads, so the checker named P1.f and not the lost writes of P1.a. The test itself is unchanged. |
-| `a_file_goes_up_across_and_down` waits for health with the lab's own wait | Not reviewed yet. Its wait panicked at the first report that was not healthy, so it never waited, and a new server [has such a report for about a second](bug-late-commit-escapes-the-audit.md). The limit is the same, and it still requires both forms of the command to succeed. |
+| The script of [the open bug in a range move's memory](bug-range-move-outgrows-a-members-budget.md) has 64 writers during the move | Stricter: the limit is the same. With no load it passed once although the bug is there. A second reader agrees, by reading. Errors of the writers are ignored, so they only add load. |
+| The planted defect `old-disk-votes` also has the leader ignore [the gateways' marks](bug-old-shard-goes-unnoticed.md) | A second reader agrees, by reading: only a debug build with the defect planted differs, and the checker must still name P1.a. With the marks, the planted shard refused its reads, so the checker named P1.f and not the lost writes of P1.a. The test itself is unchanged. |
+| `a_file_goes_up_across_and_down` waits for health with the lab's own wait | A second reader agrees. **It now allows an unhealthy first report,** which it had always meant to. Of 16 new servers, 15 had one, and none was unhealthy again in its first 7 s. Its wait panicked at the first report that was not healthy, so it never waited, and a new server [has such a report for about a second](bug-late-commit-escapes-the-audit.md). The limit is the same, and it still requires both forms of the command to succeed. |
