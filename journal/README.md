@@ -266,7 +266,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [One failed read made a member cut off its log](bug-one-failed-read-cuts-the-log.md)
 - [A shard that had gone back in time could go unnoticed](bug-old-shard-goes-unnoticed.md) (open once its witnesses have restarted)
-- [`resume-collection` could cover a later loss](bug-resume-collection-pardons-a-later-loss.md) (open after a timeout)
+- [`resume-collection` could cover a later loss](bug-resume-collection-pardons-a-later-loss.md)
 - [A bucket that the root had lost passed to another tenant](bug-lost-bucket-passes-to-another-tenant.md)
 - [A member that was restored with its memory voted with an old log](bug-member-restored-with-its-memory-votes.md)
 - [One thread that could not start could end a node](bug-one-failed-thread-ends-a-node.md)

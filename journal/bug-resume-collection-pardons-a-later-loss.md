@@ -28,13 +28,24 @@ a shard that was down, the keepers were killed, or paused, or the operator gave 
 then noticed each time, and the latest folders brought every object back. A loss in the root, and one
 in another shard, could each be accepted. **One case broke it,** and is below.
 
-**What is left (open).** If the gateway is paused while the keeper waits for a shard, the command times
-out, but the keeper does not hear of that, and goes on for the rest of its 10 s. Old copies that started in that
-time were accepted: the status was healthy, with 10 of 20 saved objects. A shorter wait would only narrow
-this. The fix that is left to try is for the command to read each shard's state first, and to accept
-only that state. It changes the protocol, and has not been tried. The test is expected to fail:
-`testing/known-bugs/promises/resume-collection-goes-on-after-it-timed-out.py`.
+**The case that broke it.** If the gateway was paused while the keeper waited for a shard, the command
+timed out, but the keeper did not hear of that, and went on for the rest of its 10 s. Old copies that started
+in that time were accepted: the status was healthy, with 10 of 20 saved objects. A shorter wait would
+only have narrowed this.
+
+**Second fix.** The command now has two steps. The first accepts nothing, and gives the random id of each
+shard's reign. The second brings those ids back, and each pardon is a compare-and-swap that holds only in that
+reign. Members that start on other folders elect a leader, which begins another reign before it writes. So
+a request can be as late as it likes, and no clock is involved.
+
+**Its tests.** `p1_h_an_acceptance_that_has_timed_out_does_not_cover_a_later_loss` printed "gave up waiting
+until it is noticed" without the fix, with a healthy report. `p1_h_an_acceptance_that_arrives_late_does_not_cover_a_later_loss`
+holds the second step back until after a loss; the old program has no such step to run it against.
+The script, `resume-collection-goes-on-after-it-timed-out.py`, passed unchanged.
 
 **Cost.** The command now fails unless a keeper, a storage node and every shard with keys answer. If
 it fails half way after a restore, the folders from before the restore still pass, since no storage node
 has been told. Old folders still open. An acceptance that an older version left pending must be given again.
+The second fix changes the protocol (O-55), and an older client's request is refused. An election between the
+two steps has the second refused too. The command then begins again, twice at most, or reports an unknown
+outcome if another keeper was asked first.

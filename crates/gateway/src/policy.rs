@@ -79,6 +79,7 @@ fn policy_of(map: &ClusterMap) -> Policy {
         revocations: map.revocations.clone(),
         tenant_limits: map.tenant_limits.clone(),
         expiry_rules: map.expiry_rules.clone(),
+        resumption: None,
     }
 }
 
@@ -109,8 +110,11 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
                 map.expiry_rules.push(rule);
             }
         }
-        // That is for a keeper to do.
-        Change::ResumeCollection(_) => {}
+        Change::ResumeCollection(seen) if seen.reigns.is_empty() => {
+            return Err(invalid("the request does not say what it accepts; use a newer client"));
+        }
+        // Those are for a keeper to do.
+        Change::PrepareResumption(_) | Change::ResumeCollection(_) => {}
         Change::ForgetGateway(name) => map.former_gateways.retain(|it| it.name != name),
     }
     Ok(())

@@ -3,12 +3,15 @@
 //! All of it is done while the operator waits. An acceptance that was noted down, to be carried out
 //! later, would also cover whatever the shards had lost by then. So each shard takes it in one write,
 //! and a keeper that dies half way leaves the other shards as they were.
+//!
+//! A request can also be delayed, or outlive its sender. So the command first learns each shard's
+//! reign, and the acceptance holds only in those reigns.
 
 use std::sync::Arc;
 
 use keelhaul_model::chunk::Status;
-use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::cluster::{ClusterMap, ResumeCollection};
+use keelhaul_model::{Error, ErrorKind, ShardId};
 use tokio::time::timeout;
 
 use crate::Keeper;
@@ -16,16 +19,38 @@ use crate::survey::Survey;
 use crate::timers::REQUEST_TIMEOUT;
 use crate::watermarks::{LEAP, with_keys};
 
-pub(crate) async fn accept_catalog(keeper: &Keeper) -> Result<(), Error> {
-    let late = |_| Error::new(ErrorKind::TimedOut, "a shard does not answer");
-    timeout(REQUEST_TIMEOUT, accept(keeper)).await.map_err(late)?
+/// The first step: gives the request that would accept the catalog as it is now.
+pub(crate) async fn prepare(keeper: &Keeper) -> Result<ResumeCollection, Error> {
+    in_time(present_state(keeper)).await.map(|(_, state)| state)
 }
 
-async fn accept(keeper: &Keeper) -> Result<(), Error> {
+pub(crate) async fn accept_catalog(keeper: &Keeper, seen: &ResumeCollection) -> Result<(), Error> {
+    in_time(accept(keeper, seen)).await
+}
+
+async fn in_time<T>(step: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    let late = |_| Error::new(ErrorKind::TimedOut, "a shard does not answer");
+    timeout(REQUEST_TIMEOUT, step).await.map_err(late)?
+}
+
+async fn present_state(keeper: &Keeper) -> Result<(Arc<ClusterMap>, ResumeCollection), Error> {
     let map = confirm_map(keeper).await?;
     if map.restored.is_some_and(|restored| !restored.audited) {
         let reason = "the keeper has yet to audit the restored catalog";
         return Err(Error::new(ErrorKind::Invalid, reason));
+    }
+    let mut state = ResumeCollection::default();
+    for shard in with_keys(&map) {
+        state.reigns.insert(shard.id.0, keeper.catalog.watermarks().reign(shard.id).await?);
+    }
+    Ok((map, state))
+}
+
+async fn accept(keeper: &Keeper, seen: &ResumeCollection) -> Result<(), Error> {
+    let (map, state) = present_state(keeper).await?;
+    if state != *seen {
+        let reason = "a shard has restarted or changed its leader meanwhile; run the command again";
+        return Err(Error::new(ErrorKind::ConditionFailed, reason));
     }
     let survey = Survey::take(&keeper.storage, map.clone(), &Status::default()).await;
     if !survey.statuses.values().any(Result::is_ok) {
@@ -35,9 +60,11 @@ async fn accept(keeper: &Keeper) -> Result<(), Error> {
 
     // The root is first, so the others are told the era that its pardon begins.
     let watermarks = keeper.catalog.watermarks();
-    for shard in with_keys(&map) {
-        watermarks.accept(shard.id, keeper.watermarks.reached(shard.id), LEAP).await?;
-        watermarks.pass_on_era(shard.id).await?;
+    for (&shard, &reign) in &seen.reigns {
+        let shard = ShardId(shard);
+        let accepted = watermarks.accept(shard, reign, keeper.watermarks.reached(shard), LEAP);
+        accepted.await.map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))?;
+        watermarks.pass_on_era(shard).await?;
     }
     let release = keeper.edit_map(|next| {
         next.restored.take_if(|restored| Some(*restored) == map.restored);

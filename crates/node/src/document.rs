@@ -6,6 +6,9 @@ use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Stream;
 
 /// What a gateway sends to a keeper, in the place of a roster, for `admin resume-collection`.
+/// The answer is an encoded `ResumeCollection`.
+pub const PREPARE_RESUMPTION: &[u8] = b"prepare-resumption";
+/// The second step of that command. The `ResumeCollection` follows it.
 pub const RESUME_COLLECTION: &[u8] = b"resume-collection";
 
 /// Sends `document` as credit allows, holding a page or so at a time.

@@ -9,6 +9,7 @@ use keelhaul_catalog::transport::{AttemptContext, Query, Remote, ShardSet};
 use keelhaul_lab::harness::{Harness, has_problem};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{Cluster, files_under, keelhaul, random_bytes, wait_until};
+use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_node::{Node, Role};
 
 /// Ends the members of a shard, does `change` to the data folder of each, and starts them again.
@@ -256,6 +257,48 @@ fn p1_h_an_acceptance_that_no_keeper_hears_is_not_kept_for_later() {
         cluster.command().args(["admin", "resume-collection"]).output().unwrap();
         cluster.fill("newer", 40);
     });
+}
+
+#[test]
+fn p1_h_an_acceptance_that_has_timed_out_does_not_cover_a_later_loss() {
+    let cluster = collecting_soon(2);
+    outdate_a_copy(&cluster, 1);
+    let mut members = cluster.nodes();
+    members.retain(|node| node.name.starts_with("catalog-1-"));
+    members.iter().for_each(|member| cluster.kill(&member.name));
+    let mut command = cluster.command();
+    let mut command = command.args(["admin", "resume-collection", "--timeout=2s"]).spawn().unwrap();
+    // By then a keeper waits for the shard, and it will not hear that the operator has given up.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.pause("gateway-0");
+    assert!(!command.wait().unwrap().success());
+
+    members.iter().for_each(|member| exchange(&member.data_dir));
+    members.iter().for_each(|member| cluster.start_node(&member.name));
+    wait_until("the copy serves", || members.iter().all(|member| member.is_ready()));
+    wait_rounds(&cluster, 4.0);
+    cluster.resume("gateway-0");
+    cluster.wait_status("it is noticed", |it| has_problem(it, "shard 1 has gone back"));
+}
+
+#[test]
+fn p1_h_an_acceptance_that_arrives_late_does_not_cover_a_later_loss() {
+    let cluster = collecting_soon(2);
+    let ask = |change| cluster.runtime.block_on(cluster.client.admin_policy(Some(change)));
+    let seen = ask(Change::PrepareResumption(Default::default())).unwrap().resumption.unwrap();
+    // The copy is taken after that, so its files still name the reign that was seen.
+    outdate_a_copy(&cluster, 1);
+    change_folders(&cluster, 1, exchange);
+    let is_noticed = |it: &_| has_problem(it, "shard 1 has gone back");
+    cluster.wait_status("it is noticed", is_noticed);
+
+    // The second is what an older client sends.
+    for (request, reason) in [(seen, "run the command again"), (Default::default(), "newer client")]
+    {
+        let error = ask(Change::ResumeCollection(request)).expect_err("the loss is accepted");
+        assert!(error.to_string().contains(reason), "{error}");
+    }
+    cluster.wait_status("it is still known", is_noticed);
 }
 
 #[test]

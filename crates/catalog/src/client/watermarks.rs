@@ -1,6 +1,6 @@
 //! A counter in each shard, by which an old copy of the shard can be told from the real one.
 
-use keelhaul_model::ShardId;
+use keelhaul_model::{ShardId, Term};
 
 use super::router::Router;
 use super::shard::Shard;
@@ -38,15 +38,36 @@ impl Watermarks<'_> {
         Ok(Progress { watermark, has_gone_back, pardons, era })
     }
 
+    /// The id of its present leader's [reign](crate::transport::remote::lineage). A shard cannot
+    /// lose a write and then take another in the same reign.
+    pub async fn reign(self, shard: ShardId) -> Result<u64> {
+        let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
+        loop {
+            let [stored] = shard.values([Lineage::KEY], retry).await?;
+            let lineage = Lineage::read(&stored)?;
+            let reign = lineage.reign();
+            // A leader begins its reign only before a write, and only in a shard that has had one.
+            let next = if reign.is_some() { lineage } else { lineage.with_reign(Term(1), 0) };
+            if let (true, Some(reign)) = (shard.swap(next.swap(stored), retry).await?, reign) {
+                return Ok(reign);
+            }
+        }
+    }
+
     /// Has a shard serve gateways again, whatever it has lost so far. The same write puts its
-    /// watermark `leap` above both what it is and what it had `reached`.
-    pub async fn accept(self, shard: ShardId, reached: u64, leap: u64) -> Result<()> {
+    /// watermark `leap` above both what it is and what it had `reached`. It is a
+    /// [`Conflict`](Error::Conflict) if the shard is no longer in that [`reign`](Self::reign).
+    pub async fn accept(self, shard: ShardId, reign: u64, reached: u64, leap: u64) -> Result<()> {
         let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
         loop {
             let [mark, stored] = shard.values([WATERMARK, Lineage::KEY], retry).await?;
             let found = format::decode_value::<Counter>(&mark)?.unwrap_or_default().value;
             let value = found.max(reached).saturating_add(leap);
-            let mut swap = Lineage::read(&stored)?.pardoned().swap(stored);
+            let lineage = Lineage::read(&stored)?;
+            if lineage.reign() != Some(reign) {
+                return Err(Error::Conflict);
+            }
+            let mut swap = lineage.pardoned().swap(stored);
             swap.checks.push(Entry { key: WATERMARK, value: mark });
             swap.writes.push(Entry::new(WATERMARK, Some(&Counter { value })));
             if shard.swap(swap, retry).await? {

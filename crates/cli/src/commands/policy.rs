@@ -4,8 +4,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use keelhaul_client::Client;
+use keelhaul_model::ErrorKind;
 use keelhaul_model::cluster::policy_change::Change;
-use keelhaul_model::cluster::{ExpiryRule, Policy, ResumeCollection, Revocation, TenantLimits};
+use keelhaul_model::cluster::{ExpiryRule, Policy, PrepareResumption, Revocation, TenantLimits};
 use keelhaul_model::units::{Size, Time};
 use keelhaul_node::token::Claims;
 
@@ -86,10 +87,27 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
             let tenant = tenant.unwrap_or_else(own_tenant);
             Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms, ..Default::default() })
         }
-        Command::ResumeCollection => Change::ResumeCollection(ResumeCollection {}),
+        Command::ResumeCollection => return resume_collection(client).await,
     };
     client.admin_policy(Some(change)).await?;
     Ok(())
+}
+
+/// The second request accepts only what the first has seen, however late it arrives.
+async fn resume_collection(client: &Client) -> anyhow::Result<()> {
+    // An ordinary election between the two has it refused too.
+    let mut tries_left = 2;
+    loop {
+        let prepare = Change::PrepareResumption(PrepareResumption {});
+        let seen = client.admin_policy(Some(prepare)).await?.resumption;
+        let seen = seen.context("the gateway does not say what would be accepted")?;
+        match client.admin_policy(Some(Change::ResumeCollection(seen))).await {
+            Err(error) if error.kind() == ErrorKind::ConditionFailed && tries_left > 0 => {
+                tries_left -= 1;
+            }
+            outcome => return Ok(outcome.map(drop)?),
+        }
+    }
 }
 
 /// A bare id does not say when its token expires, so that revocation is kept for good.

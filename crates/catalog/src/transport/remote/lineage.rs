@@ -131,10 +131,15 @@ impl Lineage {
         Self { term, ..self }
     }
 
+    /// The id of the latest reign.
+    pub(crate) fn reign(&self) -> Option<u64> {
+        self.reigns.last().map(|reign| reign.id)
+    }
+
     /// The mark of a write of the latest reign. A shard that has gone back gives none, since the
     /// caller would forget how far the real one had come.
     pub fn mark(&self, creation: u64, last_write: u64) -> Option<Mark> {
-        let reign = self.reigns.last().filter(|_| !self.has_gone_back)?.id;
+        let reign = self.reign().filter(|_| !self.has_gone_back)?;
         Some(Mark { creation, pardons: self.pardons, reign, last_write })
     }
 }
