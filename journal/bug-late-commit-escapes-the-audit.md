@@ -29,5 +29,5 @@ the cluster was healthy after it.
 
 **Cost.** One short lock for each put. An urgent pass begins one probe later, which is some seconds
 while a node is silent. A gateway that is down when a storage node starts costs one more pass when
-it is back. So a cluster whose nodes all start together, even a new one, is reported as unhealthy for
-about a second after it has begun to serve. The cluster map has a new field.
+it is back. So a cluster whose nodes all start together, even a new one, needs about a second after
+it has begun to serve, [for which a report waits](bug-new-cluster-is-unhealthy-for-a-second.md). The cluster map has a new field.

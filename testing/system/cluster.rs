@@ -65,6 +65,23 @@ fn a_cluster_goes_down_and_comes_up_with_its_addresses_and_its_data() {
 }
 
 #[test]
+fn p1_h_a_sound_cluster_is_healthy_as_soon_as_it_says_that_it_serves() {
+    for start in [Builder::start, Builder::serve] {
+        let cluster = start(Cluster::builder());
+        let expect_healthy = |when| {
+            let status = cluster.admin_status();
+            assert!(status["healthy"] == true, "{when}: {}", status["problems"]);
+        };
+        expect_healthy("when it is new");
+
+        let dir = cluster.dir().to_str().unwrap();
+        cluster.run(&["cluster", "down", dir]);
+        cluster.start_all();
+        expect_healthy("when it has started again");
+    }
+}
+
+#[test]
 fn in_the_foreground_it_restarts_nodes_and_stops_them_on_ctrl_c() {
     let cluster = Cluster::builder().gateways(1).storage(3).start();
     let mut up = cluster.command();

@@ -111,6 +111,7 @@ pub async fn run(
         stalls: Default::default(),
         reaches: Default::default(),
         audit_progress: Default::default(),
+        audit_awaited_since: Default::default(),
         watermarks: Default::default(),
     });
     keeper.node.set_ready(true);
@@ -141,6 +142,9 @@ struct Keeper {
     /// See [`own_status::OwnStatus::reaches`].
     reaches: parking_lot::Mutex<Option<usize>>,
     audit_progress: own_status::AuditProgress,
+    /// When a report first [waited](report::make) for the audit that is due. A long one delays only the
+    /// first reports.
+    audit_awaited_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
     watermarks: watermarks::KnownWatermarks,
 }
 

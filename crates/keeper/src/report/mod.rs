@@ -11,6 +11,7 @@ mod short;
 mod warnings;
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_catalog::transport::{self, MemberStatus};
@@ -19,7 +20,7 @@ use keelhaul_model::cluster::{self, ClusterMap, Gateway, StorageNode};
 use keelhaul_model::{Epoch, ShardId};
 use keelhaul_node::Role;
 use keelhaul_node::reach::Unreached;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::domains::Domains;
 use crate::own_status::OwnStatus;
@@ -29,7 +30,34 @@ use crate::survey::{GroupSurvey, Survey};
 use crate::timers::ROUND;
 use crate::{Keeper, gateways, roster};
 
+/// How long reports wait for an audit. In a small cluster that is enough for a keeper to take the
+/// lead, and for two passes. Longer only delays the news that a large cluster's audit is under way.
+const AUDIT_PATIENCE: Duration = Duration::from_secs(4);
+
+const NO_LEADER: &str = "no keeper leads, so nothing is repaired or audited";
+
+/// An audit follows every start, so a sound cluster would be called unhealthy just after it had said
+/// that it serves. So a report that lacks nothing but the audit's verdict waits a little for that.
 pub(crate) async fn make(keeper: &Keeper) -> Report {
+    loop {
+        let (report, awaited_audit) = make_now(keeper).await;
+        let Some(awaited_audit) = awaited_audit else {
+            *keeper.audit_awaited_since.lock() = None;
+            return report;
+        };
+        if report.problems.iter().any(|it| *it != awaited_audit && it != NO_LEADER) {
+            return report;
+        }
+        let since = *keeper.audit_awaited_since.lock().get_or_insert_with(Instant::now);
+        if since.elapsed() >= AUDIT_PATIENCE {
+            return report;
+        }
+        sleep(ROUND / 5).await;
+    }
+}
+
+/// Gives the report, and that of its problems which says that an audit has yet to end.
+async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let mut problems = Vec::new();
     if !matches!(timeout(2 * ROUND, keeper.catalog.refresh_map()).await, Ok(Ok(_))) {
         problems.push("the cluster map cannot be read".to_owned());
@@ -66,7 +94,7 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     let mut changes = roster::changes_under_way(&map, groups_are_due(keeper, &survey));
     changes.extend(agreement::refused_move(keeper, &shards).await);
     let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
-    Report {
+    let report = Report {
         healthy: problems.is_empty(),
         under_replicated_chunks: short + map.lost_chunks + map.unreachable_chunks,
         lost_chunks: map.lost_chunks,
@@ -95,7 +123,8 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         reported_by: keeper.node.name().to_owned(),
         shards,
         nodes,
-    }
+    };
+    (report, awaited_audit(&survey))
 }
 
 /// Adds the members and the storage nodes to `nodes`, and to `problems` what is wrong with any node.
@@ -110,7 +139,7 @@ fn check_nodes(
     problems
         .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
     if !nodes.iter().any(|node| node.leads) {
-        problems.push("no keeper leads, so nothing is repaired or audited".to_owned());
+        problems.push(NO_LEADER.to_owned());
     }
     nodes
 }
@@ -181,15 +210,19 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
              remove them with --give-up, which loses the objects in unreachable_objects"
         ));
     }
+    problems.extend(awaited_audit(survey));
+    problems
+}
+
+fn awaited_audit(survey: &Survey) -> Option<String> {
     let events = survey.unaudited_events(&survey.map);
     if let [first, others @ ..] = &events[..] {
         let others = if others.is_empty() { "" } else { ", among other changes" };
-        problems.push(format!("{first}{others}, and the audit of the disks has yet to end"));
-    } else if !survey.map.unaudited_gateways.is_empty() {
-        let names = survey.map.unaudited_gateways.join(", ");
-        problems.push(format!("uploads that were under way at {names} have yet to be audited"));
+        return Some(format!("{first}{others}, and the audit of the disks has yet to end"));
     }
-    problems
+    let names = survey.map.unaudited_gateways.join(", ");
+    (!names.is_empty())
+        .then(|| format!("uploads that were under way at {names} have yet to be audited"))
 }
 
 /// Whether the leader is about to move or add groups.
@@ -311,7 +344,7 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
         _ if status.map_epoch == Epoch(0) => Some("it has not read the cluster map"),
         _ if node.down => Some("the cluster map still says that it is down"),
         Health::Full if status.index_is_full => {
-            Some("it is full, since its index has taken half of its `node.memory`; give it more")
+            Some("it is full, since its index has taken half of `node.memory`; give it more")
         }
         Health::Full => Some("its disk is full"),
         Health::Failing => Some("its disk is failing"),
