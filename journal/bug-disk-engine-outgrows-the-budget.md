@@ -1,16 +1,22 @@
-# A storage node's disk engine is outside its memory budget
-
-**Status:** open. No fix has been tried.
+# A storage node's disk engine was outside its memory budget
 
 **How it showed.** Under 480 uploads of 100 to 600 KiB at a time, a storage node with a budget of 32
-MiB grew by 41 to 45 MiB. This is what is left of X20 of the list of promises.
+MiB grew by 41 to 45 MiB. This is a part of X20 of the list of promises.
 
-**Cause.** By reading, its buffers for small chunks and for the heap have fixed sizes, of about 56
-MiB in all, and are charged to nothing.
+**Cause.** Its buffers for small chunks and for the heap had fixed sizes, of about 56 MiB in all, and
+were charged to nothing.
 
-**Fix.** None yet. The fix that is left to try is to size them from `node.memory`, and set them
-aside from it. Beside [the index](bug-index-outgrows-the-budget.md), which may take half, that must
-leave enough for connections and slots.
+**Fix.** They are sized from the budget, an eighth of it from 8 to 56 MiB, and set aside from it when
+the store opens. They come out of the half that [the index](bug-index-outgrows-the-budget.md) could
+take, so a full node has as much for connections and slots as before.
 
-**Test.** `testing/known-bugs/promises/disk-engine-outgrows-the-budget.py`, which is expected to
-fail.
+Less than 8 MiB would not do, since a run of the heap that is still filling could then hold all the
+room that the next appends wait for. A budget under 32 MiB, which neither `generate` nor the default
+ever gives, is charged only a quarter of itself for them.
+
+**Test.** `p5_l_a_storage_nodes_write_buffers_stay_within_its_budget` printed `it grew by 37 MiB`
+without the fix, and 23 with it.
+
+**Cost.** The index has room for up to 1.2 million chunks fewer: for 2 million at 256 MiB, where it had
+2.7. Below 448 MiB the buffers are smaller, so in a burst more small chunks are written twice, and fewer
+share a sync. That was not timed.

@@ -23,4 +23,5 @@ whole a minute later.
 
 **Cost.** Each GiB of budget is good for 10 million chunks. A node that has more than its budget
 allows, such as 2.7 million at 256 MiB, takes no more from clients or from repair until it is given
-more memory. Each seal takes two more short locks.
+more memory. Each seal takes two more short locks. The index has since come to share its half with
+[the write buffers](bug-disk-engine-outgrows-the-budget.md).

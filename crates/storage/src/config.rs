@@ -11,7 +11,7 @@ use serde::Deserialize;
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Who it is and where it listens. Its `memory` is for streams, and up to half of it for the
-    /// index, at 49 bytes a chunk. The disk engine takes up to 56 MiB more.
+    /// disk engine: its write buffers, and its index at 49 bytes a chunk.
     pub node: keelhaul_node::Config,
     /// Where it reads the cluster map.
     #[serde(default)]

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_lab::one_minute::eventually;
@@ -139,6 +140,26 @@ async fn p5_l_requests_that_their_client_stalls_stay_within_the_budgets() {
 async fn p5_l_requests_that_wait_for_the_catalog_stay_within_the_budgets() {
     let budget = 128 * MIB;
     stall_each(&farm(budget).await, STALLED_BY_THE_CATALOG, 64, budget).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_storage_nodes_write_buffers_stay_within_its_budget() {
+    let budget = 32 * MIB;
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).busy();
+    let cluster = cluster.set(&format!("storage.node.memory={budget}B")).gateway_memory("1GiB");
+    let farm = Farm::on(cluster.start(), |config| config.connections = 4).await;
+    let growth = Growth::watch(&farm.cluster, "storage-0");
+
+    // Those up to 256 KiB wait in memory for their sync, and the others go through the heap.
+    let bodies = [250, 250, 600].map(|size| random_bytes(1, size * KIB));
+    let put = async |n: usize| {
+        let (name, body) = (n.to_string(), bodies[n % bodies.len()].clone());
+        farm.client.put(BUCKET, &name, body, PutOptions::default()).await.unwrap();
+    };
+    stream::iter(0..1000).for_each_concurrent(480, put).await;
+    let peak = growth.take_peak();
+    println!("it grew by {} MiB", peak / MIB);
+    assert!(peak <= budget, "it grew by {} MiB", peak / MIB);
 }
 
 #[tokio::test(flavor = "multi_thread")]

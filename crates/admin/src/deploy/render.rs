@@ -153,7 +153,7 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
     let share = Size::mib((topology.machine(node).memory?.0 / 2 / sharers.max(1) as u64) >> 20);
     let useful = match node.role {
         Role::Gateway => Size::gib(1),
-        // Its index has half of its budget, so more lets it hold more chunks.
+        // Its index has up to half of its budget, so more lets it hold more chunks.
         Role::Storage => share.max(Size::mib(32)),
         _ => Size::mib(256),
     };

@@ -344,7 +344,7 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
         _ if status.map_epoch == Epoch(0) => Some("it has not read the cluster map"),
         _ if node.down => Some("the cluster map still says that it is down"),
         Health::Full if status.index_is_full => {
-            Some("it is full, since its index has taken half of `node.memory`; give it more")
+            Some("it is full, since its index has taken its share of `node.memory`; give it more")
         }
         Health::Full => Some("its disk is full"),
         Health::Failing => Some("its disk is failing"),

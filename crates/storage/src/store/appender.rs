@@ -29,12 +29,6 @@ use super::run::{RUN_BYTES, Run};
 use super::{Core, Error};
 use crate::disk::{File, Mode};
 
-/// How many blocks may be waiting for the disk. Beyond that, appends wait and credit is withheld.
-const BULK_BLOCKS: u32 = 512;
-
-/// The same for small objects that come in several appends, so that they never wait behind bulk.
-const SMALL_BLOCKS: u32 = 256;
-
 /// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync never
 /// finds much more than this in the device's cache.
 const SYNC_AFTER_BYTES: u64 = 4 << 20;
@@ -72,7 +66,7 @@ impl Appender {
             core: Arc::clone(core),
             state: Mutex::default(),
             wake_writer: Condvar::new(),
-            room: FairQueue::new([SMALL_BLOCKS, BULK_BLOCKS]),
+            room: FairQueue::new([core.write_buffers.small_blocks, core.write_buffers.bulk_blocks]),
             synced: watch::Sender::default(),
         });
         let writer = Writer::new(Arc::clone(&appender));

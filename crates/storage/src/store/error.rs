@@ -59,7 +59,7 @@ pub(crate) enum Error {
     Busy(&'static str),
     #[error("this node's disk has no room")]
     Full,
-    #[error("this node's index of chunks has taken its half of `node.memory`")]
+    #[error("this node's index of chunks has taken its share of `node.memory`")]
     IndexFull,
     #[error("an earlier write or sync failed, and may have lost some of the chunk")]
     Unsynced,

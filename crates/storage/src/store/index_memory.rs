@@ -4,6 +4,7 @@ use keelhaul_mux::{Budget, Charge};
 use parking_lot::Mutex;
 
 use super::Error;
+use super::write_buffers::WriteBuffers;
 
 /// The index is charged in steps of this part of its share, so that few seals touch the budget.
 const STEPS: u64 = 256;
@@ -15,10 +16,10 @@ pub(super) struct IndexMemory {
 }
 
 impl IndexMemory {
-    /// The index may have half of the budget. The rest is for streams, without which a node whose
-    /// index is full could be neither read nor emptied.
-    pub(super) fn new(budget: &Budget) -> Self {
-        let step_bytes = (budget.usage().limit / 2 / STEPS).max(1);
+    /// The index may have what `buffers` leave of half of the budget. The rest is for streams, without
+    /// which a node whose index is full could be neither read nor emptied.
+    pub(super) fn new(budget: &Budget, buffers: &WriteBuffers) -> Self {
+        let step_bytes = ((budget.usage().limit / 2 - buffers.charged_bytes) / STEPS).max(1);
         Self { budget: budget.clone(), step_bytes, steps: Mutex::default() }
     }
 

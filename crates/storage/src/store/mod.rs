@@ -13,11 +13,10 @@
 //!
 //! A chunk may be a whole copy, or a [`piece`] of a coded one.
 //!
-//! The store's memory is bounded term by term: staged and gathered small chunks (32 + 8 MiB), the
-//! heap's write-behind buffer (12 MiB and a few part-filled runs), 16 bytes for each block of an
-//! open chunk, and a bit for each heap slot. The index takes 49 bytes for each sealed chunk, which are
-//! [charged to the node's budget](index_memory). One batch of each commit queue is dirty in the page
-//! cache.
+//! The store's memory is bounded term by term. The [`write_buffers`], and the [index](index_memory) at
+//! 49 bytes for each sealed chunk, are charged to the node's budget, and may have half of it between
+//! them. Then there are 16 bytes for each block of an open chunk, and a bit for each heap slot. One
+//! batch of each commit queue is dirty in the page cache.
 
 mod appender;
 mod blocking_pool;
@@ -51,6 +50,7 @@ mod tampering;
 mod tests;
 mod upkeep;
 mod write;
+mod write_buffers;
 
 #[cfg(fuzzing)]
 pub use segment::fuzzing::disk as fuzz_disk;
@@ -91,15 +91,9 @@ use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
 use self::upkeep::Upkeep;
+use self::write_buffers::WriteBuffers;
 use crate::disk::{Disk, Mode, ReadOnlyDisk, Stamp, TimedDisk};
 use crate::timers::HUNG_AFTER;
-
-/// For small chunks that arrive whole, and wait in memory for their sync. Beyond it they go through
-/// the heap, so more saves those a second write when very many come at once.
-const STAGING_BYTES: u32 = 32 << 20;
-/// For small chunks that are copied out of the heap at their seal. Beyond it such seals wait, so more
-/// lets more of them share a sync.
-const GATHERING_BYTES: u32 = 8 << 20;
 
 /// How many of the keeper's requests and background steps may have a thread at once.
 const UPKEEP_THREADS: u32 = 16;
@@ -177,6 +171,7 @@ struct Core {
     space: Space,
     index: RwLock<Index>,
     index_memory: IndexMemory,
+    write_buffers: WriteBuffers,
     /// Told when a chunk is marked as damaged.
     damage_found: Notify,
     /// The damaged records that have been replaced, and whose entries could not yet be killed.
@@ -224,6 +219,7 @@ impl Store {
         let disk: Arc<dyn Disk> = timed_disk.clone();
         let files: Vec<_> = disk.names()?.iter().filter_map(|name| FileId::parse(name)).collect();
         let superblock = Superblock::claim(&*disk, access, options.cluster_id, options.node_name)?;
+        let write_buffers = WriteBuffers::set_aside(options.budget)?;
         let core = Arc::new(Core {
             tuning: options.tuning,
             disk_id: superblock.disk_id,
@@ -236,7 +232,8 @@ impl Store {
             timed_disk,
             space: Space::new(options.capacity_bytes),
             index: RwLock::default(),
-            index_memory: IndexMemory::new(options.budget),
+            index_memory: IndexMemory::new(options.budget, &write_buffers),
+            write_buffers,
             damage_found: Notify::new(),
             superseded: Mutex::default(),
             witnesses: Mutex::default(),
@@ -264,12 +261,12 @@ impl Store {
         })?;
         Ok(Self {
             readers: Readers::new(core.metrics.cache_misses.clone(), core.small_traffic.clone()),
+            staging: FairQueue::new([core.write_buffers.staging_bytes]),
+            gathering: FairQueue::new([core.write_buffers.gathering_bytes]),
             core,
             small_commits,
             large_commits,
             appender,
-            staging: FairQueue::new([STAGING_BYTES]),
-            gathering: FairQueue::new([GATHERING_BYTES]),
             upkeep_blocking_pool: BlockingPool::new(UPKEEP_THREADS),
             inventory_blocking_pool: BlockingPool::new(INVENTORY_THREADS),
             status_blocking_pool: BlockingPool::new(STATUS_THREADS),

@@ -253,6 +253,6 @@ async fn p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing() {
         sample.read_all(&store).await.unwrap();
         sample.remove(&store).await.unwrap();
     }
-    assert_eq!(smaller.usage().overhead, 0);
+    assert_eq!(smaller.usage().overhead, 4 << 10, "only the write buffers are left");
     samples[0].put(&store, Epoch(1)).await.unwrap();
 }
