@@ -268,6 +268,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A shard that had gone back in time could go unnoticed](bug-old-shard-goes-unnoticed.md) (open once its witnesses have restarted)
 - [`resume-collection` could cover a later loss](bug-resume-collection-pardons-a-later-loss.md)
 - [A bucket that the root had lost passed to another tenant](bug-lost-bucket-passes-to-another-tenant.md)
+- [A gateway that is cut off confirms puts into a bucket that an override has lost](bug-cut-off-gateway-writes-to-a-lost-bucket.md) (open)
 - [A member that was restored with its memory voted with an old log](bug-member-restored-with-its-memory-votes.md)
 - [One thread that could not start could end a node](bug-one-failed-thread-ends-a-node.md)
 - [A catalog member held more than its budget and its cache](bug-member-outgrows-its-budget.md)
@@ -335,6 +336,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The audit stood still while leaders' terms were short](bug-audit-stands-still-in-short-terms.md)
 - [The cluster was healthy while a path to a storage node lost large packets](bug-healthy-while-large-packets-are-lost.md)
 - [An upload that committed after the audit hid the loss of its chunks](bug-late-commit-escapes-the-audit.md)
+- [The audit misses some uploads that commit after their chunks were lost](bug-audit-misses-some-late-commits.md) (open)
 - [A new cluster was unhealthy for its first second](bug-new-cluster-is-unhealthy-for-a-second.md)
 - [What a failed write left on a node that was cut off held up its groups' moves](bug-failed-write-holds-up-a-move.md)
 - [A storage node's disk engine was outside its memory budget](bug-disk-engine-outgrows-the-budget.md)

@@ -16,7 +16,7 @@ lost.
 
 It does not cover a commit that takes effect after its gateway has given up on it, or has died. Nor
 does it cover the earlier chunks of an upload that goes on while another attempt holds its
-checkpoint.
+checkpoint. That is [an open bug](bug-audit-misses-some-late-commits.md).
 
 **Test.**
 `p1_h_it_is_not_healthy_after_an_upload_has_committed_chunks_that_were_lost_before_the_audit`

@@ -29,6 +29,9 @@ healthy meanwhile, though that gateway still took the token. One that was moved 
 behind a firewall that refused connections, failed revocations until it was forgotten. One that saw
 its own removal held none up, even once it was dead. A restore was not tried.
 
+That status is true as far as tokens go: health speaks of the cluster's nodes and of saved data, and the
+revocation itself fails. But the audit [does not wait for such a gateway](bug-audit-misses-some-late-commits.md).
+
 **Cost.** The map and `PolicyChange` each have a new field. After a dead gateway has been removed with
 `admin apply`, or any has been moved, revocations take effect but fail until it is forgotten. A roster
 that would leave more than 1,024 such gateways is refused. A gateway that has taken itself off learns of
