@@ -375,7 +375,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
 - [Downloads on sockets that were never read starved their own tenant](bug-unread-sockets-starve-their-own-tenant.md)
 - [Credit that was never given back starved its own tenant](bug-unanswered-take-backs-starve-their-own-tenant.md)
-- [A download that must be decoded waits for credit that is never given back](bug-decoding-waits-for-unanswered-take-backs.md) (open)
+- [A download that had to be decoded waited for credit that was never given back](bug-decoding-waits-for-unanswered-take-backs.md)
 - [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)
 - [A gateway that was removed while it was cut off missed revocations](bug-removed-gateway-misses-a-revocation.md)
 - [A stranger could ask a gateway which nodes it could not reach](bug-strangers-can-question-a-gateway.md)

@@ -1,15 +1,19 @@
-# A download that must be decoded waits for credit that is never given back
+# A download that had to be decoded waited for credit that was never given back
 
-**Status:** open. It is what is left of [a wider bug](bug-unanswered-take-backs-starve-their-own-tenant.md).
+**How it showed.** In the scene of [a wider bug](bug-unanswered-take-backs-starve-their-own-tenant.md), with
+two storage nodes of seven dead, a download of a coded object got no byte in 15 s. That breaks P5.g and P5.i.
 
-**How it showed.** In that bug's scene, with two storage nodes of seven dead, a download of a coded object
-got no byte in 15 s. That breaks P5.g and P5.i.
+**Cause.** The connection has one page that no other can take, but decoding a row needs seven or more at once.
 
-**Cause.** The connection has one page that no other can take, but decoding a row needs six or more at once.
+**Fix.** A gateway sets aside a small budget for decoding. A read that finds no room for a row waits for
+that too, and takes whichever comes first. It first gets one page of its own stream's, and copies the
+result into it. So what was set aside waits only for storage nodes, and no client can keep it.
 
-**Fix.** None has been tried. To set so many aside for each connection would add more than half to its
-charge. A gateway could set aside pages for decoding alone, since those come back whatever a client does,
-but for the one that holds the result.
+**Test.** `p5_g_p5_i_credit_that_is_never_given_back_stops_no_download_that_must_be_decoded` printed
+`timed out: waiting for pieces` without the fix. The script now exits with 0.
 
-**Test.** `testing/known-bugs/transport/decoding-waits-for-unanswered-take-backs.py`, which is expected
-to fail.
+**Attempt to break it.** None yet.
+
+**Cost.** 448 KiB of each gateway's budget. Beside such connections, a tenant's others still go a block at
+a time. A read that has spent its connection's only page on a node which has just gone silent is decoded only
+once that node has been given up.

@@ -11,7 +11,7 @@ connections drew their first pages from the memory that these had filled.
 **Fix.** A gateway sets one page aside for each connection that it admits. A stream that would have to
 wait for its first page waits for that one too, and takes whichever comes first. The next page that
 the stream frees replaces it. So a connection goes on whatever the others keep, and nothing is ended.
-There is no new timer or band. [Decoding still waits](bug-decoding-waits-for-unanswered-take-backs.md).
+There is no new timer or band. [Decoding needed a fix of its own](bug-decoding-waits-for-unanswered-take-backs.md).
 
 Two other ways were rejected by argument. Closing such connections sooner, after 10 s, would not help
 against peers that dial again, and could end uploads on slow links. A limit on each connection's unspent

@@ -64,6 +64,9 @@ pub struct Config {
     /// The memory in which manifests are written, if that is not the process's budget. An upload
     /// waits for it while it holds other memory, so clients must not be able to fill it.
     pub manifest_memory: Option<Budget>,
+    /// The memory in which a row is decoded when clients have left no room in the process's budget.
+    /// It must have [`DECODING_BYTES`](crate::DECODING_BYTES).
+    pub decoding_memory: Option<Budget>,
 }
 
 impl Default for Config {
@@ -74,6 +77,7 @@ impl Default for Config {
             link_idle: Duration::from_secs(60),
             links: None,
             manifest_memory: None,
+            decoding_memory: None,
         }
     }
 }

@@ -30,7 +30,7 @@ pub use layout::fuzzing::layout as fuzz_layout;
 
 pub use chunk::Upload;
 pub use client::{Config, StorageClient};
-pub use coded::{Recovery, Rows};
+pub use coded::{DECODING_BYTES, Recovery, Rows};
 pub use joiner::Joiner;
 pub use layout::{FEWEST_EXTENTS, MAX_EXTENTS};
 pub use link_limit::most_links;

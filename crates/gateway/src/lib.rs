@@ -102,8 +102,7 @@ pub async fn run(
     let access = Access::new(verifier, &maps.borrow(), &budget);
     let memory = OwnMemory::set_aside(&budget).ok_or(Error::Config("node.memory is too small"))?;
     let links = Some(memory.pay_for_links(&maps.borrow()));
-    let manifest_memory = Some(memory.manifests.clone());
-    let storage_config = keelhaul_chunks::Config { links, manifest_memory, ..config.storage() };
+    let storage_config = memory.lend_to(keelhaul_chunks::Config { links, ..config.storage() });
     let storage =
         StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), storage_config);
     let metrics = Metrics::default();

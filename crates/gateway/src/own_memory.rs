@@ -1,11 +1,12 @@
 //! The memory that a gateway sets aside before it admits any client.
 //!
 //! Clients can fill the rest of the budget, and keep it for as long as they like. So whatever other
-//! work must be able to rely on is taken first: links, lists, manifests and operators' requests.
+//! work must be able to rely on is taken first: links, lists, manifests, decoding and operators'
+//! requests.
 
 use std::sync::Arc;
 
-use keelhaul_chunks::{StorageClient, most_links};
+use keelhaul_chunks::{Config, DECODING_BYTES, StorageClient, most_links};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_mux::{Budget, CONNECTION_BYTES, Charge, LinkMemory};
 use tokio::sync::{Semaphore, watch};
@@ -31,7 +32,9 @@ pub(crate) struct OwnMemory {
     /// For operators' other requests.
     pub(crate) admin: WorkingMemory,
     /// For the pages in which manifests are written.
-    pub(crate) manifests: Budget,
+    manifests: Budget,
+    /// For decoding a row when there are no other pages.
+    decoding: Budget,
     /// For operators' connections, and the streams on them.
     operators: Budget,
     /// For the links to keepers, and the pages of reports and rosters on them.
@@ -43,7 +46,7 @@ pub(crate) struct OwnMemory {
 }
 
 impl OwnMemory {
-    /// Takes from `budget` all that does not depend on the map: 5% of 1 GiB, and 13% of 32 MiB.
+    /// Takes from `budget` all that does not depend on the map: 5% of 1 GiB, and 14% of 32 MiB.
     pub(crate) fn set_aside(budget: &Budget) -> Option<Self> {
         let limit = budget.usage().limit;
         let lists = limit / 32;
@@ -53,13 +56,14 @@ impl OwnMemory {
         let manifests = (limit / 256).clamp(128 * KIB, 4 * MIB);
         // From the four connections of one command, to two dozen.
         let operators = (limit / 64).clamp((limit / 16).min(1536 * KIB), 8 * MIB);
-        let fixed = lists + 2 * reports + manifests + operators + FOR_KEEPERS;
+        let fixed = lists + 2 * reports + manifests + DECODING_BYTES + operators + FOR_KEEPERS;
         Some(Self {
             _charge: budget.set_aside(fixed)?,
             lists: WorkingMemory::new(lists),
             status: WorkingMemory::new(reports),
             admin: WorkingMemory::new(reports),
             manifests: Budget::new(manifests),
+            decoding: Budget::new(DECODING_BYTES),
             operators: Budget::new(operators),
             keepers: Budget::new(FOR_KEEPERS),
             keeper_turns: Semaphore::new(LINKS_TO_KEEPERS),
@@ -67,6 +71,12 @@ impl OwnMemory {
             // Half of the rest, or a small gateway in a large cluster would have no room for clients.
             most_links: most_links(limit.saturating_sub(fixed)),
         })
+    }
+
+    /// Has a storage client write its manifests, and decode if it must, in this memory.
+    pub(crate) fn lend_to(&self, config: Config) -> Config {
+        let (manifests, decoding) = (self.manifests.clone(), self.decoding.clone());
+        Config { manifest_memory: Some(manifests), decoding_memory: Some(decoding), ..config }
     }
 
     /// The budget for one more operator's connection, unless it would leave too little for requests.

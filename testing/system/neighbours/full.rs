@@ -333,6 +333,46 @@ async fn p5_g_p5_i_credit_that_is_never_given_back_stops_no_other_connection_of_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p5_g_p5_i_credit_that_is_never_given_back_stops_no_download_that_must_be_decoded() {
+    let scene = Scene::new(7).await;
+    let (cluster, connection) = (&scene.farm.cluster, scene.owner.dial().await.unwrap());
+    eventually("the object is coded", async || {
+        let coded = scene.metric("coded_bytes_total");
+        scene.farm.put(LARGE, &stored(LARGE)).await;
+        scene.metric("coded_bytes_total") == coded + MIB
+    })
+    .await;
+    cluster.wait_healthy();
+    cluster.stop_repair();
+    let download = async || {
+        let stream = connection.open(request(Operation::Get(get(LARGE)), Credit::Window)).await?;
+        let mut bytes = Vec::new();
+        while let Some(block) = stream.recv().await? {
+            bytes.extend_from_slice(&block);
+        }
+        assert!(bytes == stored(LARGE), "it has other bytes");
+        Ok(())
+    };
+    // The first nodes may keep parity, or no piece at all.
+    for node in cluster.names("storage") {
+        cluster.kill(&node);
+        let before = scene.metric("decoded_reads_total");
+        download().await.unwrap();
+        if scene.metric("decoded_reads_total") > before {
+            break;
+        }
+        cluster.start_node(&node);
+    }
+
+    let _held = scene.keep_every_page().await;
+    let (unread, decoded) = (scene.metric("open_requests"), scene.metric("decoded_reads_total"));
+    in_time("a download that must be decoded", download()).await;
+    assert!(scene.metric("decoded_reads_total") > decoded, "nothing was decoded");
+    let left = scene.metric("open_requests");
+    assert!(left >= unread, "pages came only after an unread connection was closed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn s_7_a_keeper_is_asked_though_unread_connections_hold_every_page() {
     let scene = Scene::new(3).await;
     let _held = scene.keep_every_page().await;

@@ -7,6 +7,7 @@ mod stripe;
 mod striper;
 
 pub(crate) use pool::StripePool;
+pub use read::DECODING_BYTES;
 pub use rows::{Recovery, Rows};
 pub(crate) use stripe::{Pieces, Stripe};
 pub(crate) use striper::{Batch, Striper};

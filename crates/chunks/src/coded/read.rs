@@ -8,7 +8,7 @@ use futures::future::{Either, select};
 use keelhaul_coding::{BlockLocation, CodedChunk};
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
-use keelhaul_mux::{Account, Block, Lease};
+use keelhaul_mux::{Account, Block, Lease, Page};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Recovery;
@@ -17,6 +17,13 @@ use crate::node::{Node, Preference};
 use crate::read::Wanted;
 use crate::scope::RequestScope;
 use crate::timers::REQUEST_TIMEOUT;
+
+/// A row of 6+3 takes 11 pages, and 19 while every piece of its group is moving.
+const MOST_SPARE_PAGES: u32 = 24;
+
+/// The least size of [`Config::decoding_memory`](crate::Config::decoding_memory). A budget keeps the
+/// last of itself for other purposes than pages.
+pub const DECODING_BYTES: u64 = (MOST_SPARE_PAGES as u64 + 4) * BLOCK_SIZE as u64;
 
 /// Some blocks of one cell.
 #[derive(Clone, Copy)]
@@ -112,7 +119,7 @@ impl CellRead<'_> {
 
     /// At least one block, and at most `count`.
     async fn decode(self, count: u32) -> Result<Vec<Block>, Error> {
-        let Self { storage, scope, account, coded, place: BlockLocation { index, row, .. } } = self;
+        let Self { storage, scope, coded, place: BlockLocation { index, row, .. }, .. } = self;
         let sources = self.sources()?;
         let sources: Vec<_> = sources.iter().map(|(index, node)| (*index, &**node)).collect();
         let read = async |index, node, lease| {
@@ -123,13 +130,39 @@ impl CellRead<'_> {
         let hedge_delay = storage.hedging(scope.context.priority).delay();
         let recovery = Recovery { coded, index, rows: row..row + count, hedge_delay };
         let deadline = scope.context.step_deadline(REQUEST_TIMEOUT);
-        let rows = timeout_at(deadline, recovery.run(&sources, account, read)).await;
+        let rows = timeout_at(deadline, async {
+            let (lease, home) = self.memory(recovery.pages_a_row(&sources), count).await;
+            let blocks = recovery.run_in(lease, &sources, read).await?.blocks;
+            let Some(mut page) = home else { return Ok(blocks) };
+            page.extend(&blocks[0]);
+            Ok(vec![page.into_block(blocks[0].checksum())])
+        })
+        .await;
         let rows =
             rows.unwrap_or_else(|_| Err(Error::new(ErrorKind::TimedOut, "waiting for pieces")));
         // Pieces may have moved.
-        let rows = rows.inspect_err(|_| storage.shared.map_doubted.notify_one())?;
+        let blocks = rows.inspect_err(|_| storage.shared.map_doubted.notify_one())?;
         storage.shared.metrics.decoded_reads.inc();
-        Ok(rows.blocks)
+        Ok(blocks)
+    }
+
+    /// The pages to decode up to `rows` rows in, from whichever memory has them first.
+    ///
+    /// The memory that was set aside gives one row. No client may be able to keep any of that, so a
+    /// page of the stream's comes with it, into which the result must be copied (P5.g).
+    async fn memory(self, pages_a_row: u32, rows: u32) -> (Lease, Option<Page>) {
+        let spare = self.storage.shared.config.decoding_memory.as_ref();
+        let from_spare = async {
+            let spare = spare.filter(|_| pages_a_row <= MOST_SPARE_PAGES)?;
+            // This comes first, since the wait for it may be a wait for a client.
+            let home = self.account.child().lease(1).await.page()?;
+            Some((spare.account("").child().lease_units(pages_a_row, 1).await, home))
+        };
+        tokio::select! {
+            biased;
+            lease = self.account.lease_units(pages_a_row, rows) => (lease, None),
+            Some((lease, home)) = from_spare => (lease, Some(home)),
+        }
     }
 
     /// The nodes that may have the other pieces, with their indexes, the most promising first.

@@ -64,16 +64,31 @@ impl Recovery<'_> {
     /// lent unless the piece ends. All the memory is taken at once, so that recoveries cannot
     /// each hold a part of what they need and wait for one another (P5.g).
     pub async fn run<S: Copy, F: Future<Output = Result<Rows, Error>>>(
-        mut self,
+        self,
         sources: &[(usize, S)],
         account: &Account,
         read: impl Fn(usize, S, Lease) -> F,
     ) -> Result<Rows, Error> {
-        let (geometry, scheme) = (self.coded.geometry(), self.coded.geometry().scheme);
+        let lease = account.lease_units(self.pages_a_row(sources), self.rows.len() as u32).await;
+        self.run_in(lease, sources, read).await
+    }
+
+    /// One page for each source, and one for each block that may be computed.
+    pub(super) fn pages_a_row<S>(&self, sources: &[S]) -> u32 {
+        let scheme = self.coded.geometry().scheme;
         let computed = scheme.parity() * if self.index < scheme.data() { 1 } else { 2 };
-        let pages_a_row = (sources.len() + computed) as u32;
-        let mut lease = account.lease_units(pages_a_row, self.rows.len() as u32).await;
-        self.rows.end = self.rows.start + lease.pages() / pages_a_row;
+        (sources.len() + computed) as u32
+    }
+
+    /// As [`run`](Self::run), in a lease that has the pages for at least one of the rows, and at most all.
+    pub(super) async fn run_in<S: Copy, F: Future<Output = Result<Rows, Error>>>(
+        mut self,
+        mut lease: Lease,
+        sources: &[(usize, S)],
+        read: impl Fn(usize, S, Lease) -> F,
+    ) -> Result<Rows, Error> {
+        let (geometry, scheme) = (self.coded.geometry(), self.coded.geometry().scheme);
+        self.rows.end = self.rows.start + lease.pages() / self.pages_a_row(sources);
 
         // A piece that has ended counts as zeros, which nobody has to be asked for.
         let ended = (0..scheme.data()).filter(|&it| geometry.piece_blocks(it) <= self.rows.start);
