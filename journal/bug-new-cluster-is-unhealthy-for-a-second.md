@@ -14,8 +14,12 @@ report is still read afresh. One with any other problem is not delayed.
 Readiness could have waited instead. But a gateway must serve during an audit, and a script that runs
 `serve` has nothing to wait for but the gateway.
 
+One run in ten of the test then printed `storage-0: it has not read the cluster map`. In `serve`, the
+gateway could be ready before the storage node. It now waits for that.
+
 **Test.** `p1_h_a_sound_cluster_is_healthy_as_soon_as_it_says_that_it_serves` printed `when it is new:
 ["uploads that were under way at gateway-0, gateway-1 have yet to be audited"]`.
 
 **Cost.** The first report takes about a second in a new cluster, and three after all nodes were killed.
-Where the audit takes longer than four seconds, it is that late and still says unhealthy.
+Where the audit takes longer than four seconds, it is that late and still says unhealthy. `serve` answers
+nothing until its disk has been recovered, where it could already list.

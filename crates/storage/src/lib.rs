@@ -66,11 +66,17 @@ pub enum Error {
 
 /// Runs a cluster's storage node until `shutdown`.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    let node = Node::start(&config.node, Role::Storage).await?;
+    run_as(node, config, shutdown).await
+}
+
+/// The same, for a caller that has started the `node`, and so can see when it is ready.
+pub async fn run_as(node: Node, config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let endpoints = config.catalog.endpoints.clone();
     if endpoints.is_empty() {
         return Err(Error::NoCatalog);
     }
-    let storage = Storage::start(config).await?;
+    let storage = Storage::start_as(node, config).await?;
     let catalog = Catalog::connect(endpoints, &storage.node.client_tls());
     storage.serve_while_disk_lasts(&catalog, shutdown).await
 }
@@ -89,7 +95,10 @@ pub struct Storage {
 impl Storage {
     /// Locks the data folder, and formats or recovers it.
     pub async fn start(config: Config) -> Result<Self, Error> {
-        let node = Node::start(&config.node, Role::Storage).await?;
+        Self::start_as(Node::start(&config.node, Role::Storage).await?, config).await
+    }
+
+    async fn start_as(node: Node, config: Config) -> Result<Self, Error> {
         let path = config.data_dir.clone();
         let open = move || {
             let lock = FolderLock::take(&path)?.ok_or(OpenError::InUse)?;

@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use keelhaul_node::process::shutdown_on_signal;
-use keelhaul_node::{Role, Shutdown, config};
+use keelhaul_node::{Node, Role, Shutdown, config};
 use keelhaul_s3::{AccessKey, Server};
 use serde::de::DeserializeOwned;
 
@@ -66,14 +67,18 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             front_stopped.cancel();
             Ok(())
         };
+        let storage_node = Node::start(&storage.node, Role::Storage).await?;
         let serving = async {
             let (node, catalog) =
                 server::start(&gateway.node, &gateway.catalog, Role::Gateway).await?;
+            shutdown.run_until_cancelled(until_ready(&storage_node)).await;
             keelhaul_gateway::run(gateway, node, catalog, front_stopped.clone()).await?;
             drained.cancel();
             anyhow::Ok(())
         };
-        let storing = async { Ok(keelhaul_storage::run(storage, drained.clone()).await?) };
+        let storing = async {
+            Ok(keelhaul_storage::run_as(storage_node.clone(), storage, drained.clone()).await?)
+        };
         let keeping = async {
             let (node, catalog) =
                 server::start(&keeper.node, &keeper.catalog, Role::Keeper).await?;
@@ -87,6 +92,13 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         )?;
         Ok(())
     })
+}
+
+/// The gateway's readiness stands for the whole server's, so it waits for the storage node's.
+async fn until_ready(storage: &Node) {
+    while !storage.is_ready() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
 }
 
 async fn bind_front(cluster: &Cluster, listen: Option<String>) -> anyhow::Result<Option<Server>> {
