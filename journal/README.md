@@ -273,7 +273,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One thread that could not start could end a node](bug-one-failed-thread-ends-a-node.md)
 - [A catalog member held more than its budget and its cache](bug-member-outgrows-its-budget.md)
 - [A leader whose disk had failed once could stay silent for good](bug-leader-never-reopens-its-files.md)
-- [A range move takes a catalog member past its budget (open)](bug-range-move-outgrows-a-members-budget.md)
+- [A range move took a catalog member past its budget](bug-range-move-outgrows-a-members-budget.md)
 - [One failed lookup made a member delete its store](bug-one-failed-stat-deletes-the-store.md)
 - [A thread that could not start counted as damage](bug-no-thread-counts-as-damage.md)
 - [`keelhaul serve` silently lost the end of its log](bug-serve-loses-the-end-of-its-log.md)

@@ -26,9 +26,8 @@ for both, and failed once, by 1 MiB, on what the lists had just freed. The scrip
 **Attempt to break it.** Thirty lists at once took a member of 32 MiB to 151 MiB, since their rows
 were not charged. That was mended, and the test now has lists too. On the release program, 171,648
 puts then peaked at 59 MiB, thirty lists at 64, and a refill at 72. **While a range moved to a new
-shard, a member held 94 MiB,** which is over the 72 that the script allowed. That is not mended.
-
-What a range move holds is [an open bug](bug-range-move-outgrows-a-members-budget.md).
+shard, a member held 94 MiB,** which is over the 72 that the script allowed. That has
+[a fix of its own](bug-range-move-outgrows-a-members-budget.md).
 
 **Cost.** Five sixteenths of a member's budget, and 80 MiB at most, are no longer there for
 connections. Below 256 MiB, it flushes and compacts more often. RocksDB's threads share two arenas.

@@ -1,19 +1,29 @@
-# A range move takes a catalog member past its budget (open)
-
-**Status:** open. One fix was tried, and was not enough.
+# A range move took a catalog member past its budget
 
 **How it showed.** In the attempt to break [the fix for a member's memory](bug-member-outgrows-its-budget.md),
 a member with a budget of 32 MiB and a cache of 8 MiB held 94 MiB while a shard was added under load.
-With no load it held 75 MiB. The test allows 72.
+With no load it held 75 MiB. The script allows 72.
 
-**Cause.** It is traced only in part. A move's files have 4 MiB each whatever the budget, and are
-copied into responses, commands and log entries, none of which is charged. But under load the peak
-has another cause, which is not known. It is in one member of the new shard, and comes late in the move.
+**Cause.** Two sizes took no account of the budget. A move's files had 4 MiB each, and the leader that
+receives one holds several copies: in the request, the log entry and a message for each follower.
+And a leader's overlay kept the effects of its last 32 entries, however large. After the files, a move
+delivers the writes that were made meanwhile, in pages of 1 MiB, so the overlay grew to 32 MiB. That is
+why the peak came late, in one member, and only under load. It was found by reading, and confirmed by
+each member's resident memory through a move, before and after the fix. No heap profile was taken.
 
-**Fix.** None yet. Files of a quarter of a memtable, 512 KiB here, were tried on a debug build. With no
-load the peak fell from 68 to 51 MiB, in one run each. With 64 writers it was 83 to 93 MiB, against 82
-to 85 without the change, so the change was left out. What is left to try is to find what that member
-holds, beginning with the deliveries of the source's log, and to charge it.
+**Fix.** The overlay forgets applied entries once it is larger than one of the member's buffers, and a
+sixth buffer is set aside for it. A file is a quarter of a buffer, which is still 4 MiB from a budget
+of 256 MiB. Smaller files alone had been tried before, and had not helped under load.
 
-**Test.** `testing/known-bugs/promises/range-move-outgrows-a-members-budget.py`, which is expected to
-fail. With 64 writers during the move, it is about 10 MiB over its limit.
+**Test.** `p5_l_a_member_stays_within_its_budget_during_the_deliveries_of_a_move`, which without the fix
+printed "a member holds 42 MiB after 26 pages". With only its check of the file, it printed "a file has 4114 KiB".
+The script passed unchanged three times, with peaks of 58 to 61 MiB, where it had had 78.
+
+**What is left.** The copies of the one delivery that is on its way are not charged, as those of any
+other entry are not. The source's budget decides the size of a file, so a destination with a far smaller
+budget than the source still gets large ones.
+
+**Cost.** Another sixteenth of a member's budget, and 16 MiB at most, is no longer there for connections.
+After large writes, a leader more often reads a command's keys again on its own thread. Below 256 MiB, a
+move makes more files and more commits: with 32 MiB, the script's move took about five times as long, in
+one run each on a busy machine. No format changes.

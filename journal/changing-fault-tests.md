@@ -72,7 +72,8 @@ Each was made with the fix that it links to, and checked by someone else.
 | The mutant `lost-member-as-witness` counts an empty disk as intact, where it only stopped leaving it out | The old one passed 1,000 seeds, and by reading changes nothing: since [two bad disks of five](../docs/operate/catalog.md#three-members-or-five) are survived, the witnesses are also counted by whether they are intact. The new one plants the defect that its `meaning` names, with the same seeds. A second reader agrees, by reading. |
 | `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 72 MiB during lists, where it allowed 48 | **It is laxer than its first form,** which failed once, by 1 MiB, and left nothing for the allocator when lists fill the budget. The limit was then made 80, which a review refused. It is now the budget, the cache and 32 MiB for the program, as in [the script that showed the bug](bug-member-outgrows-its-budget.md). The limit for writes is still 48. Lists have peaked at 56 MiB, and at 134 without the fix. A second reader confirms that 72 is that script's limit, which is older than the fix, and accepts it. |
 | [The test that fails each call of a member's start](bug-one-failed-thread-ends-a-node.md) fails every thread, and not only those after the log is opened | Stricter, as a second reader agrees: it no longer excuses a crash, and its other checks are the same. |
-| The script of [the open bug in a range move's memory](bug-range-move-outgrows-a-members-budget.md) has 64 writers during the move | Stricter: the limit is the same. With no load it passed once although the bug is there. A second reader agrees, by reading. Errors of the writers are ignored, so they only add load. |
+| The script of [the bug in a range move's memory](bug-range-move-outgrows-a-members-budget.md) has 64 writers during the move | Stricter: the limit is the same. With no load it passed once although the bug is there. A second reader agrees, by reading. Errors of the writers are ignored, so they only add load. |
+| `p5_l_a_member_stays_within_its_budget_and_its_cache` reads a member's memory through a function that a new test shares | The four lines have only moved. Its limits and its load are the same. |
 | The planted defect `old-disk-votes` also has the leader ignore [the gateways' marks](bug-old-shard-goes-unnoticed.md) | A second reader agrees, by reading: only a debug build with the defect planted differs, and the checker must still name P1.a. With the marks, the planted shard refused its reads, so the checker named P1.f and not the lost writes of P1.a. The test itself is unchanged. |
 | `a_file_goes_up_across_and_down` waits for health with the lab's own wait | A second reader agrees. **It now allows an unhealthy first report,** which it had always meant to. Of 16 new servers, 15 had one, and none was unhealthy again in its first 7 s. Its wait panicked at the first report that was not healthy, so it never waited, and a new server [has such a report for about a second](bug-late-commit-escapes-the-audit.md). The limit is the same, and it still requires both forms of the command to succeed. |
 | `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` expects a quarter of the budget to stay charged once the index is empty, where it expected nothing | As strict: the figure is still exact. [The write buffers](bug-disk-engine-outgrows-the-budget.md) are now charged for as long as the store is open. |

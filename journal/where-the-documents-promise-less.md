@@ -56,4 +56,4 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 
 | | Against | |
 |---|---|---|
-| X20 | 12, 73 | A member's cache is outside the budget. A storage node's [index](bug-index-outgrows-the-budget.md) and [write buffers](bug-disk-engine-outgrows-the-budget.md) no longer are. Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". A member's write buffers were outside it too, and [that is fixed](bug-member-outgrows-its-budget.md), but for [an open bug](bug-range-move-outgrows-a-members-budget.md) while a range moves. |
+| X20 | 12, 73 | A member's cache is outside the budget. A storage node's [index](bug-index-outgrows-the-budget.md) and [write buffers](bug-disk-engine-outgrows-the-budget.md) no longer are. Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". A member's write buffers were outside it too, and [that is fixed](bug-member-outgrows-its-budget.md), as is [what it held while a range moved](bug-range-move-outgrows-a-members-budget.md). |

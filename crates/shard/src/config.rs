@@ -13,8 +13,8 @@ use crate::member::{MemberId, Settings};
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
 const FORMAT: u32 = 1;
 
-/// A member has up to this many [buffers](Config::buffer_bytes) for its store's latest writes, and one
-/// more for the end of its log.
+/// A member has up to this many [buffers](Config::buffer_bytes) for its store's latest writes, one
+/// more for the end of its log, and one for a leader's overlay.
 pub(crate) const STORE_BUFFERS: u8 = 4;
 
 /// A catalog member's config file.

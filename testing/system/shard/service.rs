@@ -259,10 +259,7 @@ async fn p5_l_a_member_stays_within_its_budget_and_its_cache() {
     shard.kill(&order[2..]);
     let check = |during: &str, allowed: u64| {
         for &index in &order[..2] {
-            let status = format!("/proc/{}/status", shard.members[index].pid());
-            let status = std::fs::read_to_string(status).unwrap();
-            let kib = status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap();
-            let mib = kib.parse::<u64>().unwrap() >> 10;
+            let mib = held_mib(&shard.members[index]);
             assert!(mib <= allowed, "a member holds {mib} MiB during {during}");
         }
     };
@@ -278,4 +275,37 @@ async fn p5_l_a_member_stays_within_its_budget_and_its_cache() {
         join_all((0..64).map(list)).await;
         check("lists", LISTS_MIB);
     }
+}
+
+/// A move delivers files of records, and then the changes that were made meanwhile, in pages of 1 MiB.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p5_l_a_member_stays_within_its_budget_during_the_deliveries_of_a_move() {
+    /// Its budget, and what it holds when it is idle. Nothing is read, so its cache stays empty.
+    const ALLOWED_MIB: u64 = 32 + 8;
+    let mut shard = Shard::plan(3, "cache = '8MiB'");
+    for member in &mut shard.members {
+        member.create();
+        // What has just been freed would count for a second, and more so on a faster machine.
+        member.environment.push(("_RJEM_MALLOC_CONF", "dirty_decay_ms:0".into()));
+        let mut command = member.command();
+        command.args(["--set=node.memory=32MiB", "--set=node.threads=2"]);
+        member.start_as(command);
+    }
+    let (ledger, client) = (Ledger::new(&shard), shard.client());
+    for page in 0..40 {
+        let row = |n| Entry { key: format!("k{page}/{n}").into(), value: Some(noise(4096)) };
+        ledger.commit(Swap { writes: (0..256).map(row).collect(), ..Swap::default() }).await;
+        let mib = shard.members.iter().map(held_mib).max().unwrap();
+        assert!(mib <= ALLOWED_MIB, "a member holds {mib} MiB after {page} pages");
+    }
+    let export = async || client.read(Query::span("k".into(), "l".into(), None), soon()).await.ok();
+    let kib = eventually_some("the keys are exported", export).await.file.len() >> 10;
+    assert!(kib < 1024, "a file has {kib} KiB, and its receiver holds several copies");
+    ledger.verify(&shard).await;
+}
+
+fn held_mib(member: &Member) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", member.pid())).unwrap();
+    let kib = status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap();
+    kib.parse::<u64>().unwrap() >> 10
 }

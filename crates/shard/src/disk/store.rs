@@ -29,10 +29,6 @@ use crate::timers::RETRY_AFTER;
 /// It sorts after the catalog's keys, all of which begin with an ASCII character.
 const APPLIED_KEY: &[u8] = b"\xffapplied";
 
-/// An exported file is one log entry on the shard that ingests it, and other commits wait behind it.
-/// Smaller files would delay them less, and stay as more open files.
-const EXPORT_BYTES: u64 = 4 << 20;
-
 /// Ingested files fill the log and not the memtable, so the store is flushed after this much of them.
 /// Otherwise the log would grow for as long as a move lasts, and a restart would replay all of it.
 const FLUSH_AFTER_INGESTING: usize = 32 << 20;
@@ -49,6 +45,12 @@ pub(crate) struct Memory {
 impl Memory {
     /// For a store that serves nobody.
     pub(crate) const UNSERVED: Self = Self { cache_bytes: 1 << 20, buffer_bytes: 16 << 20 };
+
+    /// An exported file is one log entry on the shard that ingests it. Other commits wait behind it,
+    /// and its leader holds several copies of it. Smaller files would stay as more open files.
+    fn export_bytes(self) -> u64 {
+        self.buffer_bytes / 4
+    }
 }
 
 /// A shard's keys. Clones share them.
@@ -56,6 +58,7 @@ impl Memory {
 pub struct RocksStore {
     db: Arc<DB>,
     options: Arc<Options>,
+    memory: Memory,
     files: Arc<StoreFiles>,
     folder: Arc<Folder>,
     /// Kept up to date only in the clone that applies entries.
@@ -95,11 +98,11 @@ impl RocksStore {
         is_needed: bool,
     ) -> Result<Self, DiskError> {
         if let Some(path) = folder.store(is_needed)? {
-            return Self::open(folder, &path, options(memory));
+            return Self::open(folder, &path, options(memory), memory);
         }
         let (path, mut options) = (folder.new_store(), options(memory));
         options.create_if_missing(true);
-        let store = Self::open(folder, &path, options)?;
+        let store = Self::open(folder, &path, options, memory)?;
         folder.use_store(&path)?;
         Ok(store)
     }
@@ -108,15 +111,21 @@ impl RocksStore {
     pub(crate) fn open_copy(&self, path: &Path) -> Result<Self, DiskError> {
         let mut options = Options::clone(&self.options);
         options.create_if_missing(false);
-        Self::open(&self.folder, path, options)
+        Self::open(&self.folder, path, options, self.memory)
     }
 
-    fn open(folder: &Arc<Folder>, path: &Path, options: Options) -> Result<Self, DiskError> {
+    fn open(
+        folder: &Arc<Folder>,
+        path: &Path,
+        options: Options,
+        memory: Memory,
+    ) -> Result<Self, DiskError> {
         let db = Arc::new(DB::open(&options, path)?);
         let applied = read_applied(&db, ReadTier::All)?;
         Ok(Self {
             db,
             options: Arc::new(options),
+            memory,
             files: Arc::default(),
             folder: folder.clone(),
             applied,
@@ -163,7 +172,8 @@ impl RocksStore {
         }
         let (path, mut writer) = (self.folder.scratch(), SstFileWriter::create(&self.options));
         writer.open(&path)?;
-        while let Some((key, value)) = rows.item().filter(|_| writer.file_size() < EXPORT_BYTES) {
+        let max_bytes = self.memory.export_bytes();
+        while let Some((key, value)) = rows.item().filter(|_| writer.file_size() < max_bytes) {
             writer.put(key, value)?;
             rows.next();
         }
@@ -262,7 +272,7 @@ impl Database for RocksStore {
         let (path, table) = (self.folder.scratch(), self.folder.scratch());
         let mut options = Options::clone(&self.options);
         options.create_if_missing(true);
-        let result = Self::open(&self.folder, &path, options).and_then(|trial| {
+        let result = Self::open(&self.folder, &path, options, self.memory).and_then(|trial| {
             std::fs::write(&table, file)?;
             trial.ingest(&table)?;
             trial.verify(b"", None)

@@ -296,7 +296,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         if leads && self.sequencer.is_none() && applied.position.term == term {
             // A whole period from now would let frequent elections stop the clock.
             let next_tick = self.clock_moved + self.settings.clock_period;
-            self.sequencer = Some(Sequencer::new(applied, next_tick));
+            self.sequencer = Some(Sequencer::new(&self.settings, applied, next_tick));
         }
         Ok(())
     }

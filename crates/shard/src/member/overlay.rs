@@ -8,7 +8,7 @@ use keelhaul_catalog::evaluate::{Context, Effect, Keys};
 
 use super::{DiskError, Settings, Store};
 
-/// How many entries stay in the overlay after they were applied. Keys that were prefetched before
+/// The most entries that stay in the overlay after they were applied. Keys that were prefetched before
 /// those entries must be read again, on the leader's one thread. More costs memory.
 const KEPT_ENTRIES: u64 = 32;
 
@@ -71,16 +71,19 @@ pub(super) struct Overlay {
     since: u64,
     /// With the index of the entry that wrote it.
     values: HashMap<Bytes, (u64, Option<Bytes>)>,
-    /// Each change to `values`, oldest first.
-    changes: VecDeque<(u64, Bytes)>,
+    /// Each change to `values`, oldest first, with its size.
+    changes: VecDeque<(u64, Bytes, u64)>,
+    /// The size of them all. Above `max_bytes`, only those that the store lacks are kept.
+    bytes: u64,
+    max_bytes: u64,
     /// The entries that change whole spans, which `values` cannot show.
     span_changes: VecDeque<u64>,
 }
 
 impl Overlay {
-    pub(super) fn new(applied: u64) -> Self {
+    pub(super) fn new(applied: u64, max_bytes: u64) -> Self {
         let (values, changes, span_changes) = Default::default();
-        Self { since: applied, values, changes, span_changes }
+        Self { since: applied, values, changes, bytes: 0, max_bytes, span_changes }
     }
 
     /// Shows later commands an effect of the entry that will have `index`.
@@ -92,8 +95,10 @@ impl Overlay {
                 return self.span_changes.push_back(index);
             }
         };
+        let size = (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64;
         self.values.insert(key.clone(), (index, value));
-        self.changes.push_back((index, key.clone()));
+        self.changes.push_back((index, key.clone(), size));
+        self.bytes += size;
     }
 
     /// Forgets what the store holds, now that it has `applied` so much.
@@ -103,7 +108,10 @@ impl Overlay {
         while let Some(index) = self.span_changes.pop_front_if(|index| *index <= applied) {
             self.since = self.since.max(index);
         }
-        while let Some((_, key)) = self.changes.pop_front_if(|(index, _)| *index <= self.since) {
+        while let Some((index, key, size)) = self.changes.pop_front_if(|(index, ..)| {
+            *index <= self.since || *index <= applied && self.bytes > self.max_bytes
+        }) {
+            (self.since, self.bytes) = (index.max(self.since), self.bytes - size);
             if self.values.get(&key).is_some_and(|(latest, _)| *latest <= self.since) {
                 self.values.remove(&key);
             }

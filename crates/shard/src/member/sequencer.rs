@@ -55,10 +55,10 @@ pub(super) struct Inputs<'a, S> {
 
 impl<C> Sequencer<C> {
     /// `next_tick` must be a period or more after the last tick was committed, in whatever term.
-    pub(super) fn new(applied: Applied, next_tick: Instant) -> Self {
+    pub(super) fn new(settings: &Settings, applied: Applied, next_tick: Instant) -> Self {
         Self {
             term: applied.position.term,
-            overlay: Overlay::new(applied.position.index),
+            overlay: Overlay::new(applied.position.index, settings.log_cache_bytes),
             in_flight: VecDeque::new(),
             clock_ms: applied.clock_ms,
             next_tick: Some(next_tick),

@@ -29,7 +29,7 @@ pub struct Settings {
     /// How often the shard's logical clock advances.
     pub clock_period: Duration,
     /// How much of the log's end is kept in memory. More lets a follower that paused for longer catch
-    /// up without the leader reading its disk.
+    /// up without the leader reading its disk. A leader keeps as much again of those entries' effects.
     pub log_cache_bytes: u64,
     /// The catalog's rules.
     pub rules: fn(&Bytes, &mut dyn Keys, &Context) -> Evaluated,

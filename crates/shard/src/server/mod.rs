@@ -124,7 +124,7 @@ impl Server {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
         let (workers, pledges) = (Handle::current(), pledge::Held::default());
         let _buffers =
-            node.budget().set_aside(u64::from(STORE_BUFFERS + 1) * config.buffer_bytes());
+            node.budget().set_aside(u64::from(STORE_BUFFERS + 2) * config.buffer_bytes());
         let _buffers =
             _buffers.ok_or_else(|| Error::Config("`node.memory` is too small".into()))?;
         Ok(Arc::new(Self {

@@ -31,7 +31,7 @@ const SHORT_LOG: u64 = 32;
 pub enum Step {
     /// The source has begun to log the range's changes.
     Marked,
-    /// A few more megabytes of records are on the destination.
+    /// Up to a few more megabytes of records are on the destination.
     Copied,
     /// The destination has nearly caught up, and writes to the range wait.
     Frozen,
