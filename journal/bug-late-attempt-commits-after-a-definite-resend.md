@@ -34,17 +34,31 @@ that is delayed before any front has read it, and for a client that does not bin
 `testing/known-bugs/clients/late-attempt-commits-after-a-definite-resend.py`, the script that first
 showed the bug, is such a case. It passed while the answer was unknown, and fails again now.
 
-Take two runs. In one, a call begins before the refusal, and its first request is delayed. In the
-other, it begins once the bucket has been made. Every node receives the same things in the same order,
-and the second must succeed, since a key must work once its bucket exists. So the first succeeds too.
-Only a clock could tell them apart, and no answer may depend on one. So either a missing bucket is never
-certain for a chosen key, or this is left. Scripts rely on the exit code, so it is left.
+**Why no fix exists.** Three things are required. A missing bucket is a certain failure. It is not the
+key's result, so the key works once the bucket exists (P3.d, O-17). And a pause or a wrong clock may
+cost time, but never a right answer.
+
+Take two runs. In both, a call is refused, and then the bucket is made. In the first, another call with
+that key began before the refusal, and all that it sent, even its handshake, is delayed until now. In
+the second, that call begins only now. Every node receives the same things in the same order, and so
+does the call, whose clock may have stood still while it waited. The second run's call must succeed,
+so the first's does too. Each way out therefore gives up one of the three, or closes only a part:
+
+| Way out | What it comes to |
+|---|---|
+| Call a missing bucket unknown | It was built, and the script passed. It was undone for the exit code. |
+| Record the refusal as the key's result, in the root shard | It would close all of this. But whoever forgot to make a bucket would be told for all of `retention` that it is missing, after making it. That breaks P3.d, with no fault at all. Not built. |
+| Have the first request carry a generation, or a time, that the client has heard | A client that has been idle has heard the same in both runs. If it asks first, that question is the request that waits, which is today's design. |
+| Refuse to bind a call that is older than its bucket | It takes two machines' clocks. With a small error, a put just after `mb` is told that its bucket is missing. With a margin, the calls inside the margin still pass. Not built. |
+| Refuse only once every gateway has ended the calls that it holds | The script would pass, since its gateway is paused. But a request that is still in the network would commit as now, and one dead gateway would make every missing bucket unknown. Not built. |
 
 **Test.** Without the binding, `p2_e_no_earlier_call_takes_effect_after_its_bucket_was_not_found` printed
 `left: [Err(OutcomeUnknown), Ok(Written { version: 1, ...`;
 `o_72_a_chosen_key_works_once_its_bucket_exists_and_keeps_its_result`, `left: [Some(OutcomeUnknown), ...`;
 and Go's `TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound`, `got <nil>, not the definite
-failure`. Without the first fix,
+failure`. The two tests with a paused gateway, `p2_e_a_first_request_in_a_paused_gateway_…` and
+`p2_e_an_attempt_in_a_paused_gateway_…`, printed `left: Ok(1)` and
+`left: [Err(BucketNotFound), Ok(Written { version: 1, ...`. Without the first fix,
 `p2_e_no_earlier_run_of_a_command_takes_effect_after_its_bucket_was_not_found` printed `left: Some(0)`;
 `p3_e_a_key_is_looked_up_after_its_bucket_has_been_seen_to_be_gone`, `Err(BucketNotFound)`;
 and S3's `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect`, `400 != 500`.

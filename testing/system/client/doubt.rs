@@ -1,17 +1,20 @@
 //! An error that is not "outcome unknown" means that the write had no effect, and never will.
 
 use std::io::Write;
-use std::time::Duration;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_client::{
-    Config, CopyOptions, DeleteOptions, ErrorKind, Key, MultipartOptions, PutOptions,
+    Client, Config, CopyOptions, DeleteOptions, ErrorKind, Key, MultipartOptions, PutOptions,
 };
-use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
+use keelhaul_lab::farm::{BUCKET, Farm, Gated, Log, connect, keyed};
 use keelhaul_lab::{MIB, random_bytes};
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::shell::Shell;
 
@@ -111,6 +114,65 @@ async fn p2_e_no_earlier_call_takes_effect_after_its_bucket_was_not_found() {
     let earlier = earlier.finish().await.map_err(|it| it.kind());
     assert_eq!([resend, earlier], [Err(ErrorKind::BucketNotFound), Err(ErrorKind::BucketNotFound)]);
     assert_eq!(client.head(BUCKET, "a", None).await.unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(put().await.unwrap().version, 1);
+}
+
+fn clients_of_two_gateways(farm: &Farm) -> [(Client, Arc<Log>); 2] {
+    ["gateway-0", "gateway-1"].map(|name| {
+        let gateways = vec![farm.cluster.node(name).address];
+        connect(&farm.cluster, |config| (config.gateways, config.discover) = (gateways, false))
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_e_a_first_request_in_a_paused_gateway_does_not_commit_after_its_resend_has_failed() {
+    let farm = Farm::replicated(|_| {}).await;
+    let [(first, _), (second, _)] = clients_of_two_gateways(&farm);
+    first.ready().await.unwrap();
+    let put = async |client: &Client| client.put("late", "a", Bytes::from("1"), keyed("k")).await;
+    farm.cluster.pause("gateway-0");
+    // The call is left as if its process had stopped: it sends no more, not even a cancel.
+    let mut earlier = pin!(put(&first));
+    timeout(Duration::from_millis(300), &mut earlier).await.unwrap_err();
+    assert_eq!(put(&second).await.unwrap_err().kind(), ErrorKind::BucketNotFound);
+    second.create_bucket("late").await.unwrap();
+    farm.cluster.resume("gateway-0");
+
+    // This is behind the earlier request, and takes as long as that would.
+    first.put("late", "b", Bytes::from("1"), keyed("k")).await.unwrap();
+    let found = second.head("late", "a", None).await.map(|object| object.version);
+    assert_eq!(found.map_err(|error| error.kind()), Err(ErrorKind::NotFound));
+    assert_eq!(put(&second).await.unwrap().version, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_e_an_attempt_in_a_paused_gateway_does_not_commit_after_its_resend_has_failed() {
+    let farm = Farm::replicated(|_| {}).await;
+    let [(first, log), (second, _)] = clients_of_two_gateways(&farm);
+    let body = Bytes::from("whole");
+    let put = async || second.put(BUCKET, "a", body.clone(), keyed("k")).await;
+    let (gated, mut gate) = Gated::new(&body, true, 1);
+    let fault = async {
+        // A body is read only once its key is bound.
+        gate.reached().await;
+        farm.cluster.pause("gateway-0");
+        gate.open();
+        second.delete_bucket(BUCKET).await.unwrap();
+        let resend = put().await;
+        second.create_bucket(BUCKET).await.unwrap();
+        let woken = Instant::now();
+        farm.cluster.resume("gateway-0");
+        (resend, woken)
+    };
+    // In this order, the put never sees its source stall, and so sends one whole request.
+    let (earlier, (resend, woken)) =
+        tokio::join!(biased; first.put(BUCKET, "a", gated, keyed("k")), fault);
+    let attempt = log.take_attempts().remove(0);
+    let has_waited = attempt.end_sent.is_some_and(|sent| sent < woken) && attempt.ended > woken;
+    assert!(has_waited, "the whole attempt was to wait in the gateway: {attempt:?}");
+    let results = [resend, earlier].map(|result| result.map_err(|error| error.kind()));
+    assert_eq!(results, [Err(ErrorKind::BucketNotFound); 2]);
+    assert_eq!(second.head(BUCKET, "a", None).await.unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(put().await.unwrap().version, 1);
 }
 
