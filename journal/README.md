@@ -428,7 +428,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`object_store`'s `BufReader` mixes two versions](bug-object-store-buffered-reader-mixes-two-versions.md) (open)
 - [`cluster start` succeeded for a node that then refused its data folder](bug-start-succeeds-for-a-node-that-refuses-its-folder.md)
 - [One failed call on its data folder stopped `keelhaul serve`](bug-one-failed-mkdir-stops-serve.md)
-- [A copy can fail while one gateway is cut off from one shard](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md) (open)
+- [A copy could fail while one gateway was cut off from one shard](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md)
 
 ### In the tests
 

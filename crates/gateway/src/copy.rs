@@ -26,13 +26,6 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     let (name, condition) = (copy.source_name.as_str(), copy.source_condition);
     let bucket = session.object(Verb::Write, &copy.bucket, &copy.name)?;
     let (key, id) = (call.key(copy.key.as_ref())?, call.new_upload_id());
-    // Read before the lookup, so that a source which this very key has replaced is never judged.
-    let source = call.catalog().objects().get(source_bucket, name).await;
-    let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
-    let based_on = match &source {
-        Ok(Some(source)) if is_onto_itself => Some(source.info.version),
-        _ => None,
-    };
     let request = WriteRequest {
         bucket,
         name: &copy.name,
@@ -45,25 +38,35 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
             condition,
             purpose: copy.purpose,
         }),
-        based_on,
+        based_on: None,
         upload: id,
     };
-    let write = call.catalog().objects().begin(request).await?;
-    // A replay gets the original result, whatever has become of the source since.
+    let mut write = call.catalog().objects().begin(request).await?;
+    // A replay gets the original result, whatever has become of the source since. This comes first,
+    // so that a shard that is out of reach ends the attempt after one wait.
     if let Some(written) = write.lookup().await? {
         return Ok(encode(&write.describe(written)));
     }
+    let source = call.catalog().objects().get(source_bucket, name).await;
     if source == Err(keelhaul_catalog::Error::BucketNotFound) {
         // Only a result stops an attempt that read the source before its bucket went.
         return Ok(encode(&write.describe(write.refuse(Refusal::BucketNotFound).await?)));
     }
-    let written = match source? {
+    let source = source?;
+    let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
+    if is_onto_itself {
+        let based_on = source.as_ref().map(|source| source.info.version);
+        write = call.catalog().objects().begin(WriteRequest { based_on, ..request }).await?;
+    }
+    // An earlier attempt may have committed since the lookup, and may even have replaced the source.
+    // So each of these answers asks for the key's result again, as a refusal and a commit do anyway.
+    let written = match source {
         None => write.refuse(Refusal::SourceNotFound).await?,
         Some(source) if !holds(condition.as_ref(), Some(&source.info)) => {
             write.refuse(Refusal::ConditionFailed).await?
         }
         Some(source) if copy.based_on.is_some_and(|it| it != source.info.version) => {
-            return Err(ErrorKind::SourceChanged.into());
+            write.lookup().await?.ok_or(ErrorKind::SourceChanged)?
         }
         Some(Object { info, layout }) => {
             let sum = BodySum { size: info.size, checksum: info.checksum };

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_client::{Attempt, Client, Config, ErrorKind, Observer};
+use keelhaul_client::{Attempt, Client, Config, CopyOptions, ErrorKind, Key, Observer};
 use keelhaul_lab::faults::{Plan, Suite};
 use keelhaul_lab::{Cluster, Lab, keelhaul, wait_until};
 use parking_lot::Mutex;
@@ -257,25 +257,103 @@ fn calls_for_a_shard_that_one_gateway_cannot_reach_are_retried_on_another() {
     });
 }
 
+/// A client with one connection, the gateways that it tries, and a bucket that is in two shards.
+fn client_with_one_connection(lab: &Lab, runtime: &Runtime) -> (Client, Arc<Gateways>) {
+    lab.run(&["mb", "kh://calls"]);
+    let tried = Arc::<Gateways>::default();
+    let config = Config { connections: 1, ..Config::load(lab.client_config()).expect("a config") };
+    let build = async { Client::builder(config).observer(tried.clone()).build() };
+    (runtime.block_on(build).expect("a client"), tried)
+}
+
+/// Cuts a gateway off from the shard that is not the root.
+fn cut_off_from_a_shard(lab: &Lab, gateway: &str) {
+    let mut members = lab.names("catalog");
+    members.retain(|name| name.starts_with("catalog-1-"));
+    lab.network().partition(&[gateway], &Vec::from_iter(members.iter().map(String::as_str)));
+}
+
+/// Runs `calls` while the gateway that was tried last lacks a shard.
+fn without_a_shard(lab: &Lab, tried: &Gateways, calls: impl FnOnce()) {
+    let own = tried.0.lock().pop().expect("an attempt");
+    cut_off_from_a_shard(lab, &own);
+    calls();
+    assert!(tried.0.lock().iter().any(|gateway| *gateway != own), "no name is in that shard");
+}
+
 #[test]
 fn a_client_with_one_connection_retries_on_another_gateway_too() {
     Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
-        lab.run(&["mb", "kh://calls"]);
-        let (runtime, tried) = (Runtime::new().expect("a runtime"), Arc::<Gateways>::default());
-        let config =
-            Config { connections: 1, ..Config::load(lab.client_config()).expect("a config") };
-        let build = async { Client::builder(config).observer(tried.clone()).build() };
-        let client = runtime.block_on(build).expect("a client");
+        let runtime = Runtime::new().expect("a runtime");
+        let (client, tried) = client_with_one_connection(lab, &runtime);
         let look_for = async |number: u32| {
             let head = client.head("calls", &number.to_string(), None).await;
             assert_eq!(head.expect_err("there is no object").kind(), ErrorKind::NotFound);
         };
 
         runtime.block_on(look_for(0));
-        let (own, mut members) = (tried.0.lock().pop().expect("an attempt"), lab.names("catalog"));
-        members.retain(|name| name.starts_with("catalog-1-"));
-        lab.network().partition(&[&own], &Vec::from_iter(members.iter().map(String::as_str)));
-        runtime.block_on(join_all((0..60).map(look_for)));
-        assert!(tried.0.lock().iter().any(|gateway| *gateway != own), "no name is in that shard");
+        without_a_shard(lab, &tried, || _ = runtime.block_on(join_all((0..60).map(look_for))));
+    });
+}
+
+#[test]
+fn a_copy_waits_only_once_for_a_shard_that_its_gateway_has_lost() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+        let runtime = Runtime::new().expect("a runtime");
+        let (client, tried) = client_with_one_connection(lab, &runtime);
+        // There is time for one wait of 8 s, but not for two.
+        let hasty = client.with_timeout(Duration::from_secs(15));
+        let copy = async |number: u32| {
+            let (source, name) = (number.to_string(), format!("copy-{number}"));
+            let options = CopyOptions { key: Some(Key::new("k")), ..CopyOptions::default() };
+            hasty.copy("calls", &source, "calls", &name, options).await.expect("a copy");
+        };
+
+        for name in (0..16).map(|number| number.to_string()) {
+            let put = client.put("calls", &name, Bytes::from("1"), Default::default());
+            runtime.block_on(put).expect("a source");
+        }
+        without_a_shard(lab, &tried, || _ = runtime.block_on(join_all((0..16).map(copy))));
+    });
+}
+
+#[test]
+fn p3_c_a_copy_gets_the_result_that_its_key_was_given_while_it_waited_for_its_source() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+        lab.run(&["mb", "kh://calls"]);
+        let runtime = Runtime::new().expect("a runtime");
+        let [slow, quick] = ["gateway-0", "gateway-1"].map(|name| {
+            let usual = Config::load(lab.client_config()).expect("a config");
+            let gateways = vec![lab.node(name).address];
+            let config = Config { gateways, discover: false, ..usual };
+            runtime.block_on(async { Client::new(config) }).expect("a client")
+        });
+        let put = async |number: u32| {
+            let (source, body) = (number.to_string(), Bytes::from("1"));
+            quick.put("calls", &source, body, Default::default()).await.expect("a source");
+        };
+        let copy = async |client: &Client, number: u32| {
+            let (source, name) = (number.to_string(), format!("copy-{number}"));
+            let (key, based_on) = (Some(Key::new("k")), Some(1));
+            let options = CopyOptions { key, based_on, ..CopyOptions::default() };
+            let copied = client.copy("calls", &source, "calls", &name, options).await;
+            copied.map_err(|error| error.cause_kind())
+        };
+        runtime.block_on(join_all((0..32).map(put)));
+
+        cut_off_from_a_shard(lab, "gateway-0");
+        let overtake = async {
+            // By then, those whose source alone is in that shard have looked for their result.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let results = join_all((0..32).map(|number| copy(&quick, number))).await;
+            join_all((0..32).map(put)).await;
+            lab.network().heal();
+            results
+        };
+        let waiting = join_all((0..32).map(|number| copy(&slow, number)));
+        let (late, first) = runtime.block_on(async { tokio::join!(waiting, overtake) });
+        for (late, first) in late.into_iter().zip(first) {
+            assert_eq!(late, Ok(first.expect("a copy")));
+        }
     });
 }
