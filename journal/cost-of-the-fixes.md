@@ -1,10 +1,11 @@
 # What the fixes to the known bugs cost
 
-Several [fixes](README.md#bugs) touch the path of every request, so they were timed together, twice.
+Several [fixes](README.md#bugs) touch the path of every request, so they were timed together.
 The first time, the ranges before and after overlapped in every row. [The second time](#the-later-fixes),
-only `farm-full` was worse. The farm still fits in the same memory.
+only `farm-full` was worse, and [more runs](#farm-full-again) did not bear that out. The farm still fits
+in the same memory.
 
-**Status:** measured at `3bff815` and at `07db3bf4`, against `0924388`.
+**Status:** measured at `3bff815`, at `07db3bf4` and just before `8dd2740d`, against `0924388`.
 
 Each build ran three times, in turn, on one machine of 32 cores that had other tenants. The cluster had
 one gateway, three storage nodes and a shard of three, with its disks in memory. Each cell is the median,
@@ -55,3 +56,26 @@ It does not show these:
 
 - Every upload of a file [reads it twice](bug-edit-that-moves-no-time-is-saved-torn.md).
 - A write with the caller's own key [makes one more round trip](bug-late-attempt-commits-after-a-definite-resend.md).
+
+## `farm-full` again
+
+Those failed calls looked like a new bug, so `farm-full` was run four more times on each side, with the
+reasons kept. "After" has the fixes up to `c3631985`, and that of [a download that must be
+decoded](bug-decoding-waits-for-unanswered-take-backs.md). The runs are in the order of how long the host
+held the machine's cores back.
+
+| Build | Cores held back, s | Failed calls | Small get's p99, ms | Most streams open |
+|---|---|---|---|---|
+| Before | 116 | **44** | 42 | 293,734 |
+| After | 41 | **12** | 19 | 293,641 |
+| Before | 39 | 0 | 18 | 293,636 |
+| After | 12 | 0 | 15 | 293,648 |
+| After | 10 | 0 | 12 | 293,668 |
+| Before | 4 | 0 | 10 | 293,401 |
+| Before | 2 | 0 | 14 | 293,613 |
+| After | 1 | 0 | 10 | 293,534 |
+
+Both builds fail a few calls when they are short of CPU, and in the same way: each was a download
+that timed out waiting for its next bytes, in the first second after the warm-up. Both used the
+same CPU (1,204 and 1,207 s). So the fixes are not the cause, though so few runs cannot show that they
+leave the margin just as wide. This workload needs nearly all of 32 cores while its streams open.
