@@ -75,7 +75,8 @@ held the machine's cores back.
 | Before | 2 | 0 | 14 | 293,613 |
 | After | 1 | 0 | 10 | 293,534 |
 
-Both builds fail a few calls when they are short of CPU, and in the same way: each was a download
-that timed out waiting for its next bytes, in the first second after the warm-up. Both used the
-same CPU (1,204 and 1,207 s). So the fixes are not the cause, though so few runs cannot show that they
-leave the margin just as wide. This workload needs nearly all of 32 cores while its streams open.
+Both builds fail a few calls when they are short of CPU, and in the same way: each was a download that
+began during the warm-up, and waited 30 s for its next bytes. Both used the same CPU (1,204 and 1,207 s).
+So the fixes are not the cause, though so few runs cannot show that they leave the margin just as wide.
+This workload needs nearly all of 32 cores while its streams open. Why a few downloads wait so much
+longer than the rest is not known. At a quarter of the size, neither build failed a call in three runs.
