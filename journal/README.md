@@ -299,6 +299,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A leader whose disk answered no reads kept the lead](bug-leader-whose-reads-hang-keeps-the-lead.md)
 - [One member's bad sector stopped the shard's clock](bug-bad-sector-stops-the-shards-clock.md)
 - [Under steady load a refill never ended](bug-refill-never-ends-under-load.md)
+- [In a member's first run, its log could grow without bound](bug-first-run-never-frees-moved-log-entries.md)
 - [A member whose store took half of its disk could not come back](bug-refill-needs-room-for-two-stores.md)
 - [A member that was too full to answer counted as having room](bug-full-members-take-the-shard-down.md)
 - [A shard of three was down with one member dead and one restarted](bug-three-down-after-one-restart.md)

@@ -115,6 +115,9 @@ impl DiskLog {
     pub(crate) fn claim(&self, owner: &str, is_intact: bool) -> Result<(), DiskError> {
         let state = LogState { is_intact, ..LogState::default() };
         self.write_batch(|batch| {
+            // This trims nothing. But if raft-engine opens a log that has no such command, it does
+            // not count the garbage among the entries that it moves, and never frees their files.
+            batch.add_command(GROUP, Command::Compact { index: 0 });
             batch.put(GROUP, OWNER_KEY.to_vec(), owner.as_bytes().to_vec())?;
             batch.put(GROUP, STATE_KEY.to_vec(), state.encode_to_vec())
         })

@@ -290,6 +290,18 @@ fn p1_c_a_log_that_was_kept_for_long_survives_recycling_and_restarts() {
 }
 
 #[test]
+fn a_log_frees_the_entries_that_it_has_moved_in_its_first_run_too() {
+    let (_path, folder) = new_folder();
+    drop(new_log(&folder));
+    let log = DiskLog::open(&folder).unwrap();
+    append(&log, 1..=100, &noise(1 << 20));
+    (0..12).for_each(|_| log.recycle().unwrap());
+    trim(&log, LogPosition { term: Term(1), index: 99 }, false);
+    log.recycle().unwrap();
+    assert!(log.bytes() <= 64 << 20, "it keeps {} MiB for one entry", log.bytes() >> 20);
+}
+
+#[test]
 fn a_log_or_a_store_that_is_still_open_is_not_taken_for_damaged() {
     let (_path, folder) = new_folder();
     let _open = (new_log(&folder), open_store(&folder).unwrap());
