@@ -18,5 +18,11 @@ so the gateway now looks once more before it gives that.
 `p3_c_a_copy_gets_the_result_that_its_key_was_given_while_it_waited_for_its_source` printed
 `left: Err(SourceChanged)`. The script that showed the bug exits with 0, unchanged.
 
+**Attempt to break it.** On a debug build, 5,354 copies were each sent six times with one key, through
+three gateways, while gateways and members were paused again and again. They were onto themselves or
+another name, plain, with `based_on` or with a condition on the source, which was replaced or deleted
+meanwhile. All answers to one key agreed, but for `Superseded` beside another put. None took effect twice,
+and none undid a put. A source bucket that goes between the two steps was only read.
+
 **Cost.** A copy that ends with `SourceChanged` makes one more call to the catalog. A repeat, and the
 request that binds a key, no longer read the source.

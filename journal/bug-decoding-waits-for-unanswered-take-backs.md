@@ -12,7 +12,10 @@ result into it. So what was set aside waits only for storage nodes, and no clien
 **Test.** `p5_g_p5_i_credit_that_is_never_given_back_stops_no_download_that_must_be_decoded` printed
 `timed out: waiting for pieces` without the fix. The script now exits with 0.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** On a debug build, forty connections held every page of a gateway of 64 MiB, and
+four more asked for decoded downloads and read nothing. Eighteen downloads of 1 to 5 MiB, most with a short
+last block, then ran at once: with 4+2 and two nodes dead, and with 6+3, two dead and one paused. All ended
+within 8 s with the right bytes, and every page came back.
 
 **Cost.** 448 KiB of each gateway's budget. Beside such connections, a tenant's others still go a block at
 a time. A read that has spent its connection's only page on a node which has just gone silent is decoded only

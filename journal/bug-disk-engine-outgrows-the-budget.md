@@ -20,6 +20,11 @@ upload that is under way at the node, and holds 294,912 at most. No run has show
 **Test.** `p5_l_a_storage_nodes_write_buffers_stay_within_its_budget` printed `it grew by 37 MiB`
 without the fix, and 23 with it.
 
+**Attempt to break it.** On a debug build, three commands uploaded 900 files of 1 byte to 12 MiB, with
+copies and with coding, while one node was paused again and again. No upload hung or failed, and the 300
+that were read back after a kill of every node were right. With a budget of 32 MiB that node grew by 21
+MiB at most, and with 16 by 13. **With 8 MiB it grew by 14,** so a budget that small is not kept.
+
 **Cost.** The index has room for up to 1.2 million chunks fewer: for 2 million at 256 MiB, where it had
 2.7. Below 448 MiB the buffers are smaller, so in a burst more small chunks are written twice, and fewer
 share a sync. That was not timed.

@@ -20,6 +20,11 @@ gateway could be ready before the storage node. It now waits for that.
 **Test.** `p1_h_a_sound_cluster_is_healthy_as_soon_as_it_says_that_it_serves` printed `when it is new:
 ["uploads that were under way at gateway-0, gateway-1 have yet to be audited"]`.
 
+**Attempt to break it.** On a debug build, four new clusters were healthy at their first report, after
+1.2 s at most. When they were started again with every storage disk emptied, no report was healthy, and
+only the first was late, by under 4 s. `serve` was told to stop at twenty moments of its start, and always
+ended at once. With a damaged superblock it stopped and gave the reason, and did not wait.
+
 **Cost.** The first report takes about a second in a new cluster, and three after all nodes were killed.
 Where the audit takes longer than four seconds, it is that late and still says unhealthy. `serve` answers
 nothing until its disk has been recovered, where it could already list.

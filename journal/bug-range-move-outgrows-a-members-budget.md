@@ -19,6 +19,11 @@ of 256 MiB. Smaller files alone had been tried before, and had not helped under 
 printed "a member holds 42 MiB after 26 pages". With only its check of the file, it printed "a file has 4114 KiB".
 The script passed unchanged three times, with peaks of 58 to 61 MiB, where it had had 78.
 
+**Attempt to break it.** On a debug build, with budgets of 32 MiB and caches of 8, 200 writers saved 128,627
+objects with 4.6 KB of name and metadata each, and a shard was added meanwhile. Beside them, 36 others raced
+conditional puts on six names. No two of the 3,329 that succeeded were on one version, the list had every
+object, and no member held more than 63 MiB.
+
 **What is left.** The copies of the one delivery that is on its way are not charged, as those of any
 other entry are not. The source's budget decides the size of a file, so a destination with a far smaller
 budget than the source still gets large ones.

@@ -43,6 +43,13 @@ until it is noticed" without the fix, with a healthy report. `p1_h_an_acceptance
 holds the second step back until after a loss; the old program has no such step to run it against.
 The script, `resume-collection-goes-on-after-it-timed-out.py`, passed unchanged.
 
+**Attempt to break the second fix.** On a debug build, the second step was held back while the root or
+another shard was put on old copies. The copies were from before the first step or after it, and once the
+keepers were down. It was refused as the copies started, and twice more later. Each loss was noticed, and could
+then be accepted. Of 449 commands beside kills of members and keepers, two failed, as unknown. By reading,
+a shard whose members all come back with their memory stays in its reign, so a late request would cover
+that loss. That was not tried.
+
 **Cost.** The command now fails unless a keeper, a storage node and every shard with keys answer. If
 it fails half way after a restore, the folders from before the restore still pass, since no storage node
 has been told. Old folders still open. An acceptance that an older version left pending must be given again.

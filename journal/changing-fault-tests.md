@@ -65,8 +65,8 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The wait until a gateway has stopped working on stalled requests](bug-test-of-unread-lists-times-out-under-load.md) has its two minutes anew whenever a request ends | A second reader agrees. It only sets the scene, and its limit was one on the machine's speed. The load and every check are the same, and a gateway that neither ends a request nor comes to rest still fails. |
 | [An assertion of a certain `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/multipart.rs` | It required the bug. It now expects the same certain failure from a key that is known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. A second reader found neither laxer. Three assertions of a certain `BucketNotFound` were changed with it, and are back as they were. |
 | [Two tests in which a small put takes effect before any answer has come](bug-late-attempt-commits-after-a-definite-resend.md), `p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again` and `p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again`, use a key that the library made | A second reader agrees that they are as strict. A put with a chosen key now waits to be bound, so neither could set its scene. The faults and every check are the same. |
-| [The tests that a missing bucket is unknown under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, Go's `faults_test.go` and `test_repeats.py` | **They are laxer,** as a second reader confirmed on running nodes. They now require a certain failure, and in Rust and Go, that an upload under way cannot commit after it. That is less than `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` asked, whose first request waited in a paused gateway. That case is a known issue again. Two tests in `client/doubt.rs` have since brought the paused gateway back. In `p2_e_a_first_request_in_a_paused_gateway_…`, which has the old scene, the request that waited must not commit. In `p2_e_an_attempt_in_a_paused_gateway_…`, a call that was bound must fail too. **Neither lets an unbound call go on after the pause,** as the old test did. Only the known issue's script does, and it is expected to fail. |
-| `a_client_with_one_connection_retries_on_another_gateway_too` shares its setting with [the tests of copies](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md) | Its lines only moved into functions. The fault, the calls and the checks are the same. |
+| [The tests that a missing bucket is unknown under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, Go's `faults_test.go` and `test_repeats.py` | **They are laxer,** as a second reader confirmed on running nodes. They now require a certain failure, and in Rust and Go, that an upload under way cannot commit after it. That is less than `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` asked, whose first request waited in a paused gateway. That case is a known issue again. Two tests in `client/doubt.rs` have since brought the paused gateway back. In `p2_e_a_first_request_in_a_paused_gateway_…`, which has the old scene, the request that waited must not commit. In `p2_e_an_attempt_in_a_paused_gateway_…`, a call that was bound must fail too. **Neither lets an unbound call go on after the pause,** as the old test did. Only the known issue's script does, and it is expected to fail. A second reader agrees, by reading: the two only add checks, and are still less than the old test. |
+| `a_client_with_one_connection_retries_on_another_gateway_too` shares its setting with [the tests of copies](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md) | Its lines only moved into functions. The fault, the calls and the checks are the same. A second reader agrees, by reading. |
 | The simulator's test that a success before the sync is caught needs three of the short run's fourteen seeds to catch it, and not one of the first six | The first version, which asked for one of fourteen, was **too lax**, and the review asked for this share. Any change to the source gives each seed another history, and two more messages in a handshake left none of the six with a power cut that loses data. Of seeds 0 to 39, 22 caught the defect, and of the fourteen, ten. The claim is still that the short run notices. The review accepts this version. |
 | `s_7_a_keeper_is_asked_…` holds every page with the credit of uploads, since [unread downloads](bug-unread-sockets-starve-their-own-tenant.md) no longer can | A second reader agrees, by reading. The old scene required the bug. It has as many unread connections, must fill the same 87% of the budget, and makes the same checks. Without the budget for keepers it still prints `the answers came only after an unread connection was closed`. |
 | Python's test of Ctrl-C at any point of a wrapper's `close` makes each close in a frame of its own, which keeps an exception | A second reader agrees, by reading. On 3.13 it had not ended after two minutes: what each interrupt left behind added steps to the next close. It still interrupts at every step, now always those of the search of the heap too, and still fails without the abort on errors. Its checks are the same. It ignores finalizers' errors as before, but with a native hook, since it failed when the interrupt fell in pytest's. |
@@ -74,7 +74,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | `p5_l_a_member_stays_within_its_budget_and_its_cache` allows 72 MiB during lists, where it allowed 48 | **It is laxer than its first form,** which failed once, by 1 MiB, and left nothing for the allocator when lists fill the budget. The limit was then made 80, which a review refused. It is now the budget, the cache and 32 MiB for the program, as in [the script that showed the bug](bug-member-outgrows-its-budget.md). The limit for writes is still 48. Lists have peaked at 56 MiB, and at 134 without the fix. A second reader confirms that 72 is that script's limit, which is older than the fix, and accepts it. |
 | [The test that fails each call of a member's start](bug-one-failed-thread-ends-a-node.md) fails every thread, and not only those after the log is opened | Stricter, as a second reader agrees: it no longer excuses a crash, and its other checks are the same. |
 | The script of [the bug in a range move's memory](bug-range-move-outgrows-a-members-budget.md) has 64 writers during the move | Stricter: the limit is the same. With no load it passed once although the bug is there. A second reader agrees, by reading. Errors of the writers are ignored, so they only add load. |
-| `p5_l_a_member_stays_within_its_budget_and_its_cache` reads a member's memory through a function that a new test shares | The four lines have only moved. Its limits and its load are the same. |
+| `p5_l_a_member_stays_within_its_budget_and_its_cache` reads a member's memory through a function that a new test shares | The four lines have only moved. Its limits and its load are the same. A second reader agrees, by reading. |
 | The planted defect `old-disk-votes` also has the leader ignore [the gateways' marks](bug-old-shard-goes-unnoticed.md) | A second reader agrees, by reading: only a debug build with the defect planted differs, and the checker must still name P1.a. With the marks, the planted shard refused its reads, so the checker named P1.f and not the lost writes of P1.a. The test itself is unchanged. |
 | `a_file_goes_up_across_and_down` waits for health with the lab's own wait | A second reader agrees. **It now allows an unhealthy first report,** which it had always meant to. Of 16 new servers, 15 had one, and none was unhealthy again in its first 7 s. Its wait panicked at the first report that was not healthy, so it never waited, and a new server [has such a report for about a second](bug-late-commit-escapes-the-audit.md). The limit is the same, and it still requires both forms of the command to succeed. |
-| `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` expects a quarter of the budget to stay charged once the index is empty, where it expected nothing | As strict: the figure is still exact. [The write buffers](bug-disk-engine-outgrows-the-budget.md) are now charged for as long as the store is open. |
+| `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` expects a quarter of the budget to stay charged once the index is empty, where it expected nothing | As strict: the figure is still exact. [The write buffers](bug-disk-engine-outgrows-the-budget.md) are now charged for as long as the store is open. A second reader agrees, by reading: a step of the index that stayed charged would still fail it. |
