@@ -12,7 +12,7 @@ take, so a full node has as much for connections and slots as before.
 
 Less than 8 MiB would not do, since a run of the heap that is still filling could then hold all the
 room that the next appends wait for. A budget under 32 MiB, which neither `generate` nor the default
-ever gives, is charged only a quarter of itself for them.
+ever gives, is refused at the start and by `--check`.
 
 The table of open chunks is still charged to nothing. By reading, it takes about 200 bytes for each
 upload that is under way at the node, and holds 294,912 at most. No run has shown it to pass a budget.
@@ -23,8 +23,9 @@ without the fix, and 23 with it.
 **Attempt to break it.** On a debug build, three commands uploaded 900 files of 1 byte to 12 MiB, with
 copies and with coding, while one node was paused again and again. No upload hung or failed, and the 300
 that were read back after a kill of every node were right. With a budget of 32 MiB that node grew by 21
-MiB at most, and with 16 by 13. **With 8 MiB it grew by 14,** so a budget that small is not kept.
+MiB at most, and with 16 by 13. **With 8 MiB it grew by 14,** so budgets under 32 MiB are now refused. Without
+that, `p5_l_a_budget_that_could_not_be_kept_is_refused` printed `8 MiB were taken`.
 
 **Cost.** The index has room for up to 1.2 million chunks fewer: for 2 million at 256 MiB, where it had
 2.7. Below 448 MiB the buffers are smaller, so in a burst more small chunks are written twice, and fewer
-share a sync. That was not timed.
+share a sync. That was not timed. A node that was given under 32 MiB no longer starts.

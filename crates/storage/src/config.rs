@@ -6,12 +6,17 @@ use keelhaul_model::units::{Rate, Size, Time};
 use keelhaul_node::{CatalogConfig, ConfigPath};
 use serde::Deserialize;
 
+use crate::Error;
+
+/// In a smaller budget, the least write buffers that work would leave too little for the rest.
+pub(crate) const LEAST_MEMORY: Size = Size::mib(32);
+
 /// A storage node's settings.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Who it is and where it listens. Its `memory` is for streams, and up to half of it for the
-    /// disk engine: its write buffers, and its index at 49 bytes a chunk.
+    /// disk engine: its write buffers, and its index at 49 bytes a chunk. The least is 32 MiB.
     pub node: keelhaul_node::Config,
     /// Where it reads the cluster map.
     #[serde(default)]
@@ -44,6 +49,14 @@ impl Config {
             scrub_rate: default_scrub_rate(),
             scrub_pause: default_scrub_pause(),
             open_chunk_lifetime: default_open_chunk_lifetime(),
+        }
+    }
+
+    /// Refuses a memory budget that the node could not stay within.
+    pub fn check(&self) -> Result<(), Error> {
+        match self.node.memory {
+            Some(memory) if memory < LEAST_MEMORY => Err(Error::TooLittleMemory),
+            _ => Ok(()),
         }
     }
 }

@@ -62,6 +62,9 @@ pub enum Error {
     /// It has nowhere to read the cluster map.
     #[error("catalog.endpoints is empty")]
     NoCatalog,
+    /// It could not stay within its memory budget.
+    #[error("node.memory is too small: a storage node needs {}", config::LEAST_MEMORY)]
+    TooLittleMemory,
 }
 
 /// Runs a cluster's storage node until `shutdown`.
@@ -72,6 +75,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
 /// The same, for a caller that has started the `node`, and so can see when it is ready.
 pub async fn run_as(node: Node, config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    config.check()?;
     let endpoints = config.catalog.endpoints.clone();
     if endpoints.is_empty() {
         return Err(Error::NoCatalog);

@@ -45,6 +45,7 @@ pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
 pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
     let config: keelhaul_storage::Config = config::load(&args.config, &args.set)?;
     if args.check {
+        config.check()?;
         return check(config.node, &config.catalog, Role::Storage);
     }
     run(config.node.threads, async |shutdown| Ok(keelhaul_storage::run(config, shutdown).await?))

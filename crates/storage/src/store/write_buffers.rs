@@ -39,7 +39,7 @@ impl WriteBuffers {
     pub(super) fn set_aside(budget: &Budget) -> io::Result<Self> {
         let limit = budget.usage().limit;
         let total = (limit / 8).clamp(LEAST_BYTES, MOST_BYTES);
-        // A budget of under 32 MiB has no room for the least that works, and must still serve.
+        // Only tests have budgets of under 32 MiB, which have no room for the least that works.
         let charged_bytes = total.min(limit / 4);
         let _charge = budget.set_aside(charged_bytes).ok_or(io::ErrorKind::OutOfMemory)?;
 
