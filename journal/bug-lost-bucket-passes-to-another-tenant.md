@@ -14,9 +14,9 @@ forgets its cached buckets when it finds that the root has
 
 A gateway that cannot reach the root does not find that. So requests carry an *era*, which rises with
 each restore and each pardon of the root. A shard keeps the latest that any gateway or the keeper has
-brought, and refuses an earlier one. Until one of those has reached a shard, which the keeper does
-each second, a gateway that is cut off can still write there to the bucket that was lost. That is
-[an open bug](bug-cut-off-gateway-writes-to-a-lost-bucket.md).
+brought, and refuses an earlier one. Until one of those has reached a shard, a gateway that is cut
+off can still write there to the bucket that was lost. So the root
+[now waits for that](bug-cut-off-gateway-writes-to-a-lost-bucket.md).
 
 **Test.** `p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write`, which without
 the fix printed "a new bucket has objects", and

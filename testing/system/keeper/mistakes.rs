@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use keelhaul_catalog::Catalog;
 use keelhaul_catalog::transport::{AttemptContext, Query, Remote, ShardSet};
 use keelhaul_lab::harness::{Harness, has_problem};
 use keelhaul_lab::one_minute::eventually;
@@ -325,6 +326,54 @@ fn p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write() 
     runtime.block_on(client.create_bucket("later")).unwrap();
     assert_eq!(cluster.run(&["ls", "kh://later"]), "", "a new bucket has objects");
     assert!(put(20).is_err(), "a put is confirmed in a bucket that does not exist");
+}
+
+#[test]
+fn p1_h_a_root_serves_after_an_override_only_once_a_gateway_that_is_cut_off_is_refused() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    let config = cluster.dir().join("nodes/keeper-0/config.toml");
+    // It stands for a gateway that reaches only the other shard, and so stays in the first era.
+    let (_node, cut_off) = cluster.runtime.block_on(async {
+        let keeper: keelhaul_keeper::Config = keelhaul_node::config::load(&config, &[]).unwrap();
+        let node = keelhaul_node::Config { metrics: None, ..keeper.node };
+        let node = Node::start(&node, Role::Keeper).await.unwrap();
+        let (endpoints, tls) = (keeper.catalog.endpoints, node.client_tls());
+        let map = Catalog::connect(endpoints.clone(), &tls).refresh_map().await.unwrap();
+        let gateway = Remote::for_gateway(endpoints, &tls);
+        gateway.follow_era(map.origin);
+        (node, gateway.shard(&map.shards[1]))
+    });
+    let read = || {
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(2);
+        let attempt = AttemptContext { tenant: Default::default(), deadline };
+        cluster.runtime.block_on(async { cut_off.read(Query::default(), attempt).await })
+    };
+    wait_until("the other shard serves it", || read().is_ok());
+
+    let (keepers, members) = (cluster.names("keeper"), cluster.names("catalog"));
+    let (root, other): (Vec<_>, Vec<_>) = members.iter().partition(|it| it.contains("catalog-0-"));
+    keepers.iter().chain(&members).for_each(|node| cluster.kill(node));
+    root[1..].iter().for_each(|member| cluster.wipe(member));
+    root.iter().for_each(|member| cluster.start_node(member));
+    wait_until("the override has taken effect", || {
+        fs::write(cluster.node(root[1]).data_dir.join("proceed-without-proof"), "").ok();
+        root.iter().all(|member| cluster.node(member).is_ready())
+    });
+    let is_made = |bucket| {
+        cluster.command().args(["mb", bucket, "--timeout=5s"]).output().unwrap().status.success()
+    };
+    assert!(!is_made("kh://early"), "the root serves before the other shard knows of its loss");
+
+    other.iter().for_each(|member| cluster.start_node(member));
+    wait_until("the root serves with no keeper", || {
+        let list = cluster.command().args(["ls", "--timeout=2s"]).output();
+        list.unwrap().status.success()
+    });
+    wait_until("the other shard refuses it", || {
+        let refusal = read().expect_err("a gateway that may have a lost bucket's id is served");
+        refusal.to_string().contains("has yet to learn")
+    });
+    assert!(is_made("kh://later"));
 }
 
 #[test]

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use keelhaul_catalog::Catalog;
-use keelhaul_catalog::transport::{Remote, ShardClient, ShardSet};
+use keelhaul_catalog::transport::remote::lineage::Lineage;
+use keelhaul_catalog::transport::{Query, Remote, ShardClient, ShardSet};
 use keelhaul_lab::one_minute::{eventually, eventually_some};
 use keelhaul_model::ShardId;
 use keelhaul_node::Role;
 
-use crate::calls::{Swap, get};
+use crate::calls::{Swap, get, soon};
 use crate::harness::Shard;
 use crate::scenes::Disk;
 
@@ -50,6 +51,25 @@ async fn p1_h_a_loss_that_an_override_has_accepted_does_not_stop_the_shard() {
     shard.wait_for_reason(1, "lost their disks").await;
     shard.members[1].override_wait();
     assert_eq!(eventually_some("it serves", async || get(&gateway, "k").await.ok()).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_an_override_is_pardoned_once_and_before_the_first_answer() {
+    let mut shard = Shard::start(3, "").await;
+    shard.kill(&[0, 1, 2]);
+    shard.members[1..].iter().for_each(|member| member.swap_disk(Disk::Empty));
+    shard.launch(&[0, 1, 2]);
+    shard.wait_for_reason(1, "lost their disks").await;
+    shard.members[1].override_wait();
+    let client = shard.client();
+    let read = async || client.read(Query::keys([Lineage::KEY]), soon()).await.ok();
+    let pardons = async || {
+        Lineage::read(&eventually_some("it serves", &read).await.values[0]).unwrap().pardons
+    };
+    assert_eq!(pardons().await, 1, "the shard answers as if it had lost nothing");
+    shard.wait_until_healthy().await;
+    shard.wait_for_ticks(2).await;
+    assert_eq!(pardons().await, 1);
 }
 
 /// The shard stands for any but the root, which the first gateway cannot reach.

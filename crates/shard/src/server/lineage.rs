@@ -3,13 +3,14 @@
 //! Every change of the lineage is a compare-and-swap through the log. So a leader that has been
 //! deposed, and only for that reason lacks a mark, cannot record that it does.
 
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::lineage::{Lineage, Mark};
 use keelhaul_catalog::transport::remote::protocol::{Execute, Operation, Query, Read, Request};
-use keelhaul_model::Term;
 use keelhaul_model::defect::Defect;
+use keelhaul_model::{ShardId, Term};
 
 use super::Run;
 use crate::engine::{Database, Engine, Tier};
@@ -19,6 +20,8 @@ use crate::timers::REST;
 const GONE_BACK: &str = "the shard has gone back in time, and lacks writes that were saved; \
                          see `keelhaul admin status`";
 const MISSED_A_LOSS: &str = "this gateway has yet to learn what the root shard has lost";
+const UNANNOUNCED: &str = "the root shard may have lost writes, and waits until a gateway has told \
+                           every other shard of that";
 
 impl<E: Engine> Run<E> {
     /// Comes before each read or write. It checks the caller's mark, and begins a reign if one is due.
@@ -34,12 +37,20 @@ impl<E: Engine> Run<E> {
             let lineage = Lineage::read(&stored).map_err(unusable)?;
             if lineage.term > status.term {
                 return Err(CallError::NotLeader.into());
+            } else if let Some(id) = self.unpardoned_override(&lineage) {
+                let pardon = lineage.overridden(id).replacing(stored);
+                self.execute(vec![pardon], deadline).await.map_err(definite)?;
+                continue;
             } else if lineage.has_gone_back && shown.is_some() && !request.is_for_map {
                 return Err(Fault::Unavailable(GONE_BACK.into()));
             }
             let told = request.era.unwrap_or(lineage.era);
             if told < lineage.era && !request.is_for_map {
                 return Err(Fault::Unavailable(MISSED_A_LOSS.into()));
+            }
+            let is_held = lineage.is_unannounced && self.server.settings.shard == ShardId(0);
+            if is_held && request.era.is_some() && !request.is_for_map {
+                return Err(Fault::Unavailable(UNANNOUNCED.into()));
             }
             let last_write = status.applied.last_write;
             let own = shown.filter(|mark| mark.creation == self.creation.digest());
@@ -60,6 +71,13 @@ impl<E: Engine> Run<E> {
         }
     }
 
+    /// A leader that owes its place to an override has heard of it with the vote or the
+    /// acknowledgement. So it can record the pardon before it answers anybody.
+    fn unpardoned_override(&self, lineage: &Lineage) -> Option<u64> {
+        let mut ids = self.peers.overrides().chain([self.override_id.load(Ordering::SeqCst)]);
+        ids.find(|id| *id != 0 && !lineage.overrides.contains(id))
+    }
+
     /// For writes that have been committed since `lineage` was read, unless its reign has ended.
     pub(super) fn mark(&self, lineage: &Lineage) -> Option<Mark> {
         let status = *self.status.read();
@@ -67,8 +85,9 @@ impl<E: Engine> Run<E> {
         mark.filter(|_| status.term == lineage.term)
     }
 
-    /// For a member at which an operator has agreed to lose writes. Says whether it succeeded.
-    pub(super) async fn pardon(&self) -> bool {
+    /// For a member at which an operator has agreed to lose writes. It sees to the pardon even if no
+    /// request comes, or the leader is an older program. Says whether it succeeded.
+    pub(super) async fn pardon(&self, id: u64) -> bool {
         let ask = |operation| {
             let (time_left_ms, operation) = (REST.as_millis() as u32, Some(operation));
             self.carry_out(Request { time_left_ms, relay: true, operation, ..Request::default() })
@@ -80,7 +99,10 @@ impl<E: Engine> Run<E> {
         };
         let attempt = async {
             let (lineage, stored) = read().await?;
-            let next = lineage.pardoned();
+            if lineage.overrides.contains(&id) {
+                return Some(true);
+            }
+            let next = lineage.overridden(id);
             ask(Operation::Execute(Execute { commands: vec![next.replacing(stored)] }))
                 .await
                 .ok()?;

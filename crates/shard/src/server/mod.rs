@@ -21,7 +21,7 @@ mod tally;
 mod upkeep;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -112,6 +112,8 @@ struct Run<E: Engine> {
     subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     needs_new_log: AtomicBool,
+    /// Drawn when an operator overrides this member's wait, and 0 again once the shard is pardoned.
+    override_id: AtomicU64,
 }
 
 impl Server {
@@ -227,7 +229,7 @@ impl Server {
         let status = Status { leader: None, ..member.status() };
         let (server, store, status) = (self.clone(), store.into(), status.into());
         let subscribers = Subscribers::new(self.metrics.subscriptions.clone());
-        let (reads, needs_new_log) = Default::default();
+        let (reads, needs_new_log, override_id) = Default::default();
         let run = Run {
             server,
             folder,
@@ -241,6 +243,7 @@ impl Server {
             reads,
             subscribers,
             needs_new_log,
+            override_id,
         };
         let run = Arc::new(run);
         let is_current =

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request};
@@ -18,7 +19,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::creation::{Creation, Introduction, Marks};
 use super::service::Session;
-use super::tally::{Tallies, Tally, Verdict};
+use super::tally::{Tally, Verdict};
 use super::{Event, Run};
 use crate::MemberConfig;
 use crate::engine::Engine;
@@ -64,6 +65,8 @@ struct Peer {
     /// The one that its link is on.
     connection: Mutex<Option<Connection>>,
     has_dialled_us: Notify,
+    /// The last that it has told of, or 0. It is kept, since that member may die before the pardon.
+    override_id: AtomicU64,
 }
 
 impl Peers {
@@ -71,7 +74,8 @@ impl Peers {
     pub(super) fn new(settings: &Settings) -> (Self, Vec<(MemberId, mpsc::Receiver<Message>)>) {
         let peer = |id| {
             let (outbox, queued) = mpsc::channel(OUTBOX_MESSAGES);
-            let peer = Peer { outbox, connection: Mutex::default(), has_dialled_us: Notify::new() };
+            let (connection, has_dialled_us, override_id) = Default::default();
+            let peer = Peer { outbox, connection, has_dialled_us, override_id };
             ((id, peer), (id, queued))
         };
         let (peers, outboxes) = settings.peers().map(peer).unzip();
@@ -84,6 +88,10 @@ impl Peers {
 
     pub(super) fn connection(&self, to: MemberId) -> Option<Connection> {
         self.get(to)?.connection.lock().clone()
+    }
+
+    pub(super) fn overrides(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|(_, peer)| peer.override_id.load(Ordering::SeqCst))
     }
 
     fn get(&self, id: MemberId) -> Option<&Peer> {
@@ -157,7 +165,8 @@ impl<E: Engine> Run<E> {
             let link = async {
                 let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
-                send_messages(&connection, &mut outbox, &self.creation, (&self.tallies, id)).await
+                let tally = || self.tallies.to_send(id, self.override_id.load(Ordering::SeqCst));
+                send_messages(&connection, &mut outbox, &self.creation, tally).await
             };
             let ended = tokio::select! {
                 Err(error) = link => Some(error),
@@ -223,6 +232,9 @@ impl<E: Engine> Run<E> {
 
     /// Says whether the messages that follow `tally` may be acted on.
     async fn check_tally(&self, from: MemberId, tally: Tally) -> bool {
+        if let Some(peer) = self.peers.get(from).filter(|_| tally.override_id != 0) {
+            peer.override_id.store(tally.override_id, Ordering::SeqCst);
+        }
         let verdict = self.tallies.judge(from, tally);
         if verdict == Verdict::HasGoneBack {
             // Rejoining is not enough. If it led, it may have made new entries in the places, and in
@@ -242,7 +254,7 @@ async fn send_messages(
     connection: &Connection,
     outbox: &mut mpsc::Receiver<Message>,
     creation: &Creation,
-    (tallies, to): (&Tallies, MemberId),
+    tally: impl Fn() -> Tally,
 ) -> Result<std::convert::Infallible, keelhaul_mux::Error> {
     let request = Request { operation: Some(Operation::Link(())), ..Request::default() };
     let open = Open { credit: Credit::None, ..Open::new(request.encode_to_vec()) };
@@ -265,7 +277,7 @@ async fn send_messages(
         }
         frame(&mut bytes, |out| {
             out.push(Tally::KIND);
-            out.extend(tallies.to_send(to).encode_to_vec());
+            out.extend(tally().encode_to_vec());
         });
         messages.drain(..).for_each(|message| frame(&mut bytes, |out| message.encode(out)));
         protocol::send_body(&stream, &bytes).await?;

@@ -35,18 +35,18 @@ impl<E: Engine> Run<E> {
     /// Tells the driver how the disk stands, frees the log's old files, and looks for an override.
     pub(super) async fn measure_disk(self: Arc<Self>) {
         let (mut complained, began) = (None, Instant::now());
-        let mut owes_pardon = false;
         loop {
             let (run, waiting) = (self.clone(), self.status.read().waiting);
             match blocking(move || Ok((run.measure(waiting)?, run.folder.take_override()))).await {
                 Ok((usage, is_overridden)) => {
                     self.tell(Event::Measured(usage)).await;
+                    let id = self.override_id.load(Ordering::SeqCst);
                     if is_overridden && waiting.is_some() {
                         tracing::warn!("an operator has overridden the wait for the other members");
+                        self.override_id.store(rand::random_range(1..=u64::MAX), Ordering::SeqCst);
                         self.tell(Event::ProceedWithoutProof).await;
-                        owes_pardon = true;
-                    } else if owes_pardon && waiting.is_none() {
-                        owes_pardon = !self.pardon().await;
+                    } else if id != 0 && waiting.is_none() && self.pardon(id).await {
+                        self.override_id.store(0, Ordering::SeqCst);
                     }
                 }
                 Err(error) => return self.tell(Event::Failed(error)).await,

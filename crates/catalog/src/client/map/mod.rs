@@ -6,11 +6,11 @@
 pub(crate) mod delta;
 mod edit;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Once, Weak};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{Epoch, ShardId};
 use parking_lot::RwLock;
@@ -52,6 +52,8 @@ pub(crate) struct Maps {
     home: Shard,
     /// Changes whenever the root shard is found to have lost writes, or may have.
     losses: AtomicU64,
+    /// What the root shard last said of [that](Lineage::is_unannounced).
+    is_unannounced: AtomicBool,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
     latest: watch::Sender<Arc<ClusterMap>>,
@@ -63,7 +65,7 @@ pub(crate) struct Maps {
 impl Maps {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, Epoch(0)));
-        let (losses, routes, latest, fetching) = Default::default();
+        let (losses, is_unannounced, routes, latest, fetching) = Default::default();
         let home = Shard(cluster.root_for_map());
         Self {
             cluster,
@@ -71,6 +73,7 @@ impl Maps {
             root,
             home,
             losses,
+            is_unannounced,
             routes,
             latest,
             fetching,
@@ -165,6 +168,32 @@ impl Maps {
         Ok(())
     }
 
+    /// Tells every other shard the era that the root's last pardon began, and then has the root serve
+    /// gateways again. Any number of gateways may do so at once, and none needs a keeper for it.
+    async fn announce_era(&self, retry: &mut Retry) -> Result<()> {
+        loop {
+            let [stored] = self.home.values([Lineage::KEY], retry).await?;
+            let lineage = Lineage::read(&stored)?;
+            if !lineage.is_unannounced {
+                return Ok(());
+            }
+            // From here on each request carries the era, and a shard records that before it answers.
+            self.load(retry).await?;
+            let (routes, attempt) = (self.routes(retry).await?, retry.attempt());
+            let era = routes.origin.wrapping_add(lineage.pardons);
+            // A shard that has no keys by this map may have some by one that the root has lost.
+            let told = routes.shards().skip(1).map(|shard| async move {
+                shard.get::<Lineage>(Lineage::KEY, &mut Retry::new(attempt)).await
+            });
+            let told = try_join_all(told).await?;
+            if told.into_iter().any(|it| it.unwrap_or_default().era < era) {
+                retry.pause("a shard has yet to take up the era").await?;
+            } else if self.home.swap(lineage.announced(era).swap(stored), retry).await? {
+                return Ok(());
+            }
+        }
+    }
+
     /// Whether `known` must make way for the stored map, which does not follow from it. That happens
     /// only if the root shard has lost writes.
     fn is_lost(&self, known: &ClusterMap, epoch: Epoch, stamp: u64) -> bool {
@@ -215,6 +244,7 @@ impl Maps {
         let [head, lineage] = self.home.values([MAP_EPOCH, Lineage::KEY], retry).await?;
         let lineage = Lineage::read(&lineage)?;
         self.losses.store(lineage.losses(), Ordering::Relaxed);
+        self.is_unannounced.store(lineage.is_unannounced, Ordering::Relaxed);
         Ok((format::decode_value(&head)?.ok_or_else(|| no_map(retry))?, Some(lineage.pardons)))
     }
 
@@ -250,6 +280,13 @@ async fn poll(maps: Weak<Maps>) {
             }
             Err(error) => tracing::debug!(%error, "cannot read the cluster map"),
             Ok(_) => {}
+        }
+        if maps.is_unannounced.swap(false, Ordering::Relaxed) {
+            // The time is short, since a shard that is down must not keep this node from the map.
+            let retry = &mut Retry::until(Instant::now() + 2 * SILENT_AFTER);
+            if let Err(error) = maps.announce_era(retry).await {
+                tracing::warn!(%error, "the root shard waits until every shard is told of its loss");
+            }
         }
         // A node that has no map can do nothing at all, so it asks more often.
         let pause = maps.options.map_poll / if has_map { 1 } else { 10 };

@@ -20,6 +20,8 @@ use crate::format::{self, keys};
 
 /// Each request decodes them all. A mark from before the oldest shows nothing.
 const MAX_REIGNS: usize = 64;
+/// More than a shard has members, each of which may ask for the pardon of one override.
+const MAX_OVERRIDES: usize = 16;
 
 /// A place in a shard's history that a confirmed write is not beyond.
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -56,6 +58,13 @@ pub struct Lineage {
     /// gateway of an earlier era may have the id of a bucket that the root has lost.
     #[prost(uint64, tag = "5")]
     pub era: u64,
+    /// The other shards may not know the era that the last pardon began. Only the root heeds this: it
+    /// serves no gateway meanwhile, since another may still be writing to a bucket that it has lost.
+    #[prost(bool, tag = "6")]
+    pub is_unannounced: bool,
+    /// The ids of the latest overrides that have had their pardon, oldest first.
+    #[prost(fixed64, repeated, tag = "7")]
+    pub overrides: Vec<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -114,7 +123,22 @@ impl Lineage {
     /// For a shard that an operator has accepted as it is.
     #[must_use]
     pub fn pardoned(self) -> Self {
-        Self { has_gone_back: false, pardons: self.pardons.saturating_add(1), ..self }
+        let pardons = self.pardons.saturating_add(1);
+        Self { has_gone_back: false, pardons, is_unannounced: true, ..self }
+    }
+
+    /// The same for the override with this id.
+    #[must_use]
+    pub fn overridden(mut self, id: u64) -> Self {
+        self.overrides.push(id);
+        self.overrides.drain(..self.overrides.len().saturating_sub(MAX_OVERRIDES));
+        self.pardoned()
+    }
+
+    /// For the root, once every other shard knows `era`.
+    #[must_use]
+    pub(crate) fn announced(self, era: u64) -> Self {
+        Self { era, is_unannounced: false, ..self }
     }
 
     /// For a shard that is told of another era.
