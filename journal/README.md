@@ -338,7 +338,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The audit stood still while leaders' terms were short](bug-audit-stands-still-in-short-terms.md)
 - [The cluster was healthy while a path to a storage node lost large packets](bug-healthy-while-large-packets-are-lost.md)
 - [An upload that committed after the audit hid the loss of its chunks](bug-late-commit-escapes-the-audit.md)
-- [The audit misses some uploads that commit after their chunks were lost](bug-audit-misses-some-late-commits.md) (open)
+- [The audit misses some uploads that commit after their chunks were lost](bug-audit-misses-some-late-commits.md)
 - [A new cluster was unhealthy for its first second](bug-new-cluster-is-unhealthy-for-a-second.md)
 - [What a failed write left on a node that was cut off held up its groups' moves](bug-failed-write-holds-up-a-move.md)
 - [A storage node's disk engine was outside its memory budget](bug-disk-engine-outgrows-the-budget.md)

@@ -14,9 +14,9 @@ map. The cluster is unhealthy until they have none, and a further urgent pass ha
 still succeeds, as it would have a moment before the disks were lost, but its object is named as
 lost.
 
-It does not cover a commit that takes effect after its gateway has given up on it, or has died. Nor
-does it cover the earlier chunks of an upload that goes on while another attempt holds its
-checkpoint. That is [an open bug](bug-audit-misses-some-late-commits.md).
+It does not cover a commit that takes effect after its gateway has given up on it, or has died. An
+upload that goes on while another attempt holds its checkpoint, or at a gateway that was removed, is
+[fenced instead](bug-audit-misses-some-late-commits.md).
 
 **Test.**
 `p1_h_it_is_not_healthy_after_an_upload_has_committed_chunks_that_were_lost_before_the_audit`

@@ -30,7 +30,7 @@ behind a firewall that refused connections, failed revocations until it was forg
 its own removal held none up, even once it was dead. A restore was not tried.
 
 That status is true as far as tokens go: health speaks of the cluster's nodes and of saved data, and the
-revocation itself fails. But the audit [does not wait for such a gateway](bug-audit-misses-some-late-commits.md).
+revocation itself fails. The audit does not wait for such a gateway, but [fences its uploads](bug-audit-misses-some-late-commits.md).
 
 **Cost.** The map and `PolicyChange` each have a new field. After a dead gateway has been removed with
 `admin apply`, or any has been moved, revocations take effect but fail until it is forgotten. A roster

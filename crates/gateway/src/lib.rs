@@ -98,6 +98,7 @@ pub async fn run(
         return Err(Error::WrongCluster { ours: node.cluster_id().to_owned(), theirs });
     }
 
+    catalog.write_as_gateway(node.name());
     let budget = node.budget().clone();
     let access = Access::new(verifier, &maps.borrow(), &budget);
     let memory = OwnMemory::set_aside(&budget).ok_or(Error::Config("node.memory is too small"))?;

@@ -230,6 +230,17 @@ impl Keeper {
             }
         }
     }
+
+    /// Gives the map an epoch that no process knew before this call, and changes nothing else.
+    async fn renew_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        let _alone = self.map_edits.lock().await;
+        loop {
+            match self.catalog.update_map(ClusterMap::clone(&self.map())).await {
+                Err(keelhaul_catalog::Error::Conflict) => drop(self.catalog.refresh_map().await?),
+                renewed => return Ok(renewed?),
+            }
+        }
+    }
 }
 
 fn log_changes(old: &ClusterMap, new: &ClusterMap) {

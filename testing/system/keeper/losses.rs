@@ -46,7 +46,7 @@ fn numbered(prefix: &str, count: usize) -> impl Iterator<Item = String> {
 }
 
 /// Copies a node's data folder, while the node is stopped.
-fn copy_disk(cluster: &Cluster, node: &str) -> PathBuf {
+pub(crate) fn copy_disk(cluster: &Cluster, node: &str) -> PathBuf {
     let copy = cluster.dir().join(format!("{node}.copy"));
     cluster.terminate(node);
     let status = Command::new("cp").arg("-a").arg(cluster.node(node).data_dir).arg(&copy).status();
@@ -56,7 +56,7 @@ fn copy_disk(cluster: &Cluster, node: &str) -> PathBuf {
 }
 
 /// Leaves the node stopped.
-fn put_back(cluster: &Cluster, node: &str, copy: PathBuf) {
+pub(crate) fn put_back(cluster: &Cluster, node: &str, copy: PathBuf) {
     cluster.wipe(node);
     fs::rename(copy, cluster.node(node).data_dir).unwrap();
 }

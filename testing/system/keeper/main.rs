@@ -6,6 +6,7 @@ mod changes;
 mod collection;
 mod domains;
 mod founding;
+mod late_commits;
 mod losses;
 mod mistakes;
 mod repair;

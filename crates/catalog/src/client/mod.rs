@@ -3,6 +3,7 @@
 //! [`Catalog`] hands out a small handle for each kind of work. They all reach the shards through
 //! the [`Router`], which follows the cluster map and retries.
 
+mod audit_fence;
 pub(crate) mod backup;
 pub(crate) mod buckets;
 pub(crate) mod collect;
@@ -99,6 +100,23 @@ impl Catalog {
         let mut catalog = self.clone();
         catalog.router.context = context;
         catalog
+    }
+
+    /// Says that this process is the gateway called `name`, so that its writes are subject to
+    /// [the audit's fence](Self::raise_audit_fence). Only the first call counts.
+    pub fn write_as_gateway(&self, name: &str) {
+        self.router.maps.gateway.get_or_init(|| name.to_owned());
+    }
+
+    /// Makes every range refuse the chunks of attempts that began under a map before `map`, except
+    /// those for which the gateways of `map` answer when they are probed.
+    pub async fn raise_audit_fence(&self, map: &ClusterMap) -> Result<()> {
+        audit_fence::raise(&self.router, map).await
+    }
+
+    /// Puts the fence of `map` in the place of any whose own map the root shard has lost.
+    pub async fn mend_audit_fence(&self, map: &ClusterMap) -> Result<()> {
+        audit_fence::mend(&self.router, map).await
     }
 
     /// Exports how long the shards take, and how often they do not answer.

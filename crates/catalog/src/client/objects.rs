@@ -112,8 +112,13 @@ impl Objects<'_> {
         let has_feed = bucket.has_feed;
         let intent = Intent { position, key, request, condition, has_feed, ..Intent::default() };
         let step = Some(WriteStep::Delete(()));
-        let action =
-            || Action::Write(commands::Write { intent: intent.clone(), step: step.clone() });
+        let action = || {
+            Action::Write(commands::Write {
+                intent: intent.clone(),
+                step: step.clone(),
+                claim: None,
+            })
+        };
         match buckets.execute_when_open(&bucket, &intent.position, action, retry).await? {
             Reply::Decided(receipt) => {
                 let version = receipt.answer(request)?.version;

@@ -11,6 +11,7 @@ use keelhaul_model::{PartSet, now_ms};
 use prost::Message;
 use tokio::time::Instant;
 
+use super::audit_fence::Claims;
 use super::buckets::Known;
 use super::request::request_digest;
 use super::retry::Retry;
@@ -81,6 +82,7 @@ struct Attempt {
     catalog: Catalog,
     bucket: Known,
     intent: Intent,
+    claims: Claims,
     /// Whether a replay must bring the same bytes. A copy's source may have changed since.
     same_body: bool,
     /// An earlier call to commit may yet take effect.
@@ -120,6 +122,7 @@ impl Write {
                 part,
                 has_feed,
             },
+            claims: Claims::new(&catalog.router.maps),
             same_body,
             in_doubt: AtomicBool::default(),
             result: OnceLock::new(),
@@ -181,7 +184,9 @@ impl Write {
         let Checkpoint { sum: BodySum { size, checksum }, salt, layout } = checkpoint;
         let holder = self.0.intent.upload.expect("every attempt has one");
         let next = Progress { holder, size, checksum, salt, layout, ..Progress::default() };
-        Ok(self.step(WriteStep::Checkpoint(next)).await? == Reply::DONE)
+        let is_recorded = self.step(WriteStep::Checkpoint(next)).await? == Reply::DONE;
+        self.0.claims.settle(is_recorded);
+        Ok(is_recorded)
     }
 
     /// The commit point: stores `body`, or replays the result that the key had.
@@ -303,9 +308,13 @@ impl Write {
     }
 
     async fn execute(&self, step: &WriteStep, retry: &mut Retry) -> Result<Reply> {
-        let Attempt { catalog, bucket, intent, .. } = &*self.0;
-        let action =
-            || Action::Write(commands::Write { intent: intent.clone(), step: Some(step.clone()) });
+        let Attempt { catalog, bucket, intent, claims, .. } = &*self.0;
+        let action = || {
+            let names_chunks = matches!(step, WriteStep::Store(_) | WriteStep::Checkpoint(_));
+            let claim = names_chunks.then(|| claims.next(&catalog.router.maps)).flatten();
+            let (intent, step) = (intent.clone(), Some(step.clone()));
+            Action::Write(commands::Write { intent, step, claim })
+        };
         catalog.buckets().execute_when_open(bucket, &intent.position, action, retry).await
     }
 

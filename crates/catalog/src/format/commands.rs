@@ -6,7 +6,7 @@ use keelhaul_model::object::{Condition, Metadata, Tag};
 use keelhaul_model::{BucketId, Epoch, Stamp};
 use prost::{Message, Oneof};
 
-use super::guard::Departure;
+use super::guard::{AuditFence, Departure};
 use super::keys::NamePosition;
 use super::records::{Bucket, CREATE_BUCKET, CREATE_BUCKET_WITH_FEED, Outcome, Progress};
 
@@ -24,7 +24,7 @@ pub(crate) struct Command {
     pub(crate) sent_ms: u64,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25"
     )]
     pub(crate) action: Option<Action>,
 }
@@ -68,6 +68,8 @@ pub(crate) enum Action {
     Purge(Purge),
     #[prost(message, tag = "24")]
     TrimFeed(TrimFeed),
+    #[prost(message, tag = "25")]
+    SetAuditFence(SetAuditFence),
 
     /// Starts to log the changes to the positions that are to move.
     #[prost(message, tag = "19")]
@@ -129,6 +131,20 @@ pub(crate) struct Write {
     pub(crate) intent: Intent,
     #[prost(oneof = "WriteStep", tags = "2, 3, 4, 5, 6, 7, 8, 9")]
     pub(crate) step: Option<WriteStep>,
+    /// A gateway sets it in the steps that name chunks.
+    #[prost(message, optional, tag = "10")]
+    pub(crate) claim: Option<Claim>,
+}
+
+/// What an [`AuditFence`] judges a step's chunks by.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Claim {
+    /// Of the cluster map that the attempt began with, before it had any chunk.
+    #[prost(uint64, tag = "1")]
+    pub(crate) first_epoch: u64,
+    /// The revision of a roster under which an audit would wait for this step, if there is one.
+    #[prost(uint64, optional, tag = "2")]
+    pub(crate) awaited_under: Option<u64>,
 }
 
 /// What all the steps of one attempt at a write have in common.
@@ -371,6 +387,16 @@ pub(crate) struct Collect {
     /// The notes' keys. They may be of any name in the range.
     #[prost(bytes = "bytes", repeated, tag = "4")]
     pub(crate) notes: Vec<Bytes>,
+}
+
+/// Puts `fence` in the range's guard, unless that has a later one which is not the `lost` one.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct SetAuditFence {
+    #[prost(message, required, tag = "1")]
+    pub(crate) fence: AuditFence,
+    /// Its map is one that the root shard has lost.
+    #[prost(message, optional, tag = "2")]
+    pub(crate) lost: Option<AuditFence>,
 }
 
 /// Turns a checkpoint into a garbage note, if it still has this holder and this stamp.

@@ -12,7 +12,7 @@ use keelhaul_model::{Epoch, Stamp, Version};
 use prost::Message;
 
 use super::clock::Clock;
-use super::commands::WriteKey;
+use super::commands::{Claim, WriteKey};
 use super::records::Receipt;
 
 #[derive(Clone, PartialEq, Message)]
@@ -46,9 +46,31 @@ pub(crate) struct Guard {
     /// The number of the first entry of any feed. A restore raises it, to void earlier cursors.
     #[prost(uint64, tag = "9")]
     pub(crate) feed_origin: u64,
+    /// That of the latest audit which followed an event.
+    #[prost(message, optional, tag = "10")]
+    pub(crate) audit_fence: Option<AuditFence>,
     /// Set if the catalog has been restored from a backup.
     #[prost(message, optional, tag = "20")]
     pub(crate) restored: Option<Restored>,
+}
+
+/// Keeps out of the catalog the chunks that may have been lost where no audit would see it (P1.h).
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct AuditFence {
+    /// Of a cluster map that was made after the disks may have been lost.
+    #[prost(uint64, tag = "1")]
+    pub(crate) epoch: u64,
+    /// That map's. The audit waits for the writes of this roster's gateways.
+    #[prost(uint64, tag = "2")]
+    pub(crate) roster_revision: u64,
+}
+
+impl AuditFence {
+    /// Whether the attempt began after the event, or is one that the audit waits for.
+    pub(crate) fn admits(self, claim: Claim) -> bool {
+        claim.first_epoch >= self.epoch
+            || claim.awaited_under.is_some_and(|revision| revision >= self.roster_revision)
+    }
 }
 
 /// Recognises the keys that were made before a restore, whose receipts it may have lost.

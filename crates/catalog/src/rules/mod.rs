@@ -90,6 +90,7 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::ClearParts(clear) => multipart::clear_parts(view, &clear),
         Action::Purge(purge) => purge::purge(view, purge),
         Action::TrimFeed(trim) => feed::trim(view, &trim),
+        Action::SetAuditFence(set) => Ok(collect::set_audit_fence(view, set)),
         Action::BeginMove(departure) => Ok(moves::begin(view, departure)),
         Action::Freeze(epoch) => Ok(moves::freeze(view, Epoch(epoch))),
         Action::Thaw(frozen) => Ok(moves::thaw(view, &frozen)),

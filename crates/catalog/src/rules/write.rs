@@ -64,7 +64,7 @@ impl State {
     }
 }
 
-pub(super) fn step(view: &mut View<'_>, Write { intent, step }: Write) -> Result<Reply> {
+pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) -> Result<Reply> {
     let step = step.ok_or_else(|| Error::Invalid("a write of an unknown kind".into()))?;
     let mut state = match admit(view, &intent)? {
         Continue(state) => state,
@@ -78,6 +78,9 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step }: Write) -> Result
             return Ok(reply);
         }
     };
+    if view.guard.audit_fence.zip(claim).is_some_and(|(fence, claim)| !fence.admits(claim)) {
+        return Err(Error::Superseded);
+    }
     let had_record = state.record.is_some();
     let receipt = match step {
         WriteStep::Lookup(()) => return Ok(Reply::DONE),

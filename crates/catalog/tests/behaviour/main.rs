@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod audits;
 mod buckets;
 mod clocks;
 mod cluster_map;

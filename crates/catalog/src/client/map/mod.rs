@@ -7,7 +7,7 @@ pub(crate) mod delta;
 mod edit;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Once, Weak};
+use std::sync::{Arc, Once, OnceLock, Weak};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -46,6 +46,8 @@ struct Head {
 pub(crate) struct Maps {
     pub(crate) cluster: Arc<dyn ShardSet>,
     pub(crate) options: Options,
+    /// This process's name, if it is a gateway.
+    pub(crate) gateway: OnceLock<String>,
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,
     /// The same shard, for the map alone: see [`ShardSet::root_for_map`].
@@ -70,6 +72,7 @@ impl Maps {
         Self {
             cluster,
             options,
+            gateway: OnceLock::new(),
             root,
             home,
             losses,
@@ -101,6 +104,11 @@ impl Maps {
     pub(crate) async fn refresh(&self) -> Result<Arc<ClusterMap>> {
         self.load(&mut self.retry()).await?;
         Ok(self.latest.borrow().clone())
+    }
+
+    /// The latest map, without waiting. It is empty until one has been read.
+    pub(crate) fn known(&self) -> Arc<ClusterMap> {
+        self.latest.borrow().clone()
     }
 
     /// It is empty until a map has been read.

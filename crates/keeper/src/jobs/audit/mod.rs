@@ -11,6 +11,7 @@
 //!
 //! A chunk that was lost before any record named it would escape. So such a pass first waits for the
 //! gateways' commits. It records the gateways that it could not wait for, and another follows for those.
+//! The writes that it cannot know of are [fenced](keelhaul_catalog::Catalog::raise_audit_fence).
 
 mod findings;
 mod pass;
@@ -58,7 +59,8 @@ impl Job for Audit {
         keeper.audit_progress.expect_after(Duration::ZERO);
         keeper.metrics.show_findings(&map);
         let events = seen.survey.unaudited_events(&map);
-        let unaudited_gateways = self.unaudited_gateways(keeper, &map, !events.is_empty()).await;
+        let asked = if events.is_empty() { map.clone() } else { keeper.renew_map().await? };
+        let unaudited_gateways = self.unaudited_gateways(keeper, &asked, !events.is_empty()).await;
         let have_ended = unaudited_gateways.is_empty() && !map.unaudited_gateways.is_empty();
         let follows_event = !events.is_empty() || have_ended;
         if !follows_event && Instant::now() < self.rest_until {
@@ -76,7 +78,7 @@ impl Job for Audit {
             pass.hurry();
         }
         tokio::select! {
-            () = pass.run() => {}
+            () = pass.run(&asked) => {}
             () = self.supervise(keeper, &pass, is_first) => return Ok(Duration::ZERO),
         }
         let record = |next: &mut ClusterMap| {

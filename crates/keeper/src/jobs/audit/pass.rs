@@ -9,7 +9,7 @@ use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
 use keelhaul_catalog::{Cursor, Page};
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner};
-use keelhaul_model::cluster::{AuditPlace, KeySpan};
+use keelhaul_model::cluster::{AuditPlace, ClusterMap, KeySpan};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
@@ -130,7 +130,13 @@ impl<'a> Pass<'a> {
         self.hurries.load(Ordering::Relaxed)
     }
 
-    pub(super) async fn run(&self) {
+    /// `asked` is the map whose gateways were asked for their writes.
+    pub(super) async fn run(&self, asked: &ClusterMap) {
+        // A keeper follows a root shard that has gone back only after a restart, and a pass then begins.
+        persist(|| self.keeper.catalog.mend_audit_fence(asked)).await;
+        if self.follows_event {
+            persist(|| self.keeper.catalog.raise_audit_fence(asked)).await;
+        }
         // In the order in which a chunk can move, so that one which moves meanwhile is still seen.
         let kinds = [Records::Checkpoints, Records::Parts, Records::Objects];
         let kinds_done = self.place.lock().kinds_done;
