@@ -299,6 +299,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A leader's fast clock let a retry apply twice](bug-fast-leader-forgets-receipts.md)
 - [A leader whose disk answered no reads kept the lead](bug-leader-whose-reads-hang-keeps-the-lead.md)
 - [One member's bad sector stopped the shard's clock](bug-bad-sector-stops-the-shards-clock.md)
+- [A short stall of a member's disk stopped its scrub for a long time](bug-stall-stops-a-members-scrub.md)
 - [Under steady load a refill never ended](bug-refill-never-ends-under-load.md)
 - [In a member's first run, its log could grow without bound](bug-first-run-never-frees-moved-log-entries.md)
 - [A member whose store took half of its disk could not come back](bug-refill-needs-room-for-two-stores.md)

@@ -1,13 +1,14 @@
 //! Faults of catalog members that the other tests' schedules do not draw: shards of five, and wrong clocks.
 
 use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use keelhaul_client::{Client, Config};
 use keelhaul_lab::faults::{Fault, Kind, Plan, Suite};
-use keelhaul_lab::{Cluster, Lab, Loss, wait_until};
+use keelhaul_lab::{Cluster, Disk, Lab, Loss, wait_until};
 
 use crate::{briefly, plan};
 
@@ -115,6 +116,20 @@ fn p1_a_five_members_serve_after_all_have_lost_power_and_one_stays_down() {
 /// Each of its starts costs the shard an election, so it must not meet that sector for ever.
 #[test]
 fn p4_f_a_member_with_an_unreadable_sector_is_refilled() {
+    an_unreadable_sector_is_found_after(|_| {});
+}
+
+#[test]
+fn p4_f_a_disk_that_was_slow_for_a_moment_is_still_scrubbed() {
+    an_unreadable_sector_is_found_after(|disk| {
+        disk.set_delay(Duration::from_secs(3));
+        // Long enough for a pass of the scrub to begin.
+        thread::sleep(Duration::from_secs(8));
+        disk.set_delay(Duration::ZERO);
+    });
+}
+
+fn an_unreadable_sector_is_found_after(first: impl FnOnce(&Disk) + Send) {
     Lab::run(Cluster::builder().gateways(1).storage(3), |lab| {
         lab.run(&["mb", "kh://precious"]);
         let runtime = tokio::runtime::Runtime::new().expect("a runtime");
@@ -126,6 +141,7 @@ fn p4_f_a_member_with_an_unreadable_sector_is_refilled() {
             client.put("precious", &name, Bytes::new(), Default::default()).await.expect("a put");
         };
         let victim = &leader_first(lab)[1];
+        first(lab.disk(victim));
         wait_until("the store is flushed", || {
             runtime.block_on(stream::iter(0..1000).for_each_concurrent(128, put));
             lab.metric(victim, "keelhaul_catalog_flushed_entries") > 0.0

@@ -30,6 +30,8 @@ const LEAST_FREE_BYTES: u64 = 256 << 20;
 
 /// The scrub rests so many times as long as it has worked, so it takes 1% of a core.
 const SCRUB_REST: u32 = 99;
+/// A step that a stalled disk or a paused process has drawn out must not stop the scrub for hours.
+const LONGEST_SCRUB_REST: Duration = Duration::from_secs(15);
 
 impl<E: Engine> Run<E> {
     /// Tells the driver how the disk stands, frees the log's old files, and looks for an override.
@@ -161,6 +163,6 @@ async fn gently(
 ) -> Result<(), DiskError> {
     let began = Instant::now();
     blocking(work).await?;
-    sleep(began.elapsed() * SCRUB_REST).await;
+    sleep(LONGEST_SCRUB_REST.min(began.elapsed() * SCRUB_REST)).await;
     Ok(())
 }
