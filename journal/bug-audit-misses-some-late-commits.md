@@ -37,7 +37,8 @@ its place. Its control still passes.
 **Attempt to break it.** 2,482 small puts and two piped uploads went through three changes of the roster
 and three restarts of storage nodes, and none failed. But when the root shard lost a roster, another
 shard kept a fence that was later than the map, and refused every put. So each pass now first replaces
-such a fence, which `a_fence_whose_map_was_lost_is_replaced` shows.
+such a fence, which `a_fence_whose_map_was_lost_is_replaced` shows. The same scene then passed three times,
+with the keepers' old roster and with their new one: none of 12 puts failed, where 10 had.
 
 **Cost.** Each pass reads every range's guard once more. One that follows an event costs a change of the
 map and a command for each range, so it needs every shard to take writes. A commit is a few bytes

@@ -17,5 +17,8 @@ has served has such a command already.
 one entry` without the fix. The test that showed the bug is unchanged. With 17 different pauses of up to
 220 ms it ended with 72 to 104 MiB of log, and it still fails without the rule that it guards.
 
+**Attempt to break it.** Only read, by someone else: later writes of the state already send the same
+command while nothing is trimmed. Nobody but its author ran it on real nodes.
+
 **Cost.** In its first run a member now copies moved entries again to free their files, as it always
 did in later runs.

@@ -13,5 +13,8 @@ Damage then stays unknown, and the status healthy.
 **Test.** `p4_f_a_disk_that_was_slow_for_a_moment_is_still_scrubbed` printed `gave up waiting until it has
 given up that table` without the fix.
 
+**Attempt to break it.** On a debug build, a follower was paused for 3 s whenever it was seen to read,
+for 45 s, and a bit of a table was then flipped. It found that in 11 s. Without the fix it had not in 90.
+
 **Cost.** Where a step takes more than 0.15 s, the scrub keeps the disk busy for more than 1% of the time:
 for 6% if it takes a second.

@@ -78,5 +78,5 @@ Each was made with the fix that it links to, and checked by someone else.
 | The planted defect `old-disk-votes` also has the leader ignore [the gateways' marks](bug-old-shard-goes-unnoticed.md) | A second reader agrees, by reading: only a debug build with the defect planted differs, and the checker must still name P1.a. With the marks, the planted shard refused its reads, so the checker named P1.f and not the lost writes of P1.a. The test itself is unchanged. |
 | `a_file_goes_up_across_and_down` waits for health with the lab's own wait | A second reader agrees. **It now allows an unhealthy first report,** which it had always meant to. Of 16 new servers, 15 had one, and none was unhealthy again in its first 7 s. Its wait panicked at the first report that was not healthy, so it never waited, and a new server [has such a report for about a second](bug-late-commit-escapes-the-audit.md). The limit is the same, and it still requires both forms of the command to succeed. |
 | `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` expects a quarter of the budget to stay charged once the index is empty, where it expected nothing | As strict: the figure is still exact. [The write buffers](bug-disk-engine-outgrows-the-budget.md) are now charged for as long as the store is open. A second reader agrees, by reading: a step of the index that stayed charged would still fail it. |
-| The script of [the audit's late commits](bug-audit-misses-some-late-commits.md) gives way to two tests in `late_commits.rs` | No second reader yet. The script needs its one attempt to succeed, and that is now refused. The tests set the same two scenes, let the client retry, and require that a saved object can be read, whatever the status says. |
-| `p4_f_a_member_with_an_unreadable_sector_is_refilled` shares its scene with [the test of a stalled scrub](bug-stall-stops-a-members-scrub.md) | Its lines only moved into a function. The fault, the limits and the checks are the same. |
+| The script of [the audit's late commits](bug-audit-misses-some-late-commits.md) gives way to two tests in `late_commits.rs` | A second reader agrees, by reading, that they are as strict. The script needs its one attempt to succeed, and that is now refused. The tests set the same two scenes, let the client retry, and require that a saved object can be read, whatever the status says. |
+| `p4_f_a_member_with_an_unreadable_sector_is_refilled` shares its scene with [the test of a stalled scrub](bug-stall-stops-a-members-scrub.md) | Its lines only moved into a function. The fault, the limits and the checks are the same. A second reader agrees, by reading. |
