@@ -5,7 +5,7 @@ The first time, the ranges before and after overlapped in every row. [The second
 only `farm-full` was worse, and [more runs](#farm-full-again) did not bear that out. The farm still fits
 in the same memory.
 
-**Status:** measured at `3bff815`, at `07db3bf4` and just before `8dd2740d`, against `0924388`.
+**Status:** measured at `3bff815`, at `07db3bf4`, just before `8dd2740d` and at `b47d8941`, against `0924388`.
 
 Each build ran three times, in turn, on one machine of 32 cores that had other tenants. The cluster had
 one gateway, three storage nodes and a shard of three, with its disks in memory. Each cell is the median,
@@ -80,3 +80,19 @@ began during the warm-up, and waited 30 s for its next bytes. Both used the same
 So the fixes are not the cause, though so few runs cannot show that they leave the margin just as wide.
 This workload needs nearly all of 32 cores while its streams open. Why a few downloads wait so much
 longer than the rest is not known. At a quarter of the size, neither build failed a call in three runs.
+
+## The last fixes
+
+[The audit's fence](bug-audit-misses-some-late-commits.md) and [the root's wait after an
+override](bug-cut-off-gateway-writes-to-a-lost-bucket.md) are checked in every write, so the timing was
+repeated at `b47d8941`, with three runs on each side. The machine was slower and noisier than before. The
+ranges overlap in every row, but three medians are worse by 4 to 18%, and a loss of that size could be real.
+
+| Workload | | Before | After |
+|---|---|---|---|
+| `small-get` | thousand calls in 8 s | 201 (159 to 223) | 165 (160 to 250) |
+| `small-put` | thousand calls in 8 s | 134 (128 to 137) | 128 (111 to 137) |
+| `bulk-put` | calls in 5 s | 842 (635 to 850) | 781 (718 to 879) |
+| `farm-mix`, in 256 MiB | failed calls | 0 | 0 |
+| | small put's p99, ms | 9.2 (8.3 to 11.1) | 8.9 (7.3 to 9.5) |
+| All four | seconds of CPU | 608 (606 to 669) | 619 (561 to 658) |
