@@ -479,6 +479,56 @@ class Nemesis:
             self.claim([94, 100], not until(lambda: self.farm.report()["healthy"], 10), "healthy")
             self.claim_that_collection_is_held()
 
+    @contextlib.contextmanager
+    def later_writes_given_up(self):
+        """Its body starts a shard on old copies. The loss must show, and is then accepted."""
+        farm, folder = self.farm, f"kh://settings/lately/{self.kind}"
+        self.struck += (members := farm.shard(1))
+        for node in members:
+            node.snapshot()
+        for number in range(20):
+            shell(*farm.command("cp", __file__, f"{folder}/{number}"))
+        self.hold(4)
+        for node in members:
+            node.kill()
+        yield members
+        self.hold(10)
+        if until(lambda: farm.report()["healthy"], 10):
+            left = len(shell(*farm.command("ls", "-r", folder)).splitlines())
+            self.claim([94, 100], left == 20, f"it is healthy, with {left} of 20 saved objects")
+        is_accepted = until(lambda: farm.run("admin", "resume-collection").returncode == 0, 30)
+        self.claim([90, 100], is_accepted, "the loss cannot be accepted")
+
+    @fault(94, 100, mild=False, times=0)
+    def old_shard_after_an_acceptance_timed_out(self):
+        """The command waits for the shard, and its gateway is paused before the operator gives up."""
+        command = self.farm.command("admin", "resume-collection", "--timeout=2s")
+        with self.later_writes_given_up() as members:
+            with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+                self.hold(1)
+                self.struck += (gateways := self.farm.all("gateway"))
+                for node in gateways:
+                    node.signal(signal.SIGSTOP)
+            self.claim([100], process.returncode, "a shard that is down was accepted")
+            for node in members:
+                node.put_snapshot_back()
+                node.start()
+            self.hold(10)
+            for node in gateways:
+                node.signal(signal.SIGCONT)
+
+    @fault(94, 100, mild=False, times=0)
+    def old_shard_whose_witnesses_restarted(self):
+        for node in (keepers := self.farm.all("keeper")):
+            node.kill()
+        with self.later_writes_given_up() as members:
+            for node in (gateways := self.farm.all("gateway")):
+                node.kill()
+            for node in members:
+                node.put_snapshot_back()
+            for node in members + gateways + keepers:
+                node.start()
+
     def restart_with_an_earlier_life(self, node):
         members = self.farm.shard(node.shard)
         self.struck.append(node)

@@ -12,13 +12,14 @@ import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import fsspec
 import keelhaul
 
 BUCKET, PREFIX, MIB = "settings", sys.argv[2], 1 << 20
+KINDS = ("put", "copy", "delete")
 
 
 class JobFailed(Exception):
@@ -129,6 +130,63 @@ def resend_by_a_command(client):
     claim([33, 34], not is_undone, "a resend exited with 3, and its write took effect")
 
 
+def keyed_write(client, bucket, kind):
+    """Each kind writes its own name. Gives the result, or the error."""
+    calls = {
+        "put": lambda **key: client.put(bucket, kind, b"late", **key),
+        "copy": lambda **key: client.copy(BUCKET, PREFIX + "source", bucket, kind, **key),
+        "delete": lambda **key: client.delete(bucket, kind, **key),
+    }
+    try:
+        return calls[kind](idempotency_key="job")
+    except keelhaul.Error as error:
+        return error
+
+
+def outlive_the_bucket(client):
+    """A key is used before its bucket is made, and in it, and after it, and in the next of its name."""
+    client.put(BUCKET, PREFIX + "source", b"late")
+    for kind in KINDS:
+        early = keyed_write(client, bucket := f"again-{os.urandom(8).hex()}", kind)
+        claim([51], isinstance(early, keelhaul.Error), f"a {kind} with no bucket gave {early!r}")
+        client.create_bucket(bucket)
+        client.put(bucket, kind, b"old")
+        first = keyed_write(client, bucket, kind)
+        claim([37], not isinstance(first, keelhaul.Error), f"its bucket is made, but: {first!r}")
+        client.delete(bucket, kind)
+        client.delete_bucket(bucket)
+        repeats = [keyed_write(client, bucket, kind)]
+        client.create_bucket(bucket)
+        client.put(bucket, kind, b"new")
+        repeats.append(keyed_write(client, bucket, kind))
+        claim([4, 38], repeats == [first] * 2, f"a {kind} gave {first!r}, and then {repeats!r}")
+        claim([3, 38], client.get(bucket, kind) == b"new", f"a {kind} was applied in two buckets")
+
+
+def resend_beside_a_pause(client):
+    """Calls wait in a paused gateway, and may give up. Their resends find no bucket, which is then made."""
+    client.put(BUCKET, PREFIX + "source", b"late")
+    for state, timeout in {"had given up": 1, "was still waiting": 30}.items():
+        bucket, pid = f"late-{os.urandom(8).hex()}", int(os.environ["SLOW_PID"])
+        (slow := keelhaul.Client(os.environ["SLOW"], timeout=timeout)).list_buckets()
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.2)
+        with ThreadPoolExecutor() as pool:
+            calls = [pool.submit(keyed_write, slow, bucket, it) for it in KINDS]
+            wait(calls, None if timeout == 1 else 0.3)
+            resends = {it: keyed_write(client, bucket, it) for it in KINDS}
+            client.create_bucket(bucket)
+            for kind in KINDS:
+                client.put(bucket, kind, b"new")
+            os.kill(pid, signal.SIGCONT)
+        time.sleep(1)
+        sizes = {it.name: it.info.size for it in client.list(bucket)}
+        for kind, resend in resends.items():
+            is_undone = isinstance(resend, keelhaul.NotFound) and sizes.get(kind) != len(b"new")
+            what = f"a resend failed for certain, and a {kind} that {state} took effect"
+            claim([32, 33, 34], not is_undone, what)
+
+
 def fork(client):
     """The parent has a download and an upload open while each child works and ends."""
     client.put(BUCKET, PREFIX + "large", data := os.urandom(4 * MIB))
@@ -178,5 +236,6 @@ def stall(client):
         claim([70, 82], is_whole, "a stalled put is wrong")
 
 
-JOBS = {it.__name__: it for it in (fail, lose_the_cluster, resend_by_a_command, fork, stall)}
+RESENDS = resend_by_a_command, outlive_the_bucket, resend_beside_a_pause
+JOBS = {it.__name__: it for it in (fail, lose_the_cluster, *RESENDS, fork, stall)}
 JOBS[sys.argv[1]](keelhaul.Client())

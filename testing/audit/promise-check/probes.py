@@ -13,11 +13,12 @@ import threading
 import time
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import Native
 from content import body
-from farm import PORTS, shell, until
+from farm import CLIENT_TIMEOUT, PORTS, shell, until
 from faults import fault
 from intruders import REVOKED_WITHIN_S, is_welcome, memory_mib, mint
 from wire import BLOCK, NOTE, PING, WANT, Connection, Error, Fixed, crc64, encode, new_key
@@ -126,6 +127,27 @@ def resend_beside_a_late_attempt(nemesis):
     for url in writes:
         is_undone = url in refused and farm.run("stat", url).returncode == 0
         nemesis.claim([32, 33, 34], not is_undone, "a resend failed for certain, and took effect")
+
+
+@fault(85, 86)
+def commands_while_a_gateway_lacks_a_shard(nemesis):
+    """Each is a new client, which has yet to learn of the cut. Their chosen keys must be bound."""
+    farm, folder = nemesis.farm, f"kh://settings/{new_prefix()}"
+    for number in range(8):
+        shell(*farm.command("cp", __file__, f"{folder}source-{number}"))
+
+    def fails(number):
+        time.sleep(number / 20)
+        source = f"{folder}source-{number % 8}" if number % 3 else __file__
+        options = [f"--timeout={CLIENT_TIMEOUT}", f"--idempotency-key={number}"]
+        return farm.run("cp", source, f"{folder}{number}", *options).returncode != 0
+
+    farm.cut([nemesis.pick("gateway")], farm.shard(farm.all("catalog")[-1].shard))
+    with ThreadPoolExecutor(90) as pool:
+        failures = list(pool.map(fails, range(90)))
+    farm.mend()
+    puts, copies = sum(failures[::3]), sum(failures[1::3] + failures[2::3])
+    nemesis.claim([85, 86], not any(failures), f"{puts} of 30 puts, {copies} of 60 copies failed")
 
 
 @fault(125, mild=False)
@@ -391,8 +413,7 @@ def puts_that_nobody_waits_for(nemesis):
     nemesis.claim([110], farm.run("stat", folder + "cut.ts").returncode, "half a body was saved")
 
 
-@fault(82, 119, 120, 121)
-def python_jobs(nemesis):
+def run_job(nemesis, job, promise, **settings):
     environment = os.environ | {
         "PYTHONPATH": str(nemesis.scene["python"]),
         "PROGRAM": nemesis.farm.program,
@@ -400,21 +421,37 @@ def python_jobs(nemesis):
         "KEELHAUL_CONFIG": str(nemesis.scene["config"]),
         "UNREACHABLE": str(nemesis.farm.config_for("127.0.0.1:1")),
     }
+    command = [sys.executable, "-B", Path(__file__).with_name("jobs.py"), job, new_prefix()]
+    done = subprocess.run(
+        ["timeout", "90", *command], env=environment | settings, capture_output=True, check=False
+    )
+    for line in done.stdout.splitlines():
+        nemesis.claim(*json.loads(line))
+    nemesis.claim([promise], not done.returncode, f"{job} has failed: {done.stderr[-300:]}")
+
+
+@fault(82, 119, 120, 121)
+def python_jobs(nemesis):
     jobs = {
         "fail": 119,
         "lose_the_cluster": 120,
         "resend_by_a_command": 34,
+        "outlive_the_bucket": 38,
         "fork": 121,
         "stall": 82,
     }
     for job, promise in jobs.items():
-        command = [sys.executable, "-B", Path(__file__).with_name("jobs.py"), job, new_prefix()]
-        done = subprocess.run(
-            ["timeout", "90", *command], env=environment, capture_output=True, check=False
-        )
-        for line in done.stdout.splitlines():
-            nemesis.claim(*json.loads(line))
-        nemesis.claim([promise], not done.returncode, f"{job} has failed: {done.stderr[-300:]}")
+        run_job(nemesis, job, promise)
+
+
+@fault(32, 33, 34)
+def python_resends_beside_a_paused_gateway(nemesis):
+    farm, paused = nemesis.farm, nemesis.pick("gateway")
+    other = next(it for it in farm.all("gateway") if it is not paused)
+    slow, fast = (str(farm.config_for(it.address)) for it in (paused, other))
+    settings = {"KEELHAUL_CONFIG": fast, "SLOW": slow, "SLOW_PID": str(paused.process.pid)}
+    run_job(nemesis, "resend_beside_a_pause", 34, **settings)
+    paused.signal(signal.SIGCONT)
 
 
 # With no load
