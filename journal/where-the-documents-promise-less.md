@@ -1,9 +1,8 @@
 # Each place where the documents promised less was judged
 
 [The list of promises](../testing/audit/promise-check/promise-list.md) ends with 29 places, X1 to X29,
-where the documents promised less than the requirements. Two are closed, and ten are narrower than
-they were. Sixteen break no promise, or cannot be otherwise. **One, X20, is mended only in part, and
-has open bugs with tests.**
+where the documents promised less than the requirements. Two are closed, and eleven are narrower than
+they were. Sixteen break no promise, or cannot be otherwise.
 
 **Status:** in force. It was written by reading the documents and the entries that it links to, by
 someone who wrote none of the fixes. X3, X13 and X14 were also tried by
@@ -25,6 +24,7 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 | X3 | [A crowded machine](bug-one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bug-two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
 | X5 | A member that is restored with its memory [is noticed](bug-member-restored-with-its-memory-votes.md) wherever another has heard from it since its snapshot. | That entry shows why no fix is possible otherwise. |
 | X13 | A write [honours its key or refuses it](bug-idempotency-key-not-honoured.md), and the copy of a part refuses it. | With no key, a repeat is byte for byte a new request, and promise 3 is about keys. |
+| X20 | A storage node's [index](bug-index-outgrows-the-budget.md) and [write buffers](bug-disk-engine-outgrows-the-budget.md) are in its budget. So are [a member's write buffers](bug-member-outgrows-its-budget.md), and [what it holds while a range moves](bug-range-move-outgrows-a-members-budget.md). | A member's budget is two settings, `node.memory` and `cache`, and its tests hold it to their sum. No peer can make the cache pass its setting. The program and the allocator's slack come on top, as do about 2 bytes for each object in a member's store. The check counts promise 73 as broken inside this exception. |
 | X22 | A shard of three rides out [a clean restart or a failed sync](bug-three-down-after-one-restart.md) beside a dead member. | After a crash it waits, since that disk may be an old copy. To serve then would break promise 10. |
 | X24 | The audit [waits for the uploads that are under way](bug-late-commit-escapes-the-audit.md). | Damage that nothing has read cannot be known. The uploads that it cannot wait for are [fenced](bug-audit-misses-some-late-commits.md). |
 | X25 | A shard that has gone back [is noticed](bug-old-shard-goes-unnoticed.md) while a gateway that confirmed a lost write still runs. | That entry shows why no fix is possible once all of those have restarted too. It is a known issue. |
@@ -51,9 +51,3 @@ someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 | X23 | Promise 5 is about one read of one name. Each name of a list keeps it. |
 | X28 | Promise 1 counts an upload as saved when its success arrives, and ffmpeg reads no answers. No server can change its exit code. |
 | X29 | The object is whole, so promise 2 holds. No protocol can make a commit and the arrival of its answer one event, and the client is told that the outcome is unknown. |
-
-## Not mended, and not shown to be impossible
-
-| | Against | |
-|---|---|---|
-| X20 | 12, 73 | A member's cache is outside the budget. A storage node's [index](bug-index-outgrows-the-budget.md) and [write buffers](bug-disk-engine-outgrows-the-budget.md) no longer are. Promise 12 is about gateways, whose real memory the check measures, but the README says "no server". A member's write buffers were outside it too, and [that is fixed](bug-member-outgrows-its-budget.md), as is [what it held while a range moved](bug-range-move-outgrows-a-members-budget.md). |
