@@ -439,6 +439,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The test of lists that nobody reads timed out on a busy machine](bug-test-of-unread-lists-times-out-under-load.md)
 - [The checker passed a put that was wrongly told that its condition failed](bug-checker-passes-wrong-conditions.md)
 - [The simulator crashed in a history with very many restarts](bug-simulator-runs-out-of-mappings.md)
+- [The simulator took a shard that was added again for the one that had been removed](bug-simulator-confuses-two-creations-of-a-shard.md)
 - [The simulator passed although saved objects had vanished](bug-simulator-misses-lost-records.md)
 - [The tests passed although a node panicked or aborted](bug-tests-pass-though-a-node-panics.md)
 

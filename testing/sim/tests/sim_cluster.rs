@@ -51,6 +51,11 @@ fn seeds_that_once_failed_pass() {
 }
 
 #[test]
+fn a_shard_that_is_added_again_is_not_taken_for_the_one_that_was_removed() {
+    require_pass(&[79002364]);
+}
+
+#[test]
 fn a_seed_always_gives_the_same_trace_and_tracing_changes_nothing() {
     let [first, second, quiet] = ["debug", "debug", "error"].map(|level| simulate(6, level, ""));
     assert!(first.stdout.len() > 100_000 && first.stdout == second.stdout);

@@ -191,9 +191,7 @@ impl<'a> Operator<'a> {
                 world.roster.borrow_mut().storage.remove(name);
             }
             Change::AddShard if roster.shards.len() < 3 && are_all_listed => world.add_shard(),
-            Change::RemoveShard if roster.shards.len() > 1 => {
-                drop(world.roster.borrow_mut().shards.pop())
-            }
+            Change::RemoveShard if roster.shards.len() > 1 => world.remove_last_shard(),
             Change::AddGateway if roster.gateways.len() < 3 => world.add(Role::Gateway),
             Change::Relabel if (4..CODED_FROM).contains(&most) => {
                 let first = kernel::pick(&[0, 1, 2]);

@@ -23,6 +23,7 @@ pub(super) struct World {
     /// Those that have not been retired.
     machines: RefCell<Vec<Rc<Machine>>>,
     last_number: Cell<u8>,
+    shards_removed: Cell<u64>,
 }
 
 impl World {
@@ -39,7 +40,8 @@ impl World {
             storage: Default::default(),
         };
         let (roster, machines, last_number) = (roster.into(), RefCell::default(), Cell::new(1));
-        let world = Self { plan, credentials, roster, machines, last_number };
+        let shards_removed = Cell::new(0);
+        let world = Self { plan, credentials, roster, machines, last_number, shards_removed };
         let size = &world.plan.size;
         (0..size.shards).for_each(|_| world.add_shard());
         (0..size.storage_nodes).for_each(|_| world.add(Role::Storage));
@@ -83,6 +85,11 @@ impl World {
         let shard = ShardId(self.roster.borrow().shards.len() as u32);
         self.roster.borrow_mut().shards.push(members.iter().map(|it| it.address.clone()).collect());
         machines.iter().for_each(|machine| self.install(machine, Some((shard, members.clone()))));
+    }
+
+    pub(super) fn remove_last_shard(&self) {
+        self.roster.borrow_mut().shards.pop();
+        self.shards_removed.update(|count| count + 1);
     }
 
     pub(super) fn add_client(&self, application: Application) {
@@ -132,7 +139,9 @@ impl World {
         device.condition().latency = self.plan.disk_latency;
         machine.disk.replace(match role {
             Role::Storage => Some(Disk::Storage(StorageDisk::empty(device))),
-            Role::Catalog => Some(Disk::Catalog(CatalogDisk::created(device))),
+            Role::Catalog => {
+                Some(Disk::Catalog(CatalogDisk::created(device, self.shards_removed.get())))
+            }
             Role::Gateway | Role::Keeper | Role::S3 => None,
         });
         let common = (&self.plan.settings, &self.credentials);

@@ -42,6 +42,7 @@ struct State {
     log: MemoryLog,
     count: u64,
     pledge: Option<Pledge>,
+    marks: Marks,
     flushed: Contents,
     /// The store that is in use, of which `flushed` is an earlier state.
     current: Arc<Mutex<Contents>>,
@@ -64,14 +65,25 @@ struct Table {
     applied: Applied,
 }
 
+/// How [`Marks`] are encoded.
+#[derive(Clone, PartialEq, prost::Message)]
+struct MarksByMember {
+    #[prost(btree_map = "uint64, fixed64", tag = "1")]
+    marks: BTreeMap<u64, u64>,
+}
+
 impl CatalogDisk {
     pub(super) fn empty(device: Device) -> Self {
         Self { device, state: Arc::default() }
     }
 
-    /// The disk of a member of a shard that has never run.
-    pub(crate) fn created(device: Device) -> Self {
+    /// The disk of a member of a shard that has never run. Once a shard has been removed, a new one
+    /// may have its number, and needs a mark that tells the two apart, as `--create` gives it.
+    pub(crate) fn created(device: Device, shards_removed: u64) -> Self {
         let disk = Self::empty(device);
+        let marks = (shards_removed > 0).then_some((1, shards_removed)).into_iter().collect();
+        let marks = Marks::decode(&*MarksByMember { marks }.encode_to_vec());
+        lock(&disk.state).marks = marks.expect("both have one encoding");
         lock(&disk.state).log.state.is_intact = true;
         disk
     }
@@ -104,12 +116,12 @@ impl Engine for CatalogDisk {
         Ok((DiskLog(self.clone()), store))
     }
 
-    /// A simulated shard is created only once.
     fn marks(&self) -> io::Result<Marks> {
-        Ok(Marks::default())
+        Ok(lock(&self.state).marks.clone())
     }
 
-    fn keep_marks(&self, _: &Marks) -> io::Result<()> {
+    fn keep_marks(&self, marks: &Marks) -> io::Result<()> {
+        lock(&self.state).marks = marks.clone();
         Ok(())
     }
 
