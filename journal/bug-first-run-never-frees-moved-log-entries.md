@@ -20,5 +20,7 @@ one entry` without the fix. The test that showed the bug is unchanged. With 17 d
 **Attempt to break it.** Only read, by someone else: later writes of the state already send the same
 command while nothing is trimmed. Nobody but its author ran it on real nodes.
 
+**Attempt to break it.** Only by reading: the command can drop no entry, and every new log gets it.
+
 **Cost.** In its first run a member now copies moved entries again to free their files, as it always
 did in later runs.

@@ -15,4 +15,8 @@ the simulator changed, and only in histories that remove a shard and then add on
 replays. Its trace is the same up to the new shard, and it now passes. A later change to the source may
 give the seed another history.
 
+**Attempt to break it.** By reading, a second reader agrees that the simulator was wrong, and is as strict as
+before. Real creations are equal only if both lack marks of their own, as those of an older program do.
+That would give a false refusal, and no wrong answer. Members whose marks differ are still not simulated.
+
 **Cost.** None.
