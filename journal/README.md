@@ -377,6 +377,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Links that were dialled late took the pages of admitted streams](bug-links-take-the-pages-of-admitted-streams.md)
 - [One tenant could stop every list and every operator's call](bug-one-tenant-stops-lists-and-revocation.md)
 - [Downloads on sockets that were never read starved their own tenant](bug-unread-sockets-starve-their-own-tenant.md)
+- [A nearly full gateway answered small downloads too early, and they ended as busy](bug-small-download-is-answered-too-early.md)
 - [Credit that was never given back starved its own tenant](bug-unanswered-take-backs-starve-their-own-tenant.md)
 - [A download that had to be decoded waited for credit that was never given back](bug-decoding-waits-for-unanswered-take-backs.md)
 - [A revoked token still worked at a gateway that was cut off from the root shard](bug-revoked-token-works-at-a-cut-off-gateway.md)

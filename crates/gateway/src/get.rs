@@ -144,7 +144,7 @@ impl<'a> Download<'a> {
             }
             // After the CLOSE, blocks that lose their credit could not be read again. While memory is
             // short, those on a slow link do lose it, and every attempt would end as busy.
-            let may_close = self.is_small && !self.call.gateway.node.budget().has_waiters();
+            let may_close = self.is_small && !self.call.gateway.node.budget().is_short();
             tokio::select! {
                 biased;
                 stranded = stream.stranded() => stranded.map_err(gone)?,

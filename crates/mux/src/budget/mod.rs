@@ -270,8 +270,12 @@ impl Budget {
         self.room(Purpose::Surplus)
     }
 
-    /// Whether anybody is waiting for memory.
-    pub fn has_waiters(&self) -> bool {
+    /// Whether anybody is waiting for memory, or may be at any moment, since the surplus has gone.
+    pub fn is_short(&self) -> bool {
+        self.has_waiters() || self.surplus() < PAGE_BYTES
+    }
+
+    pub(crate) fn has_waiters(&self) -> bool {
         self.0.waiting.load(SeqCst) > 0
     }
 
