@@ -19,10 +19,11 @@ HEALTHY_WITHIN_S, REPAIRED_WITHIN_S, APPLIED_WITHIN_S = 120, DEAD_AFTER_S + 40, 
 FAULTS = {}
 
 
-def fault(*promises, mild=True, times=1):
+def fault(*promises, mild=True, times=1, is_apart=False):
     """A mild fault touches one node or one machine, so the project's own clients must hide it (83, 85).
 
     One that comes no `times` is not in the deck: `check` strikes with it at a certain moment.
+    One that `is_apart` gets a new cluster to itself.
     """
 
     def register(method):
@@ -31,6 +32,7 @@ def fault(*promises, mild=True, times=1):
             "promises": promises,
             "mild": mild,
             "times": times,
+            "is_apart": is_apart,
         }
         return method
 
@@ -140,8 +142,9 @@ class Nemesis:
             not report.get("lost_chunks"),
             f"the report has lost objects: {report.get('lost_objects')}"[:300],
         )
+        is_overridden = 131 in FAULTS.get(self.kind, {}).get("promises", ())
         return self.claim(
-            [90],
+            [131 if is_overridden else 90],
             report["healthy"],
             f"not healthy {HEALTHY_WITHIN_S} s later: {report['problems']}"[:600],
         )

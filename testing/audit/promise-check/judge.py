@@ -128,7 +128,8 @@ class Judge:
             if write.op == "copy" and write.code in ("OK", "NotFound"):
                 self.copies[write.source].append(write)
         self.judge_lists()
-        self.judge_feeds()
+        if not self.run.get("is_apart"):  # Those faults bring their own load, which has no feed.
+            self.judge_feeds()
         for name in sorted({*self.writes, *self.looks, *self.feeds}):
             self.judge_name(name)
         self.judge_hung_disks()
@@ -762,6 +763,9 @@ class Judge:
                 f"  {by}: {len(calls)} attempts,",
                 dict(collections.Counter(it["code"] for it in calls).most_common(12)),
             )
+        if calls := lines["call"]:
+            codes = dict(collections.Counter(it["code"] for it in calls).most_common(12))
+            print(f"  the faults' own: {len(calls)} attempts, {codes}")
         real = [it["real"] >> 20 for it in lines["memory"] if it["role"] == "gateway"]
         print(f"  a gateway's real memory was at most {max(real, default=0)} MiB")
         print(

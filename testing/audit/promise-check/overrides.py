@@ -1,0 +1,466 @@
+"""Faults that each need a cluster of their own, most of them because they lose saved writes on purpose.
+
+The operator who overrides a shard gives up the writes that only the lost disks had. Those from before the
+remaining members fell behind, and those that begin once the override is done, must all be kept.
+"""
+
+import asyncio
+import collections
+import contextlib
+import math
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from clients import Native
+from content import body
+from farm import GRACE_S, shell, until
+from faults import fault, flip_bits_in
+from probes import code_of, codes_of, linked, place
+from wire import BLOCK, Error, Fixed, crc64, info, new_key
+
+now = time.monotonic
+KEPT, LOST = "kept", "lost"  # Two buckets. The second is made in the writes that the root loses.
+NEED_TWO_SHARDS = ("override-of-another-shard", "override-that-loses-a-move")
+DENIALS = ("NotFound", "BucketNotFound", "WrongBytes")
+
+
+def apart(*promises):
+    return fault(*promises, mild=False, times=0, is_apart=True)
+
+
+class Writers:
+    """They put new names through the gateways in `through`, and get each saved one through any of those."""
+
+    def __init__(self, nemesis):
+        self.nemesis, self.through, self.buckets = nemesis, nemesis.farm.all("gateway"), [KEPT]
+        self.saved, self.denied, self.given_up, self.count = [], [], None, 0
+        self.crowded = []  # A hundred more write through each of these gateways.
+        self.is_done, self.thread = False, threading.Thread(target=lambda: asyncio.run(self.run()))
+
+    def __enter__(self):
+        shell(*self.nemesis.farm.command("mb", f"kh://{KEPT}"))
+        self.thread.start()
+        self.await_puts()
+        return self
+
+    def __exit__(self, *_):
+        self.stop()
+
+    def stop(self):
+        self.is_done = True
+        self.thread.join()
+
+    def await_puts(self):
+        wanted = len(self.saved) + 100
+        if not until(lambda: len(self.saved) >= wanted, 30):
+            raise RuntimeError("the writers get nothing saved")
+
+    def give_up_from_now(self):
+        self.given_up = [now(), math.inf]
+
+    def keep_from_now(self):
+        self.given_up[1] = now()
+
+    def must_keep(self, put):
+        return put["end"] < self.given_up[0] or self.given_up[1] < put["start"]
+
+    async def run(self):
+        native = Native(self.nemesis.scene)
+        gateways = self.nemesis.farm.all("gateway")
+        usual = [self.write(native, it, is_extra=False) for it in gateways * 12]
+        await asyncio.gather(*usual, *(self.write(native, it, True) for it in gateways * 100))
+
+    async def write(self, native, gateway, is_extra):
+        while not self.is_done:
+            await asyncio.sleep(random.uniform(0.1, 0.4))
+            through = self.through
+            if gateway not in (self.crowded if is_extra else through):
+                continue
+            self.count += 1
+            put = {"op": "put", "bucket": random.choice(self.buckets), "content": self.count}
+            put |= {"name": f"{self.count}/a", "size": random.choice([5, 5, 5, 40_000, 300_000])}
+            put |= {"key": new_key()}
+            if (put := await self.call(native, put, gateway))["code"] == "OK":
+                self.saved.append(put)
+                get = await self.call(native, put | {"op": "get"}, random.choice(through))
+                self.denied += [(put, get)] * (get["code"] in DENIALS)
+
+    async def call(self, native, call, gateway, within=1.5):
+        call, data = (
+            call | {"via": gateway.name, "start": now()},
+            body(call["content"], call["size"]),
+        )
+
+        async def attempt():
+            link, request = await native.link(call), {1: call["bucket"], 2: call["name"]}
+            if call["op"] == "put":
+                call["version"] = info(await link.put(request | {3: call["key"]}, data))["version"]
+            elif await link.get(request) != data:
+                raise Error("WrongBytes")
+
+        call |= {"code": await code_of(attempt(), within), "end": now()}
+        self.nemesis.record(t="call", fault=self.nemesis.kind, **call | {"key": None})
+        return call
+
+    async def read_back(self):
+        """Gives the last get of each put that must be kept, and that cannot be read in half a minute."""
+        native, gateways = Native(self.nemesis.scene), self.nemesis.farm.all("gateway")
+        turns, deadline = asyncio.Semaphore(32), now() + 30
+
+        async def read(put):
+            while True:
+                async with turns:
+                    get = await self.call(native, put | {"op": "get"}, random.choice(gateways), 3)
+                if get["code"] in ("OK", *DENIALS) or now() > deadline:
+                    return get
+                await asyncio.sleep(1)
+
+        gets = await asyncio.gather(*map(read, filter(self.must_keep, self.saved)))
+        return {it["name"]: it["code"] for it in gets if it["code"] != "OK"}
+
+    def judge(self, has_lost_a_move):
+        """A move that is lost takes older records with it. Their names must still get an answer."""
+        claim, missing = self.nemesis.claim, asyncio.run(self.read_back())
+        later = [it for it in self.saved if it["start"] > self.given_up[1]]
+        earlier = [it for it in self.saved if it["end"] < self.given_up[0]]
+        for promises, puts, side, excuse in [
+            ([1, 9], later, "after", None),
+            ([131], earlier, "before", has_lost_a_move and "NotFound"),
+        ]:
+            codes = ((it["via"], it["bucket"], missing.get(it["name"], excuse)) for it in puts)
+            bad = collections.Counter(it for it in codes if it[2] != excuse)
+            what = f"{bad.total()} of {len(puts)} puts from {side} the loss cannot be read"
+            claim(promises, not bad, f"{what}: {dict(bad)}")
+        claim([131], later, "nothing is saved after the override")
+        denied = [get["name"] for put, get in self.denied if put["start"] > self.given_up[1]]
+        claim([5, 51], not denied, f"{len(denied)} gets denied a saved put: {denied[:3]}")
+
+
+def run(farm, *words, within="3s"):
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        return farm.run(*words, f"--timeout={within}", within=30).returncode == 0
+
+
+def leave_behind(nemesis, writers, shard):
+    """Kills a minority of the shard. What it has now is all that will be left."""
+    members = nemesis.farm.shard(shard)
+    writers.give_up_from_now()
+    time.sleep(2)  # A majority can save a write that these have yet to get.
+    for node in (behind := nemesis.random.sample(members, len(members) // 2)):
+        node.kill()
+    return behind
+
+
+def override(nemesis, shard, behind):
+    """Empties the disks of all the other members, and does as docs/operate/catalog.md says."""
+    members = nemesis.farm.shard(shard)
+    nemesis.struck += (emptied := [it for it in members if it not in behind])
+    for node in emptied:
+        node.kill()
+    for node in emptied:
+        node.wipe()
+    for node in members:
+        node.start()
+    time.sleep(3)
+    (flag := emptied[0].data / "proceed-without-proof").touch()
+    if not until(lambda: not flag.exists(), 20, every=0.01):
+        raise RuntimeError("the member does not take the override")
+
+
+def cut_off(nemesis, writers):
+    """Only this gateway goes on writing, since any other would spread the news of an override."""
+    nemesis.farm.cut([gateway := nemesis.pick("gateway")], nemesis.farm.shard(0))
+    writers.through = [gateway]
+    return gateway
+
+
+def forget(farm, but):
+    """Stops the keepers and restarts the other gateways, which have seen what is about to be lost."""
+    for node in farm.all("keeper", "gateway"):
+        if node is not but:
+            node.kill()
+            if node.role == "gateway":
+                node.start()
+
+
+def await_the_root(nemesis, writers, gateway):
+    """An override of the root is done once it serves a client. It may wait for the cut to end."""
+    farm = nemesis.farm
+    other = farm.config_for(next(it for it in farm.all("gateway") if it is not gateway).address)
+
+    def serves():
+        command = [farm.program, "mb", f"kh://{os.urandom(8).hex()}", "--config", other]
+        done = subprocess.run([*command, "--timeout=2s"], capture_output=True, check=False)
+        return done.returncode == 0
+
+    if not until(serves, 25, every=0.05):
+        farm.mend()
+        nemesis.claim([131], until(serves, 30), "the root does not serve after the override")
+    writers.keep_from_now()
+    subprocess.run(
+        [farm.program, "mb", f"kh://{LOST}", "--config", other], capture_output=True, check=False
+    )
+
+
+def make_the_lost_bucket(nemesis, writers):
+    shell(*nemesis.farm.command("mb", f"kh://{LOST}"))
+    writers.buckets = [KEPT, LOST]
+    writers.await_puts()
+
+
+def add_a_shard(nemesis):
+    farm = nemesis.farm
+    farm.add(farm.shard_plan(number := farm.all("catalog")[-1].shard + 1))
+    shell(*farm.command("admin", "apply", "--no-wait", farm.dir))
+
+    def has_keys():
+        report = farm.report()
+        return len(report.get("shards", [])) > number and not report["changes"]
+
+    if not until(has_keys, 40):
+        print("  the new shard gets no keys while members are down", flush=True)
+
+
+def recover(nemesis, writers, has_lost_a_move=False):
+    """Writes beside the cut and after it, accepts the loss, lets the collector run, and cuts the power."""
+    farm = nemesis.farm
+    time.sleep(4)
+    writers.through = farm.all("gateway")
+    time.sleep(3)
+    # These have looked their bucket up when the cut ends, and their gateway learns of the loss.
+    writers.crowded = [it for it in nemesis.struck if it.role == "gateway"]
+    time.sleep(0.4)
+    farm.mend()
+    time.sleep(2)
+    writers.crowded = []
+    for node in farm.all():
+        node.kill()
+    for node in farm.all():
+        node.start()
+    is_accepted = until(lambda: run(farm, "admin", "resume-collection", within="10s"), 40)
+    nemesis.claim([131], is_accepted, "the loss cannot be accepted")
+    time.sleep(GRACE_S + 5)
+    farm.power_cut(farm.all())
+    for node in farm.all():
+        node.start()
+    time.sleep(3)
+    writers.stop()
+    writers.judge(has_lost_a_move)
+
+
+def lose_the_root(nemesis, writers, behind):
+    forget(nemesis.farm, but=(gateway := cut_off(nemesis, writers)))
+    override(nemesis, 0, behind)
+    await_the_root(nemesis, writers, gateway)
+
+
+@apart(1, 9, 131)
+def override_of_the_root_under_load(nemesis):
+    """The keepers run, and all gateways write. One is cut off from the root."""
+    with Writers(nemesis) as writers:
+        behind = leave_behind(nemesis, writers, 0)
+        make_the_lost_bucket(nemesis, writers)
+        nemesis.farm.cut([gateway := nemesis.pick("gateway")], nemesis.farm.shard(0))
+        override(nemesis, 0, behind)
+        await_the_root(nemesis, writers, gateway)
+        recover(nemesis, writers)
+
+
+@apart(1, 9, 131)
+def override_that_loses_a_bucket(nemesis):
+    with Writers(nemesis) as writers:
+        behind = leave_behind(nemesis, writers, 0)
+        make_the_lost_bucket(nemesis, writers)
+        lose_the_root(nemesis, writers, behind)
+        recover(nemesis, writers)
+
+
+@apart(1, 9, 131)
+def override_that_loses_a_shard(nemesis):
+    with Writers(nemesis) as writers:
+        behind = leave_behind(nemesis, writers, 0)
+        add_a_shard(nemesis)
+        writers.await_puts()
+        lose_the_root(nemesis, writers, behind)
+        recover(nemesis, writers, has_lost_a_move=True)
+
+
+@apart(1, 9, 131)
+def override_that_loses_an_override(nemesis):
+    """The members that are left for the second one come back on copies from before the first."""
+    farm = nemesis.farm
+    with Writers(nemesis) as writers:
+        writers.give_up_from_now()
+        time.sleep(2)
+        for node in (behind := farm.shard(0)[: farm.members // 2]):
+            node.snapshot()
+        override(nemesis, 0, behind)
+        await_the_root(nemesis, writers, None)
+        writers.buckets = [KEPT, LOST]
+        time.sleep(3)
+        writers.await_puts()
+        forget(farm, but=(gateway := cut_off(nemesis, writers)))
+        for node in farm.shard(0):
+            node.kill()
+        for node in behind:
+            node.put_snapshot_back()
+        override(nemesis, 0, behind)
+        await_the_root(nemesis, writers, gateway)
+        recover(nemesis, writers)
+
+
+@apart(1, 9, 131)
+def override_and_a_crash_of_the_root(nemesis):
+    """Every member is killed as soon as the override has given them a leader."""
+    farm = nemesis.farm
+    with Writers(nemesis) as writers:
+        behind = leave_behind(nemesis, writers, 0)
+        make_the_lost_bucket(nemesis, writers)
+        forget(farm, but=(gateway := cut_off(nemesis, writers)))
+        farm.cut(farm.all("gateway"), members := farm.shard(0))
+        override(nemesis, 0, behind)
+        until(lambda: any(it.metrics().get("catalog_is_leader") for it in members), 10, 0.005)
+        time.sleep(nemesis.random.choice([0.05, 0.15, 0.3]))
+        for node in members:
+            node.signal(signal.SIGKILL)
+        for node in members:
+            node.reap()
+        farm.mend()
+        farm.cut([gateway], members)
+        for node in members:
+            node.start()
+        if not until(lambda: any(it.metrics().get("catalog_is_leader") for it in members), 6):
+            (nemesis.struck[1].data / "proceed-without-proof").touch()
+        await_the_root(nemesis, writers, gateway)
+        recover(nemesis, writers)
+
+
+def lose_another_shard(nemesis, writers, behind):
+    for node in nemesis.farm.shard(1):
+        node.kill()
+    writers.keep_from_now()
+    override(nemesis, 1, behind)
+    time.sleep(2)
+
+
+@apart(1, 9, 131)
+def override_of_another_shard(nemesis):
+    """The keepers run, and all gateways write. One is cut off from the root."""
+    with Writers(nemesis) as writers:
+        behind = leave_behind(nemesis, writers, 1)
+        writers.await_puts()
+        nemesis.farm.cut([nemesis.pick("gateway")], nemesis.farm.shard(0))
+        lose_another_shard(nemesis, writers, behind)
+        recover(nemesis, writers)
+
+
+@apart(1, 9, 131)
+def override_that_loses_a_move(nemesis):
+    """A shard forgets that it has given keys to a new one, of which an idle gateway has never heard."""
+    farm = nemesis.farm
+    with Writers(nemesis) as writers:
+        farm.cut([gateway := nemesis.pick("gateway")], farm.shard(0))
+        writers.through = [it for it in farm.all("gateway") if it is not gateway]
+        time.sleep(2)
+        behind = leave_behind(nemesis, writers, 1)
+        add_a_shard(nemesis)
+        writers.await_puts()
+        writers.through = []
+        forget(farm, but=gateway)
+        lose_another_shard(nemesis, writers, behind)
+        writers.through = [gateway]
+        recover(nemesis, writers, has_lost_a_move=True)
+
+
+async def commit_after_the_audit(nemesis, is_removed):
+    """A put has sealed its chunk, and cannot commit until every disk has been emptied and audited."""
+    farm, gateway, data = nemesis.farm, nemesis.pick("gateway"), os.urandom(BLOCK)
+    other = farm.config_for(next(it for it in farm.all("gateway") if it is not gateway).address)
+    admin, disks = [farm.program, "admin", "--config", other], farm.all("storage")
+    shell(*farm.command("mb", "kh://settings"))
+    async with (
+        linked(nemesis.scene, gateway) as link,
+        link.open("put", place("late") | {3: new_key(), 7: Fixed(1)}) as stream,
+    ):
+        await asyncio.sleep(1)
+        farm.cut([gateway], farm.all("catalog"))
+        await stream.send(data, 1, 0, BLOCK)
+        stream.end({1: BLOCK, 2: Fixed(crc64(data))})
+        await asyncio.sleep(1)
+        if not any(it.metrics().get("storage_chunks") for it in disks):
+            raise RuntimeError("the chunk is not sealed")
+        if is_removed:
+            farm.generate(without=[gateway])
+            shell(*admin, "apply", "--no-wait", farm.dir)
+        for node in disks:
+            node.kill()
+        for node in disks:
+            node.wipe()
+            node.start()
+        # The gateway gives its commit up after eight seconds.
+        await asyncio.sleep(3)
+        farm.mend()
+        code = await code_of(stream.answer(), 20)
+    farm.generate()
+    shell(*admin, "apply", "--no-wait", farm.dir)
+    is_healthy = until(lambda: farm.report()["healthy"], 15)
+    is_lost = not run(farm, "cp", "kh://settings/late", farm.root / "late") and run(
+        farm, "stat", "kh://settings/late"
+    )
+    what = f"it is healthy, and a put that got {code} has committed a lost chunk"
+    nemesis.claim([94], not (is_lost and is_healthy and farm.report()["healthy"]), what)
+    until(lambda: run(farm, "rm", "kh://settings/late") or not is_lost, 20)
+    until(lambda: farm.report()["healthy"], 30)
+
+
+@apart(94)
+async def late_commit_at_a_listed_gateway(nemesis):
+    await commit_after_the_audit(nemesis, is_removed=False)
+
+
+@apart(94)
+async def late_commit_at_a_removed_gateway(nemesis):
+    await commit_after_the_audit(nemesis, is_removed=True)
+
+
+def bytes_read(node):
+    return int(Path(f"/proc/{node.process.pid}/io").read_text().split()[1])
+
+
+async def fill_a_table(nemesis, member):
+    async with linked(nemesis.scene, nemesis.farm.all("gateway")[0]) as link:
+        deadline = now() + 60
+        while not any(it.stat().st_size > 1 << 20 for it in member.data.rglob("*.sst")):
+            if now() > deadline:
+                raise RuntimeError("the member writes no table")
+            notes = ({2: {1: "note", 2: os.urandom(1900).hex()}} for _ in range(100))
+            requests = (place(os.urandom(8).hex()) | {3: new_key(), 5: it} for it in notes)
+            await codes_of(link.put(it, b"") for it in requests)
+
+
+@apart(18)
+def damage_after_a_stalled_scrub(nemesis):
+    """An idle member is paused whenever it is seen to read, so a step of its scrub takes seconds."""
+    farm, member = nemesis.farm, nemesis.pick("catalog")
+    shell(*farm.command("mb", "kh://settings"))
+    asyncio.run(fill_a_table(nemesis, member))
+    deadline, pauses = now() + 45, 0
+    while now() < deadline and pauses < 6:
+        before = bytes_read(member)
+        time.sleep(0.0005)
+        if bytes_read(member) - before > 100_000:
+            member.signal(signal.SIGSTOP)
+            time.sleep(3)
+            member.signal(signal.SIGCONT)
+            time.sleep(0.5)
+            pauses += 1
+    table = max(member.data.rglob("*.sst"), key=lambda it: it.stat().st_size)
+    flip_bits_in([table], nemesis.random)
+    log = farm.logs / f"{member.name}.log"
+    is_found = until(lambda: b"set the damaged files aside" in log.read_bytes(), 90)
+    nemesis.claim([18], is_found, f"after {pauses} pauses, damage is not found in 90 s")
