@@ -27,13 +27,10 @@ it had lost nothing". The script passed unchanged, on a debug build.
 override was tried plain, with its member killed as a leader appeared, and with the other shard out of the
 informed gateways' reach. None of 48 puts was confirmed into the lost bucket. But with a dead shard that had
 no keys, a needless `resume-collection` succeeded, and the root then waited until that shard was started
-or removed. `admin status` does not name that wait: only the refusals and the gateways' logs do.
+or removed. `admin status` did not name that wait.
 
-**What is left.** [A shard that the root has forgotten](bug-cut-off-gateway-writes-to-a-lost-shard.md)
-cannot be told. Two more cases come from a reading, and have not been run. The id is only in memory, so
-there is no pardon if every member that knows it restarts between the election and the first request,
-or the half second after which the overridden member asks. And an override that loses an earlier
-override's pardon begins the same era again.
+**What was left.** [A shard that the root had forgotten](bug-cut-off-gateway-writes-to-a-lost-shard.md)
+could not be told, and [two kinds of override](bug-override-begins-no-new-era.md) began no new era.
 
 **Cost.** After an override of the root or `resume-collection`, requests that need the root wait about a
 second. They fail for as long as any other shard in the map is down or has gone back in time, or no

@@ -1,16 +1,52 @@
-# A gateway that is cut off confirms puts on a shard that an override has lost
+# An override forgot a new shard, or the move of a range
 
-**Status:** open. It is what is left of [a wider bug](bug-cut-off-gateway-writes-to-a-lost-bucket.md).
+It was what was left of [a wider bug](bug-cut-off-gateway-writes-to-a-lost-bucket.md).
 
 **How it showed.** A shard was added and given keys while one of the root's members was down. The other
 two disks were emptied, and the override brought back the map from before. A gateway that was cut off
-from the root then confirmed 10 of 32 puts that could not be read afterwards.
+from the root then confirmed 10 of 32 puts that could not be read afterwards. The same override of the
+move's source gave it the range back, and a gateway with the old map confirmed 37 such puts. In both, a
+quarter or more of all names timed out for good, also those of objects from before the loss.
 
-**Cause.** The root waits until every shard in its map has been told the new era. The new shard is not
-in that map, and goes on serving the gateway that still has the later one.
+**Cause.** A move is written down in the root, the source and the destination, and assumed that none of
+them ever forgets a step.
 
-**Fix.** The wider bug's fix does not reach it, and no other has been built. Nothing that is left of
-the root names the shard. A shard could take keys only once every member of the root has the map that
-names it, but none could then be added while a member is down, and an old disk would still forget it.
+**Fix.** No member can be left without a trace of the move, and the move is finished from that trace.
 
-**Test.** `testing/known-bugs/promises/cut-off-gateway-writes-to-a-lost-shard.py`.
+- It begins only once every member of the root has it in its map. So the new shard is told the era.
+- The range is frozen only once every member of the source knows that it is departing. The departure
+  names the shard's last pardon, and after another the range serves nobody.
+- Whoever is refused asks the destination, or the map. If the range had arrived, the source gives it up
+  again. If not, the copy begins again, since the source would reuse the numbers of its log's entries.
+- A gateway does the same for the root before that serves again.
+- The freeze also waits until every member of the destination has the copy. The source keeps its own copy
+  until every one has taken the range, and the keeper gives it to them again if they have forgotten that.
+
+To wait until every member of the source has the release itself would be simpler. But one dead member
+could then leave the range with no owner.
+
+**Tests.** They are in `testing/system/keeper/overrides.rs`. Without the fix:
+
+| Test | It printed |
+|---|---|
+| `p1_h_no_keys_move_to_a_shard_that_an_override_could_forget` | "a key range is not where the cluster map says" |
+| `p1_h_a_root_that_has_forgotten_the_end_of_a_move_does_not_take_the_range_back` | "get later/0: object not found" |
+| `p1_h_a_move_whose_source_has_lost_writes_takes_along_all_the_later_ones` | "get later/0: object not found" |
+| `p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept` | "a range has two owners" |
+| `p1_h_no_range_leaves_a_shard_that_an_override_could_give_it_back_to` | Not yet run without it. |
+| `p1_h_a_destination_that_has_forgotten_the_end_of_a_move_gets_the_range_again` | Not yet run without it. |
+
+No test loses the calling off of a move. The script can no longer set its scene, and
+[has been replaced](changing-fault-tests.md).
+
+**Attempt to break it.** A second reading found that the first fix left the destination out, which could
+even take a range that it had only half of. It also found that the source began its log for a move that
+could not end. Both are mended.
+
+**What is left.** [An old copy from before the move](bug-old-copy-forgets-a-move.md) has no trace of it.
+
+**Cost.** A move waits while a member of the root, the source or the destination is down, and the
+hand-over takes one more read. While a range moves, each read
+of it takes a second read, and each command reads one more key. After an override of the source, or
+`resume-collection`, a moving range waits half a second, or until the destination answers, and is copied
+again. The guard, the record of an arrival and the release have a new field each. Old folders still open.

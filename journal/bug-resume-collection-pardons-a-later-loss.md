@@ -48,7 +48,7 @@ another shard was put on old copies. The copies were from before the first step 
 keepers were down. It was refused as the copies started, and twice more later. Each loss was noticed, and could
 then be accepted. Of 449 commands beside kills of members and keepers, two failed, as unknown. By reading,
 a shard whose members all come back with their memory stays in its reign, so a late request would cover
-that loss. That was not tried.
+that loss. That was not tried, and such a return is [outside the promises](../docs/spec/guarantees.md).
 
 **Cost.** The command now fails unless a keeper, a storage node and every shard with keys answer. If
 it fails half way after a restore, the folders from before the restore still pass, since no storage node

@@ -214,7 +214,7 @@ impl Member {
         status
     }
 
-    fn metrics(&self) -> SocketAddr {
+    pub(crate) fn metrics(&self) -> SocketAddr {
         SocketAddr::new(self.address.ip(), self.address.port() + 1)
     }
 

@@ -171,7 +171,7 @@ impl Router {
             let Some(mut answer) = range.shard.try_read(query, retry).await? else { continue };
             let guard: Guard =
                 format::decode_value(&answer.values.pop().flatten())?.unwrap_or_default();
-            if guard.epoch == range.epoch {
+            if guard.epoch == range.epoch && !is_in_doubt(&range, &guard, retry).await? {
                 return Ok((range, guard, answer));
             }
             self.relocate(&range, &mut wait, retry).await?;
@@ -257,6 +257,13 @@ impl Router {
         }
         Ok(())
     }
+}
+
+/// Only a range that is moving costs this second read.
+async fn is_in_doubt(range: &Range, guard: &Guard, retry: &mut Retry) -> Result<bool> {
+    let Some(departure) = &guard.departure else { return Ok(false) };
+    let [lineage] = Box::pin(range.shard.values([keys::LINEAGE], retry)).await?;
+    departure.is_in_doubt(&lineage)
 }
 
 /// How long one call has been held up by a move.

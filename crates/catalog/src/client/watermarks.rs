@@ -22,10 +22,12 @@ pub struct Progress {
     pub watermark: u64,
     /// A gateway has [shown](crate::transport::remote::lineage) that it lacks a confirmed write.
     pub has_gone_back: bool,
-    /// How often it has been [pardoned](Watermarks::accept).
-    pub pardons: u64,
     /// What it takes the [era](Lineage::era) to be.
     pub era: u64,
+    /// What the era is, if this is the root.
+    pub own_era: u64,
+    /// If this is the root, it [serves no gateway](Lineage::is_unannounced) for now.
+    pub is_unannounced: bool,
 }
 
 impl Watermarks<'_> {
@@ -34,8 +36,10 @@ impl Watermarks<'_> {
         let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
         let [mark, lineage] = shard.values([WATERMARK, Lineage::KEY], retry).await?;
         let watermark = format::decode_value::<Counter>(&mark)?.unwrap_or_default().value;
-        let Lineage { has_gone_back, pardons, era, .. } = Lineage::read(&lineage)?;
-        Ok(Progress { watermark, has_gone_back, pardons, era })
+        let lineage = Lineage::read(&lineage)?;
+        let own_era = lineage.own_era(self.0.maps.routes(retry).await?.origin);
+        let Lineage { has_gone_back, era, is_unannounced, .. } = lineage;
+        Ok(Progress { watermark, has_gone_back, era, own_era, is_unannounced })
     }
 
     /// The id of its present leader's [reign](crate::transport::remote::lineage). A shard cannot
@@ -85,8 +89,7 @@ impl Watermarks<'_> {
         let [stored] = shard.values([Lineage::KEY], retry).await?;
         let root = self.0.maps.root.shard.get::<Lineage>(Lineage::KEY, retry).await?;
         let origin = self.0.maps.routes(retry).await?.origin;
-        let next =
-            Lineage::read(&stored)?.in_era(origin.wrapping_add(root.unwrap_or_default().pardons));
+        let next = Lineage::read(&stored)?.in_era(root.unwrap_or_default().own_era(origin));
         shard.swap(next.swap(stored), retry).await.map(drop)
     }
 

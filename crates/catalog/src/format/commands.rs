@@ -483,4 +483,7 @@ pub(crate) struct Release {
     /// How many entries the destination has.
     #[prost(uint64, tag = "2")]
     pub(crate) delivered: u64,
+    /// They are the same entries only if this is still the source's last pardon.
+    #[prost(fixed64, tag = "3")]
+    pub(crate) source_pardon: u64,
 }

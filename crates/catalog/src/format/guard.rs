@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use keelhaul_model::cluster::DateSpan;
 use keelhaul_model::{Epoch, Stamp, Version};
 use prost::Message;
@@ -14,6 +15,7 @@ use prost::Message;
 use super::clock::Clock;
 use super::commands::{Claim, WriteKey};
 use super::records::Receipt;
+use crate::transport::remote::lineage::Lineage;
 
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
@@ -143,6 +145,16 @@ pub(crate) struct Departure {
     /// Tells one freeze from the next.
     #[prost(uint32, tag = "4")]
     pub(crate) freezes: u32,
+    /// The shard's last pardon at which it was known not to have given the range up.
+    #[prost(fixed64, tag = "5")]
+    pub(crate) pardon: u64,
+}
+
+impl Departure {
+    /// Whether a shard with this `lineage` may have given the range up, and have forgotten that.
+    pub(crate) fn is_in_doubt(&self, lineage: &Option<Bytes>) -> crate::Result<bool> {
+        Ok(Lineage::read(lineage)?.last_pardon != self.pardon)
+    }
 }
 
 /// A set of dates that only ever grows, kept as a few spans.

@@ -30,6 +30,9 @@ pub(crate) struct Arrival {
     /// The range is this shard's.
     #[prost(bool, tag = "4")]
     pub(crate) active: bool,
+    /// The source's last pardon before the copy began. After another, it may have lost what was copied.
+    #[prost(fixed64, tag = "5")]
+    pub(crate) source_pardon: u64,
 }
 
 /// A live object, with what its write's [`Receipt`] needs beyond `info`.

@@ -42,6 +42,11 @@ pub(crate) fn run(
 
     let is_of_move = moves::is_step(&action);
     let departure = view.guard.departure.clone();
+    if let Some(departure) = departure.as_ref().filter(|_| !is_of_move)
+        && departure.is_in_doubt(&view.bytes(&keys::LINEAGE))?
+    {
+        return Ok((Reply::NotHere(()), Vec::new()));
+    }
     let is_tenants = is_tenants(&action);
     let reply = apply(&mut view, action)?;
     if is_tenants && view.context.is_full && view.only_adds() {

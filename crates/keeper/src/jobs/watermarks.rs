@@ -76,9 +76,9 @@ impl Watermarks {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
         let reached = keeper.watermarks.reached(id);
         let progress = watermarks.read(id).await?;
-        let Progress { watermark: found, pardons, era, .. } = progress;
+        let Progress { watermark: found, own_era, era, .. } = progress;
         if id == ShardId(0) {
-            self.era.store(keeper.map().origin.wrapping_add(pardons), Relaxed);
+            self.era.store(own_era, Relaxed);
         }
         if era != self.era.load(Relaxed) {
             watermarks.pass_on_era(id).await?;

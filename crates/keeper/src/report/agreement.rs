@@ -29,7 +29,8 @@ pub(super) async fn probe_ranges(keeper: &Keeper, shards: &mut [ShardReport]) ->
     join_all(led.map(probe)).await.into_iter().flatten().collect()
 }
 
-/// Why a shard that serves cannot be taken to have all the writes that it has committed.
+/// Why a shard that serves cannot be taken to have all the writes that it has committed, or to give
+/// them to gateways.
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(super) enum WatermarkProblem {
     #[error(
@@ -39,6 +40,11 @@ pub(super) enum WatermarkProblem {
     Behind(ShardId),
     #[error("the watermark of shard {0} cannot be read, so it may lack writes that were saved")]
     Unread(ShardId),
+    #[error(
+        "the root shard serves no gateway after an override or `admin resume-collection`, until a \
+         gateway has told every other shard; if this lasts, start or remove those that are down"
+    )]
+    Unannounced,
 }
 
 pub(super) async fn watermark_problems(
@@ -64,9 +70,11 @@ async fn compare_watermark(
     read: impl Future<Output = Result<Progress, keelhaul_catalog::Error>>,
 ) -> Option<WatermarkProblem> {
     match timeout(2 * ROUND, read).await {
-        Ok(Ok(found)) => {
-            is_behind(shard, &found, reached).then_some(WatermarkProblem::Behind(shard.id))
+        Ok(Ok(found)) if is_behind(shard, &found, reached) => {
+            Some(WatermarkProblem::Behind(shard.id))
         }
+        Ok(Ok(found)) => (shard.id == ShardId(0) && found.is_unannounced)
+            .then_some(WatermarkProblem::Unannounced),
         Ok(Err(_)) | Err(_) => Some(WatermarkProblem::Unread(shard.id)),
     }
 }

@@ -3,7 +3,8 @@
 //! ```text
 //! log-N/      the Raft log
 //! store-N/    a store; the one in use is the last that holds a file named `complete`
-//! marks/      an empty file for each of its [`Marks`], named for a member and that one's mark
+//! marks/      an empty file for each of its [`Marks`], named for a member and that one's mark,
+//!             and one for each override that has yet to be pardoned
 //! scratch/    files on their way in or out, which no start needs
 //! damaged/    a log and a store that failed their checksums, until the member has caught up
 //! kept/       a log and a store from another creation of the shard, until an operator removes them
@@ -32,6 +33,7 @@ const LOG_LOCK: &str = "LOCK";
 const SCRATCH: &str = "scratch";
 const DAMAGED: &str = "damaged";
 const MARKS: &str = "marks";
+const UNPARDONED: &str = "override";
 const KEPT: &str = "kept";
 /// An operator creates this file to end a wait that could otherwise last for ever.
 pub(crate) const OVERRIDE: &str = "proceed-without-proof";
@@ -207,6 +209,10 @@ impl Folder {
         Ok(())
     }
 
+    fn override_file(&self, id: u64) -> PathBuf {
+        self.path.join(MARKS).join(format!("{UNPARDONED}-{id}"))
+    }
+
     fn fresh(&self, kind: &str) -> PathBuf {
         self.path.join(format!("{kind}-{}", self.next_number()))
     }
@@ -248,6 +254,20 @@ impl Engine for Folder {
 
     fn keep_marks(&self, marks: &Marks) -> io::Result<()> {
         write_marks(&self.path.join(MARKS), marks)
+    }
+
+    fn overrides(&self) -> io::Result<Vec<u64>> {
+        Ok(numbered(&self.path.join(MARKS), UNPARDONED)?.into_iter().map(|(id, _)| id).collect())
+    }
+
+    fn keep_override(&self, id: u64) -> io::Result<()> {
+        File::create(self.override_file(id))?;
+        sync(&self.path.join(MARKS))
+    }
+
+    fn forget_override(&self, id: u64) -> io::Result<()> {
+        fs::remove_file(self.override_file(id))?;
+        sync(&self.path.join(MARKS))
     }
 
     fn adopt(&self, copy: &RocksStore) -> io::Result<()> {

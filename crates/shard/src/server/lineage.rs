@@ -3,7 +3,6 @@
 //! Every change of the lineage is a compare-and-swap through the log. So a leader that has been
 //! deposed, and only for that reason lacks a mark, cannot record that it does.
 
-use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use keelhaul_catalog::transport::Fault;
@@ -45,7 +44,7 @@ impl<E: Engine> Run<E> {
                 return Err(Fault::Unavailable(GONE_BACK.into()));
             }
             let told = request.era.unwrap_or(lineage.era);
-            if told < lineage.era && !request.is_for_map {
+            if told < lineage.era && !request.is_for_map && !asks_for_lineage(request) {
                 return Err(Fault::Unavailable(MISSED_A_LOSS.into()));
             }
             let is_held = lineage.is_unannounced && self.server.settings.shard == ShardId(0);
@@ -74,8 +73,7 @@ impl<E: Engine> Run<E> {
     /// A leader that owes its place to an override has heard of it with the vote or the
     /// acknowledgement. So it can record the pardon before it answers anybody.
     fn unpardoned_override(&self, lineage: &Lineage) -> Option<u64> {
-        let mut ids = self.peers.overrides().chain([self.override_id.load(Ordering::SeqCst)]);
-        ids.find(|id| *id != 0 && !lineage.overrides.contains(id))
+        self.overrides.unpardoned().into_iter().find(|id| !lineage.overrides.contains(id))
     }
 
     /// For writes that have been committed since `lineage` was read, unless its reign has ended.
@@ -85,7 +83,7 @@ impl<E: Engine> Run<E> {
         mark.filter(|_| status.term == lineage.term)
     }
 
-    /// For a member at which an operator has agreed to lose writes. It sees to the pardon even if no
+    /// For a member that knows that an operator has agreed to lose writes. It sees to the pardon even if no
     /// request comes, or the leader is an older program. Says whether it succeeded.
     pub(super) async fn pardon(&self, id: u64) -> bool {
         let ask = |operation| {
@@ -111,6 +109,12 @@ impl<E: Engine> Run<E> {
         };
         tokio::time::timeout(REST, attempt).await == Ok(Some(true))
     }
+}
+
+/// A gateway must be able to learn that a shard is in an era which the root has lost.
+fn asks_for_lineage(request: &Request) -> bool {
+    let Some(Operation::Read(read)) = &request.operation else { return false };
+    read.queries.iter().all(|query| query.span.is_none() && query.keys == [Lineage::KEY])
 }
 
 fn unusable(error: keelhaul_catalog::Error) -> Fault {

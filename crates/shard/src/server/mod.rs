@@ -11,6 +11,7 @@ mod creation;
 mod driver;
 mod lineage;
 mod metrics;
+mod overrides;
 mod peers;
 mod pledge;
 mod reads;
@@ -21,7 +22,7 @@ mod tally;
 mod upkeep;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -38,6 +39,7 @@ use self::creation::Creation;
 pub use self::creation::Marks;
 use self::driver::Driver;
 use self::metrics::Metrics;
+use self::overrides::Overrides;
 use self::peers::Peers;
 pub use self::pledge::Pledge;
 use self::reads::Reads;
@@ -112,8 +114,7 @@ struct Run<E: Engine> {
     subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     needs_new_log: AtomicBool,
-    /// Drawn when an operator overrides this member's wait, and 0 again once the shard is pardoned.
-    override_id: AtomicU64,
+    overrides: Overrides,
 }
 
 impl Server {
@@ -229,9 +230,10 @@ impl Server {
         let status = Status { leader: None, ..member.status() };
         let (server, store, status) = (self.clone(), store.into(), status.into());
         let subscribers = Subscribers::new(self.metrics.subscriptions.clone());
-        let (reads, needs_new_log, override_id) = Default::default();
+        let (reads, needs_new_log) = Default::default();
         let run = Run {
             server,
+            overrides: Overrides::new(folder.overrides().map_err(DiskError::from)?),
             folder,
             tallies: Tallies::new(log.count()),
             log,
@@ -243,7 +245,6 @@ impl Server {
             reads,
             subscribers,
             needs_new_log,
-            override_id,
         };
         let run = Arc::new(run);
         let is_current =

@@ -6,7 +6,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request};
@@ -65,8 +64,6 @@ struct Peer {
     /// The one that its link is on.
     connection: Mutex<Option<Connection>>,
     has_dialled_us: Notify,
-    /// The last that it has told of, or 0. It is kept, since that member may die before the pardon.
-    override_id: AtomicU64,
 }
 
 impl Peers {
@@ -74,8 +71,7 @@ impl Peers {
     pub(super) fn new(settings: &Settings) -> (Self, Vec<(MemberId, mpsc::Receiver<Message>)>) {
         let peer = |id| {
             let (outbox, queued) = mpsc::channel(OUTBOX_MESSAGES);
-            let (connection, has_dialled_us, override_id) = Default::default();
-            let peer = Peer { outbox, connection, has_dialled_us, override_id };
+            let peer = Peer { outbox, connection: Mutex::default(), has_dialled_us: Notify::new() };
             ((id, peer), (id, queued))
         };
         let (peers, outboxes) = settings.peers().map(peer).unzip();
@@ -88,10 +84,6 @@ impl Peers {
 
     pub(super) fn connection(&self, to: MemberId) -> Option<Connection> {
         self.get(to)?.connection.lock().clone()
-    }
-
-    pub(super) fn overrides(&self) -> impl Iterator<Item = u64> {
-        self.0.iter().map(|(_, peer)| peer.override_id.load(Ordering::SeqCst))
     }
 
     fn get(&self, id: MemberId) -> Option<&Peer> {
@@ -165,7 +157,7 @@ impl<E: Engine> Run<E> {
             let link = async {
                 let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
-                let tally = || self.tallies.to_send(id, self.override_id.load(Ordering::SeqCst));
+                let tally = || self.tallies.to_send(id, self.overrides.unpardoned());
                 send_messages(&connection, &mut outbox, &self.creation, tally).await
             };
             let ended = tokio::select! {
@@ -232,8 +224,11 @@ impl<E: Engine> Run<E> {
 
     /// Says whether the messages that follow `tally` may be acted on.
     async fn check_tally(&self, from: MemberId, tally: Tally) -> bool {
-        if let Some(peer) = self.peers.get(from).filter(|_| tally.override_id != 0) {
-            peer.override_id.store(tally.override_id, Ordering::SeqCst);
+        for &id in &tally.overrides {
+            if let Err(error) = self.learn_override(id).await {
+                self.tell(Event::Failed(error)).await;
+                return false;
+            }
         }
         let verdict = self.tallies.judge(from, tally);
         if verdict == Verdict::HasGoneBack {

@@ -16,16 +16,16 @@ use crate::member::MemberId;
 const RUNS: usize = 64;
 
 /// What a member says at the start of each write to a link.
-#[derive(Clone, Copy, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message)]
 pub(super) struct Tally {
     #[prost(message, required, tag = "1")]
     own: Count,
     /// The highest that the sender has been told by the run of the receiver that it last heard.
     #[prost(message, optional, tag = "2")]
     yours: Option<Count>,
-    /// Unless it is 0, the sender goes on by this override, for which the shard may need a pardon.
-    #[prost(fixed64, tag = "3")]
-    pub(super) override_id: u64,
+    /// The [overrides](super::overrides) for which the shard may still need a pardon.
+    #[prost(fixed64, repeated, packed = "false", tag = "3")]
+    pub(super) overrides: Vec<u64>,
 }
 
 impl Tally {
@@ -76,11 +76,11 @@ impl Tallies {
         Self { start, peers: Mutex::default() }
     }
 
-    pub(super) fn to_send(&self, to: MemberId, override_id: u64) -> Tally {
+    pub(super) fn to_send(&self, to: MemberId, overrides: Vec<u64>) -> Tally {
         let mut peers = self.peers.lock();
         let peer = peers.entry(to).or_default();
         let own = Count { received: peer.received, ..self.start };
-        Tally { own, yours: peer.last_heard, override_id }
+        Tally { own, yours: peer.last_heard, overrides }
     }
 
     /// A message is about to be acted on.
@@ -124,7 +124,7 @@ mod tests {
     const PEER: MemberId = MemberId(1);
 
     fn send(from: &Tallies, to: &Tallies) -> Verdict {
-        let verdict = to.judge(PEER, from.to_send(PEER, 0));
+        let verdict = to.judge(PEER, from.to_send(PEER, Vec::new()));
         if verdict == Verdict::Current {
             to.count(PEER);
         }
@@ -139,7 +139,8 @@ mod tests {
     fn a_run_that_has_gone_back_is_ignored_however_much_it_sends_and_is_told() {
         let (member, other) = (Tallies::new(5), Tallies::new(5));
         talk(&member, &other);
-        let peer = Peer { received: member.to_send(PEER, 0).own.received, ..Peer::default() };
+        let peer =
+            Peer { received: member.to_send(PEER, Vec::new()).own.received, ..Peer::default() };
         let snapshot = Tallies { start: member.start, peers: Mutex::new([(PEER, peer)].into()) };
         talk(&member, &other);
 

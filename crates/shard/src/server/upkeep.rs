@@ -39,19 +39,21 @@ impl<E: Engine> Run<E> {
         let (mut complained, began) = (None, Instant::now());
         loop {
             let (run, waiting) = (self.clone(), self.status.read().waiting);
-            match blocking(move || Ok((run.measure(waiting)?, run.folder.take_override()))).await {
-                Ok((usage, is_overridden)) => {
-                    self.tell(Event::Measured(usage)).await;
-                    let id = self.override_id.load(Ordering::SeqCst);
-                    if is_overridden && waiting.is_some() {
-                        tracing::warn!("an operator has overridden the wait for the other members");
-                        self.override_id.store(rand::random_range(1..=u64::MAX), Ordering::SeqCst);
-                        self.tell(Event::ProceedWithoutProof).await;
-                    } else if id != 0 && waiting.is_none() && self.pardon(id).await {
-                        self.override_id.store(0, Ordering::SeqCst);
-                    }
+            let round = async {
+                let look = move || Ok((run.measure(waiting)?, run.folder.take_override()));
+                let (usage, is_overridden) = blocking(look).await?;
+                self.tell(Event::Measured(usage)).await;
+                if waiting.is_none() {
+                    self.settle_overrides().await?;
+                } else if is_overridden {
+                    tracing::warn!("an operator has overridden the wait for the other members");
+                    self.learn_override(rand::random()).await?;
+                    self.tell(Event::ProceedWithoutProof).await;
                 }
-                Err(error) => return self.tell(Event::Failed(error)).await,
+                Ok(())
+            };
+            if let Err(error) = round.await {
+                return self.tell(Event::Failed(error)).await;
             }
             sleep(2 * RETRY_AFTER).await;
 

@@ -20,10 +20,10 @@ use tokio::time::Instant;
 
 use self::delta::Delta;
 pub(crate) use self::edit::{complete, create, entries, update};
-use super::Options;
 use super::retry::Retry;
 use super::routes::{Range, Routes};
 use super::shard::Shard;
+use super::{Options, moves};
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
 use crate::timers::SILENT_AFTER;
 use crate::transport::remote::lineage::Lineage;
@@ -51,7 +51,7 @@ pub(crate) struct Maps {
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,
     /// The same shard, for the map alone: see [`ShardSet::root_for_map`].
-    home: Shard,
+    pub(super) home: Shard,
     /// Changes whenever the root shard is found to have lost writes, or may have.
     losses: AtomicU64,
     /// What the root shard last said of [that](Lineage::is_unannounced).
@@ -157,7 +157,7 @@ impl Maps {
     /// Makes sure that the latest map is no older than the one in force now.
     pub(crate) async fn load(&self, retry: &mut Retry) -> Result<()> {
         let earlier = self.latest.borrow().clone();
-        let (Head { epoch, stamp }, pardons) = self.read_head(retry).await?;
+        let (Head { epoch, stamp }, lineage) = self.read_head(retry).await?;
         let epoch = Epoch(epoch);
         let _fetching = self.fetching.lock().await;
         let known = self.latest.borrow().clone();
@@ -170,13 +170,13 @@ impl Maps {
             };
             self.adopt(&Arc::new(map), is_lost.then_some(&known))?;
         }
-        if let Some(pardons) = pardons {
-            self.cluster.follow_era(self.latest.borrow().origin.wrapping_add(pardons));
+        if let Some(lineage) = lineage {
+            self.cluster.follow_era(lineage.own_era(self.latest.borrow().origin));
         }
         Ok(())
     }
 
-    /// Tells every other shard the era that the root's last pardon began, and then has the root serve
+    /// Gives the root's last pardon an era, tells that to every other shard, and then has the root serve
     /// gateways again. Any number of gateways may do so at once, and none needs a keeper for it.
     async fn announce_era(&self, retry: &mut Retry) -> Result<()> {
         loop {
@@ -188,16 +188,23 @@ impl Maps {
             // From here on each request carries the era, and a shard records that before it answers.
             self.load(retry).await?;
             let (routes, attempt) = (self.routes(retry).await?, retry.attempt());
-            let era = routes.origin.wrapping_add(lineage.pardons);
+            let era = lineage.own_era(routes.origin);
             // A shard that has no keys by this map may have some by one that the root has lost.
             let told = routes.shards().skip(1).map(|shard| async move {
-                shard.get::<Lineage>(Lineage::KEY, &mut Retry::new(attempt)).await
+                let [stored] = shard.values([Lineage::KEY], &mut Retry::new(attempt)).await?;
+                Lineage::read(&stored)
             });
             let told = try_join_all(told).await?;
-            if told.into_iter().any(|it| it.unwrap_or_default().era < era) {
+            if lineage.needs_era {
+                let highest = told.iter().map(Lineage::highest_era).fold(era, u64::max);
+                self.home.swap(lineage.with_new_era(highest).swap(stored), retry).await?;
+            } else if told.iter().any(|it| it.era < era) {
                 retry.pause("a shard has yet to take up the era").await?;
-            } else if self.home.swap(lineage.announced(era).swap(stored), retry).await? {
-                return Ok(());
+            } else {
+                moves::recover_root(self, retry).await?;
+                if self.home.swap(lineage.announced(era).swap(stored), retry).await? {
+                    return Ok(());
+                }
             }
         }
     }
@@ -244,8 +251,8 @@ impl Maps {
         Ok(())
     }
 
-    /// A node that follows a root through its losses also learns of those, and gives its pardons.
-    async fn read_head(&self, retry: &mut Retry) -> Result<(Head, Option<u64>)> {
+    /// A node that follows a root through its losses also learns of those, and gives its lineage.
+    async fn read_head(&self, retry: &mut Retry) -> Result<(Head, Option<Lineage>)> {
         if !self.options.takes_older_maps {
             return Ok((self.read(MAP_EPOCH, retry).await?, None));
         }
@@ -253,7 +260,7 @@ impl Maps {
         let lineage = Lineage::read(&lineage)?;
         self.losses.store(lineage.losses(), Ordering::Relaxed);
         self.is_unannounced.store(lineage.is_unannounced, Ordering::Relaxed);
-        Ok((format::decode_value(&head)?.ok_or_else(|| no_map(retry))?, Some(lineage.pardons)))
+        Ok((format::decode_value(&head)?.ok_or_else(|| no_map(retry))?, Some(lineage)))
     }
 
     async fn read<T: Message + Default>(&self, key: Bytes, retry: &mut Retry) -> Result<T> {

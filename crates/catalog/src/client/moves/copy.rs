@@ -42,6 +42,11 @@ impl MovingKeys {
         Self::states_of(&self.range)
     }
 
+    /// All the keys that they get there.
+    fn on_destination(&self) -> Vec<KeySpan> {
+        self.records().into_iter().chain([Self::states_of(&self.start)]).collect()
+    }
+
     fn states_of(range: &[u8]) -> KeySpan {
         let start = keys::bucket_states(range);
         let end = keys::successor(&start).unwrap_or_default();
@@ -60,7 +65,7 @@ impl MovingKeys {
 
 impl Mover<'_> {
     /// Makes the next delivery of the copy: files of records, and after those the bucket states.
-    pub(super) async fn copy(&self, arrival: Option<Arrival>) -> Result<()> {
+    pub(super) async fn copy(&self, arrival: Option<Arrival>, source_pardon: u64) -> Result<()> {
         let (mut swap, from) = match &arrival {
             None => (self.claim_destination().await?, Bytes::new()),
             Some(arrival) => (Swap::default(), arrival.next.clone()),
@@ -75,7 +80,14 @@ impl Mover<'_> {
             swap.writes.extend(rows.map(|row| self.moving.on_arrival(row)));
         }
         let (copied, next) = (next.is_none(), next.unwrap_or_default());
-        self.deliver(arrival.as_ref(), &Arrival { copied, next, ..Arrival::default() }, swap).await
+        let next = Arrival { copied, next, source_pardon, ..Arrival::default() };
+        self.deliver(arrival.as_ref(), &next, swap).await
+    }
+
+    /// Removes all that has been delivered, so that the copy begins again.
+    pub(super) async fn discard_copy(&self, arrival: &Arrival, source_pardon: u64) -> Result<()> {
+        let swap = Swap { removals: self.moving.on_destination(), ..Swap::default() };
+        self.deliver(Some(arrival), &Arrival { source_pardon, ..Arrival::default() }, swap).await
     }
 
     /// Exports records from the key `from` on. Gives the key to go on from, unless that was all.
@@ -161,8 +173,7 @@ impl Mover<'_> {
     /// Whether it has any where the move will put its own, or, if it owns no range yet, any at all.
     async fn destination_has_rows(&self) -> Result<bool> {
         let spans = if self.map.ranges.iter().any(|range| range.shard == self.plan.destination) {
-            let states = MovingKeys::states_of(&self.moving.start);
-            Vec::from_iter(self.moving.records().into_iter().chain([states]))
+            self.moving.on_destination()
         } else {
             let spaces = Space::BY_POSITION.into_iter().chain([Space::BucketState]);
             spaces.map(|space| KeySpan { start: space.key(&[]), end: space.end() }).collect()

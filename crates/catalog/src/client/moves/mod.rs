@@ -5,13 +5,16 @@
 mod copy;
 mod median;
 mod plan;
+mod recovery;
 
 use std::sync::Arc;
 
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
 use self::copy::MovingKeys;
+pub(super) use self::recovery::recover_root;
 use super::map::{self, Maps};
+use super::retry::Retry;
 use super::router::Router;
 use super::routes::Range;
 use super::shard::Shard;
@@ -21,6 +24,7 @@ use crate::format::keys::{MoveKeys, Space};
 use crate::format::records::Arrival;
 use crate::format::replies::Reply;
 use crate::transport::Query;
+use crate::transport::remote::lineage::Lineage;
 use crate::{Error, Result, format};
 
 /// So few entries of the log are delivered with the range frozen.
@@ -97,6 +101,9 @@ impl Moves<'_> {
 /// range can be served again.
 pub(super) async fn finish_hand_over(maps: &Arc<Maps>, range: &Range) {
     let map = maps.latest().await;
+    if let Err(error) = recovery::recover_ended(maps, &map, range).await {
+        tracing::debug!(%error, "cannot tell whether a shard has forgotten the end of a move");
+    }
     let Some(Ok(mover)) = map.range_move.as_ref().map(|plan| Mover::new(maps, &map, plan)) else {
         return;
     };
@@ -109,6 +116,16 @@ pub(super) async fn finish_hand_over(maps: &Arc<Maps>, range: &Range) {
             }
         }
     }
+}
+
+/// What the two shards say of a move. The destination was read first.
+struct State {
+    arrival: Option<Arrival>,
+    guard: Guard,
+    /// The range's time.
+    now_ms: u64,
+    is_released: bool,
+    source_pardon: u64,
 }
 
 /// Its methods fail with [`Error::Conflict`] when what they read has changed.
@@ -177,39 +194,58 @@ impl<'a> Mover<'a> {
         }
     }
 
-    /// The steps before the map changes.
-    async fn carry(&self) -> Result<Step> {
-        let retry = &mut self.maps.retry();
+    async fn state(&self, retry: &mut Retry) -> Result<State> {
         let arrival = self.destination.get::<Arrival>(self.keys.arrival(), retry).await?;
-        let keys = [self.source.guard_key.clone(), self.keys.leftovers()];
+        let keys = [self.source.guard_key.clone(), self.keys.leftovers(), Lineage::KEY];
         let answer = self.source.shard.read(Query::keys(keys), retry).await?;
         let guard: Guard = format::decode_value(&answer.values[0])?.unwrap_or_default();
-        let is_released = answer.values[1].is_some();
+        let (now_ms, is_released) = (guard.now_ms(answer.clock), answer.values[1].is_some());
+        let source_pardon = Lineage::read(&answer.values[2])?.last_pardon;
+        Ok(State { arrival, guard, now_ms, is_released, source_pardon })
+    }
+
+    /// The steps before the map changes.
+    async fn carry(&self) -> Result<Step> {
+        let state = self.state(&mut self.maps.retry()).await?;
+        if let Some(step) = self.recover(&state).await? {
+            return Ok(step);
+        }
+        let State { arrival, guard, now_ms, is_released, source_pardon } = state;
         match (arrival, &guard.departure) {
             (Some(arrival), _) if arrival.active => self.publish().await,
-            (Some(arrival), _) if is_released => {
-                self.activate(arrival, guard.now_ms(answer.clock), guard).await
+            (Some(arrival), _) if is_released && arrival.copied => {
+                self.activate(arrival, now_ms, guard).await
             }
             _ if guard.epoch != self.source.epoch => Err(Error::Conflict),
-            (_, None) => self.mark().await,
+            (_, None) => self.mark(source_pardon).await,
             (_, Some(departure)) if departure.epoch != self.plan.epoch => Err(Error::Conflict),
             (Some(arrival), Some(departure)) if arrival.copied => match departure.frozen {
                 false => self.freeze(arrival).await,
                 true => self.release(arrival).await,
             },
-            (arrival, Some(_)) => self.copy(arrival).await.map(|()| Step::Copied),
+            (arrival, Some(_)) => self.copy(arrival, source_pardon).await.map(|()| Step::Copied),
         }
     }
 
-    async fn mark(&self) -> Result<Step> {
+    async fn mark(&self, pardon: u64) -> Result<Step> {
+        self.check_root_keeps_plan().await?;
+        // The source should not begin a log for a move that could not end.
+        self.check_source().await?;
         let (epoch, start) = (self.plan.epoch, self.plan.start.clone());
-        self.tell_source(Action::BeginMove(Departure { epoch, start, ..Departure::default() }))
-            .await?;
+        self.tell_source(Action::BeginMove(Departure {
+            epoch,
+            start,
+            pardon,
+            ..Departure::default()
+        }))
+        .await?;
         Ok(Step::Marked)
     }
 
     /// Delivers the log first, until little is added to it meanwhile, or no less than before.
     async fn freeze(&self, mut arrival: Arrival) -> Result<Step> {
+        self.check_source().await?;
+        self.check_destination().await?;
         let mut last_count = u64::MAX;
         loop {
             let before = arrival.delivered;
@@ -224,8 +260,9 @@ impl<'a> Mover<'a> {
     }
 
     async fn release(&self, arrival: Arrival) -> Result<Step> {
-        let delivered = self.deliver_log(arrival).await?.delivered;
-        self.tell_source(Action::Release(Release { epoch: self.plan.epoch, delivered })).await?;
+        let Arrival { delivered, source_pardon, .. } = self.deliver_log(arrival).await?;
+        let release = Release { epoch: self.plan.epoch, delivered, source_pardon };
+        self.tell_source(Action::Release(release)).await?;
         Ok(Step::Released)
     }
 
@@ -234,6 +271,8 @@ impl<'a> Mover<'a> {
     /// The range's time goes on from `time_ms`. It was read before the destination's clock, and is
     /// reached only at that clock's next tick. So the move makes no record older than it is.
     async fn activate(&self, arrival: Arrival, time_ms: u64, released: Guard) -> Result<Step> {
+        // There is more only if the destination has lost some.
+        let arrival = self.deliver_log(arrival).await?;
         let query = Query::keys([self.keys.arrival()]);
         let clock = self.destination.read(query, &mut self.maps.retry()).await?.clock;
         let offset_ms = time_ms.wrapping_sub(clock.stamp_ms()).cast_signed();
@@ -263,6 +302,12 @@ impl<'a> Mover<'a> {
         let [value @ Some(_)] = self.source.shard.values([key.clone()], retry).await? else {
             return self.finish().await;
         };
+        let State { arrival, guard, now_ms, .. } = self.state(retry).await?;
+        let arrival = arrival.filter(|it| it.copied).ok_or(Error::Conflict)?;
+        if !arrival.active {
+            return self.activate(arrival, now_ms, guard).await;
+        }
+        self.check_destination().await?;
         let mut removals = self.moving.records();
         removals.push(self.keys.log());
         removals.extend(self.moving.is_whole().then(|| self.moving.bucket_states()));

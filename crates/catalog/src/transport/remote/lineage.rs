@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use keelhaul_model::{Epoch, Term};
+use keelhaul_model::{Epoch, Term, now_ms};
 use parking_lot::Mutex;
 use prost::Message;
 
@@ -54,8 +54,8 @@ pub struct Lineage {
     /// It has been shown a mark that it lacks, and has not been pardoned since.
     #[prost(bool, tag = "4")]
     pub has_gone_back: bool,
-    /// The sum of the map's origin and the root's `pardons`, as far as this shard has been told. A
-    /// gateway of an earlier era may have the id of a bucket that the root has lost.
+    /// The root's own era, as far as this shard has been told. A gateway of an
+    /// earlier era may have the id of a bucket that the root has lost.
     #[prost(uint64, tag = "5")]
     pub era: u64,
     /// The other shards may not know the era that the last pardon began. Only the root heeds this: it
@@ -65,6 +65,18 @@ pub struct Lineage {
     /// The ids of the latest overrides that have had their pardon, oldest first.
     #[prost(fixed64, repeated, tag = "7")]
     pub overrides: Vec<u64>,
+    /// Drawn at each pardon. The count of them can come round again, since a pardon can be lost too.
+    #[prost(fixed64, tag = "8")]
+    pub(crate) last_pardon: u64,
+    /// In the root: the last pardon has yet to be given an era that has never been used.
+    #[prost(bool, tag = "9")]
+    pub(crate) needs_era: bool,
+    /// In the root: the last era that a pardon was given.
+    #[prost(uint64, tag = "10")]
+    chosen_era: u64,
+    /// The highest that `era` was before it last changed, since a keeper may lower it.
+    #[prost(uint64, tag = "11")]
+    earlier_era: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -109,9 +121,19 @@ impl Lineage {
         mark.last_write > end
     }
 
-    /// A number that rises when the shard is found to have gone back, and when it is pardoned.
+    /// A number that changes when the shard is found to have gone back, and when it is pardoned.
     pub(crate) fn losses(&self) -> u64 {
-        self.pardons.wrapping_mul(2) + u64::from(self.has_gone_back)
+        (self.pardons ^ self.last_pardon).wrapping_mul(2) + u64::from(self.has_gone_back)
+    }
+
+    /// The era that this shard is in if it is the root, and its map has that `origin`.
+    pub(crate) fn own_era(&self, origin: u64) -> u64 {
+        origin.wrapping_add(self.pardons).max(self.chosen_era)
+    }
+
+    /// The latest era that this shard has ever been told.
+    pub(crate) fn highest_era(&self) -> u64 {
+        self.era.max(self.earlier_era)
     }
 
     /// For a shard that [lacks](Self::lacks) `mark`. One pardon must then be enough for that mark.
@@ -123,8 +145,14 @@ impl Lineage {
     /// For a shard that an operator has accepted as it is.
     #[must_use]
     pub fn pardoned(self) -> Self {
-        let pardons = self.pardons.saturating_add(1);
-        Self { has_gone_back: false, pardons, is_unannounced: true, ..self }
+        Self {
+            has_gone_back: false,
+            pardons: self.pardons.saturating_add(1),
+            last_pardon: rand::random(),
+            needs_era: true,
+            is_unannounced: true,
+            ..self
+        }
     }
 
     /// The same for the override with this id.
@@ -135,16 +163,25 @@ impl Lineage {
         self.pardoned()
     }
 
+    /// For the root, which may have lost earlier pardons, and so cannot count its eras. The new one
+    /// is above the `highest` that another shard has been told. In case there is no other, it is also
+    /// no less than the time in microseconds, as that of a restore is.
+    #[must_use]
+    pub(crate) fn with_new_era(self, highest: u64) -> Self {
+        let unused = highest.max(self.highest_era()).max(self.chosen_era).saturating_add(1);
+        Self { chosen_era: unused.max(now_ms().saturating_mul(1000)), needs_era: false, ..self }
+    }
+
     /// For the root, once every other shard knows `era`.
     #[must_use]
     pub(crate) fn announced(self, era: u64) -> Self {
-        Self { era, is_unannounced: false, ..self }
+        Self { is_unannounced: false, ..self.in_era(era) }
     }
 
     /// For a shard that is told of another era.
     #[must_use]
     pub fn in_era(self, era: u64) -> Self {
-        Self { era, ..self }
+        Self { era, earlier_era: self.highest_era(), ..self }
     }
 
     /// For the leader of `term`, before it first writes.

@@ -1,4 +1,4 @@
-"""A gateway that is cut off from the root confirms puts on a shard whose addition an override has lost."""
+"""A gateway that is cut off from the root confirms puts on a shard that an old copy of the root lacks."""
 
 import asyncio
 
@@ -8,7 +8,7 @@ from scene import code_of, dial, main, need, put, start, until
 async def scene(farm):
     start(farm, "copies")
     (first, second, behind), cut_off = farm.shard(0), farm.nodes["gateway-0"]
-    behind.kill()
+    behind.snapshot()
     farm.add(farm.shard_plan(2))
     farm.run("admin", "apply", farm.dir, "--no-wait")
 
@@ -28,6 +28,8 @@ async def scene(farm):
     for node in (first, second):
         node.kill()
         node.wipe()
+    behind.kill()
+    behind.put_snapshot_back()
     for node in (first, second, behind):
         node.start()
     await asyncio.sleep(3)

@@ -1,0 +1,243 @@
+//! Overrides that lose a part of a range's move, or an earlier override.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_catalog::transport::remote::lineage::Lineage;
+use keelhaul_catalog::transport::{AttemptContext, Query, Remote, ShardSet};
+use keelhaul_catalog::{Catalog, Options, Step};
+use keelhaul_lab::harness::{Harness, has_problem};
+use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_model::ShardId;
+use keelhaul_node::{Node, Role};
+
+const ROOT: [&str; 3] = ["catalog-0-0", "catalog-0-1", "catalog-0-2"];
+/// The member of the root whose disk is left.
+const SURVIVOR: &str = ROOT[0];
+
+const OTHER: [&str; 3] = ["catalog-1-0", "catalog-1-1", "catalog-1-2"];
+
+/// Leaves a shard with only what the first of its members has.
+fn override_shard(cluster: &Harness, members: [&str; 3]) {
+    members.iter().for_each(|member| cluster.kill(member));
+    members[1..].iter().for_each(|member| cluster.wipe(member));
+    members.iter().for_each(|member| cluster.start_node(member));
+    wait_until("the override has taken effect", || {
+        fs::write(cluster.node(members[1]).data_dir.join("proceed-without-proof"), "").ok();
+        members.iter().all(|member| cluster.node(member).is_ready())
+    });
+}
+
+fn wait_until_root_serves(cluster: &Harness) {
+    wait_until("the root serves", || {
+        cluster.command().args(["ls", "--timeout=2s"]).output().unwrap().status.success()
+    });
+}
+
+fn kill_keepers(cluster: &Harness) {
+    cluster.names("keeper").iter().for_each(|keeper| cluster.kill(keeper));
+}
+
+/// Gives the catalog as a keeper sees it, and the connections of a gateway that does nothing by itself.
+fn connect(cluster: &Harness) -> (Node, Catalog, Remote) {
+    let config = cluster.dir().join("nodes/keeper-0/config.toml");
+    cluster.runtime.block_on(async {
+        let keeper: keelhaul_keeper::Config = keelhaul_node::config::load(&config, &[]).unwrap();
+        let node = keelhaul_node::Config { metrics: None, ..keeper.node };
+        let node = Node::start(&node, Role::Keeper).await.unwrap();
+        let (endpoints, tls) = (keeper.catalog.endpoints, node.client_tls());
+        (node, Catalog::connect(endpoints.clone(), &tls), Remote::for_gateway(endpoints, &tls))
+    })
+}
+
+fn soon() -> AttemptContext {
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(2);
+    AttemptContext { tenant: Default::default(), deadline }
+}
+
+/// Has one more shard added and its move planned. The test is then the only mover.
+fn about_to_move(shards: usize) -> (Harness, tempfile::TempDir) {
+    let points = tempfile::tempdir().unwrap();
+    let builder = Cluster::builder().storage(3).catalog_shards(shards);
+    let cluster =
+        Harness::start(builder.env("KEELHAUL_CRASH_POINTS", points.path().to_str().unwrap()));
+    cluster.fill("earlier", 40);
+    cluster.kill("keeper-1");
+    fs::write(points.path().join("Planned"), "").unwrap();
+    cluster.excuse_exit("keeper-0");
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "shard", "--no-wait"]);
+    assert!(cluster.node("keeper-1").pid.is_none());
+    wait_until("the move is planned", || !points.path().join("Planned").exists());
+    cluster.wait_stopped("keeper-0");
+    (cluster, points)
+}
+
+fn move_until(cluster: &Harness, last: Step) {
+    let (_node, catalog, _) = connect(cluster);
+    wait_until("the move has got so far", || {
+        cluster.runtime.block_on(catalog.moves().advance()).is_ok_and(|step| step == Some(last))
+    });
+}
+
+fn move_as_far_as_it_goes(cluster: &Harness) {
+    let (_node, catalog, _) = connect(cluster);
+    wait_until("the move has ended, or waits", || {
+        match cluster.runtime.block_on(catalog.moves().advance()) {
+            Ok(step) => step == Some(Step::Finished),
+            Err(error) => error.to_string().contains("waits for the member of shard 1"),
+        }
+    });
+}
+
+#[test]
+fn p1_h_a_destination_that_has_forgotten_the_end_of_a_move_gets_the_range_again() {
+    let (cluster, _points) = about_to_move(1);
+    move_until(&cluster, Step::Frozen);
+    cluster.kill(OTHER[0]);
+    move_as_far_as_it_goes(&cluster);
+    override_shard(&cluster, OTHER);
+    let (_node, catalog, _) = connect(&cluster);
+    wait_until("the move has ended", || {
+        cluster.runtime.block_on(catalog.moves().advance()).is_ok_and(|step| step.is_none())
+    });
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_no_keys_move_to_a_shard_that_an_override_could_forget() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    cluster.fill("earlier", 40);
+    cluster.wait_healthy();
+    cluster.kill(SURVIVOR);
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.run(&["cluster", "add", dir, "shard", "--no-wait"]);
+    assert!(cluster.node(SURVIVOR).pid.is_none());
+    let (_node, catalog, _) = connect(&cluster);
+    let failures = || cluster.keeper_metric(r#"failures_total{task="reshard"}"#);
+    wait_until("the keeper has moved keys, or has refused to", || {
+        let map = cluster.runtime.block_on(catalog.refresh_map());
+        map.is_ok_and(|map| map.ranges.len() == 3 || map.range_move.is_some() && failures() >= 3.0)
+    });
+
+    kill_keepers(&cluster);
+    override_shard(&cluster, ROOT);
+    wait_until_root_serves(&cluster);
+    cluster.restart("gateway-0");
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_a_root_that_has_forgotten_the_end_of_a_move_does_not_take_the_range_back() {
+    let (cluster, _points) = about_to_move(1);
+    move_until(&cluster, Step::Marked);
+    cluster.kill(SURVIVOR);
+    move_until(&cluster, Step::Finished);
+
+    override_shard(&cluster, ROOT);
+    wait_until_root_serves(&cluster);
+    cluster.fill("later", 40);
+    move_until(&cluster, Step::Finished);
+    cluster.restart("gateway-0");
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_a_move_whose_source_has_lost_writes_takes_along_all_the_later_ones() {
+    let (cluster, _points) = about_to_move(1);
+    move_until(&cluster, Step::Marked);
+    cluster.kill(SURVIVOR);
+    cluster.fill("lost", 16);
+    cluster.delete("lost");
+    move_until(&cluster, Step::Frozen);
+
+    override_shard(&cluster, ROOT);
+    wait_until_root_serves(&cluster);
+    cluster.fill("later", 100);
+    move_until(&cluster, Step::Finished);
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept() {
+    let (cluster, _points) = about_to_move(2);
+    // It stands for a gateway that is cut off from the root, and so has only the map from before.
+    let (_node, _, gateway) = connect(&cluster);
+    let options = Options { map_poll: Duration::from_secs(36_000), ..Options::default() };
+    let stale = cluster.runtime.block_on(async { Catalog::new(Arc::new(gateway), options) });
+    let before = cluster.runtime.block_on(stale.map());
+    move_until(&cluster, Step::Frozen);
+    cluster.kill(OTHER[0]);
+    move_until(&cluster, Step::Finished);
+    cluster.kill("gateway-0");
+    override_shard(&cluster, OTHER);
+
+    let probe = || stale.probe_ranges(ShardId(1), Duration::from_secs(5));
+    wait_until("the shard serves", || cluster.runtime.block_on(probe()).is_ok());
+    let now = cluster.runtime.block_on(stale.map());
+    assert_ne!(now.ranges, before.ranges, "a range has two owners");
+    cluster.start_node("gateway-0");
+    cluster.fill("later", 40);
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_no_range_leaves_a_shard_that_an_override_could_give_it_back_to() {
+    let (cluster, _points) = about_to_move(2);
+    cluster.kill(OTHER[0]);
+    move_as_far_as_it_goes(&cluster);
+    override_shard(&cluster, OTHER);
+    cluster.fill("later", 40);
+    move_until(&cluster, Step::Finished);
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_an_override_that_loses_an_earlier_one_begins_another_era() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    kill_keepers(&cluster);
+    cluster.kill(SURVIVOR);
+    let folder = cluster.node(SURVIVOR).data_dir;
+    let copy = folder.with_extension("copy");
+    let copied = std::process::Command::new("cp").arg("-a").arg(&folder).arg(&copy).status();
+    assert!(copied.unwrap().success());
+    override_shard(&cluster, ROOT);
+    wait_until_root_serves(&cluster);
+
+    // It stands for a gateway that is cut off from the root after the first override.
+    let (_node, catalog, gateway) = connect(&cluster);
+    let map = cluster.runtime.block_on(catalog.refresh_map()).unwrap();
+    let cut_off = cluster.runtime.block_on(async { gateway.shard(&map.shards[1]) });
+    let read = |query| cluster.runtime.block_on(async { cut_off.read(query, soon()).await });
+    wait_until("the other shard serves it", || {
+        let Ok(answer) = read(Query::keys([Lineage::KEY])) else { return false };
+        gateway.follow_era(Lineage::read(&answer.values[0]).unwrap().era);
+        true
+    });
+
+    cluster.kill("gateway-0");
+    ROOT.iter().for_each(|member| cluster.kill(member));
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(copy, folder).unwrap();
+    override_shard(&cluster, ROOT);
+    cluster.start_node("gateway-0");
+    wait_until_root_serves(&cluster);
+    wait_until("the other shard refuses it", || {
+        let answer = read(Query::default());
+        let refusal = answer.expect_err("a gateway that may have a lost bucket's id is served");
+        refusal.to_string().contains("has yet to learn")
+    });
+}
+
+#[test]
+fn p1_h_it_is_not_healthy_while_the_root_waits_for_its_loss_to_be_told() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    cluster.wait_healthy();
+    OTHER.iter().for_each(|member| cluster.kill(member));
+    override_shard(&cluster, ROOT);
+    cluster.wait_status("the wait is named", |it| has_problem(it, "has told every other shard"));
+    OTHER.iter().for_each(|member| cluster.start_node(member));
+    cluster.wait_status("the wait has ended", |it| {
+        it["shards"][1]["serves"] == true && !has_problem(it, "has told every other shard")
+    });
+}
