@@ -1,6 +1,6 @@
 # `object_store`'s `BufReader` mixes two versions
 
-**Status:** open. No store can mend it.
+**Status:** open. No store can mend it and still serve the ranges of an object that has been replaced.
 
 **How it showed.** An object was replaced between two reads of one `BufReader`, which gave one old byte and
 one new, with no error.
@@ -14,6 +14,12 @@ store gets the same calls from both. Promise 4 forbids giving the second program
 must not get the new one. To fail both would be to refuse every range of an object that has been replaced. Nor
 can the name carry the version, since `object_store`'s own suite requires the name that was asked for.
 `BufReader` would have to send the ETag that it was given.
+
+**A second reading** of `object_store` 0.14.3 looked for another sign. A `Path` is a bare string, which the reader
+clones, and `get_range` is not a method that a store can replace. Promise 4 does allow an error, so a store could refuse
+a range of a version that it has not described. But any `head` or list would have to lift that, and the first reader
+would then mix versions as now. Never to lift it breaks P1.f. A patched `object_store` would not reach the programs that
+use this crate. P4.e expects separate ranges to straddle an overwrite, and asks for a way to pin them, which is `if_match`.
 
 **Test.** `testing/known-bugs/clients/object-store-buffered-reader-mixes-two-versions.py`, which runs both programs,
 and is expected to fail.

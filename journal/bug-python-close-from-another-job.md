@@ -22,8 +22,8 @@ saved.
 
 **Since then.** The hook counts as a finalizer too. `zip://` ends a URL's file in its own finalizer, so it is refused
 when it is opened. Without these mendings `test_p2_c_a_finalizer_does_not_save` found the old object replaced, and
-`test_p2_c_an_archive_is_not_left_to_a_finalizer` printed `DID NOT RAISE ValueError`. A signal's handler that calls
-`close` still saves: no exception has been raised, so that is taken for the caller's word.
+`test_p2_c_an_archive_is_not_left_to_a_finalizer` printed `DID NOT RAISE ValueError`. [A signal's
+handler](bug-python-signal-handler-saves-half-a-job.md) was mended later.
 
 The test for an exit handler asked whether the main thread was alive, and a Ctrl-C within that call makes Python mark
 it as ended. Every later save through a cache was then refused, as was the `close` of any open writer. It now reads a flag. Without that,

@@ -1,10 +1,10 @@
 # A Python writer saves after an exception that it cannot see
 
-**Status:** open, for an exception that native code raises. That cannot be mended while `close()` saves.
+**Status:** open, for an exception that native code raises, or that has been stripped of its traceback. That cannot be mended while `close()` saves.
 
 **How it showed.** A wrapper between a `TextIOWrapper` and the writer raises during the last flush. The
-`TextIOWrapper` sets that exception aside, and closes what is under it. Two other cases have been mended: [a close from another
-job](bug-python-close-from-another-job.md), and [fsspec's caches](bug-fsspec-cache-saves-after-an-exception.md).
+`TextIOWrapper` sets that exception aside, and closes what is under it. Three other cases have been mended: [a close from another
+job](bug-python-close-from-another-job.md), [one from a signal's handler](bug-python-signal-handler-saves-half-a-job.md), and [fsspec's caches](bug-fsspec-cache-saves-after-an-exception.md).
 
 **Cause.** The exception never passes through our code, and is held only in a variable of C code.
 
@@ -35,6 +35,13 @@ nothing more to write. It records every use of the writer, with the stack and th
 At most the heap has an exception with no traceback, which nothing ties to this job. So a writer saves both or
 neither. It could save neither only by refusing every `close()` from a library that has been handed the file,
 and that is how pandas, pyarrow and `fsspec.open` end theirs.
+
+**A second reading** tried the heap after all, since a writer could refuse whenever any such exception exists. On
+Python 3.11, which the client supports, none does: while the script's wrapper closes, `gc.get_objects()` has no
+exception at all, because native code sets aside only a class and a text. Python 3.12 makes the object at once, so a
+search might close a part there. That was not built. It would walk the whole heap at every `close`, and one exception
+that a native library keeps would refuse them all. The proof is thus about a writer whose `close()` saves, which is a
+choice. To give that up would end this bug, and with it every save through a library.
 
 A program is safe if it enters the writer itself in its `with` statement, and detaches its wrappers before the end.
 

@@ -172,6 +172,68 @@ def test_p2_c_a_finalizer_does_not_save(old, end):
     assert b"a finalizer cannot tell" in done.stderr
 
 
+@contextlib.contextmanager
+def on_signal(act):
+    def handler(number, frame):
+        # Both are usual, and neither may hide the handler.
+        signal.signal(number, signal.SIG_IGN)
+        del number, frame
+        act()
+
+    earlier = signal.signal(signal.SIGUSR1, handler)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGUSR1, earlier)
+
+
+def test_p2_c_a_signals_handler_does_not_save_the_job_that_it_interrupts(client, old):
+    stack = contextlib.ExitStack()
+    stack.enter_context(client.writer(*old))
+    for file in [client.writer(*old), io.TextIOWrapper(client.writer(*old)), stack]:
+        with on_signal(file.close), pytest.raises(RuntimeError, match="signal's handler"):
+            signal.raise_signal(signal.SIGUSR1)
+
+
+def test_p2_c_a_signals_handler_is_not_taken_for_a_job_with_the_same_decorator(client, old):
+    def logged(function):
+        return lambda *arguments: function(*arguments)
+
+    def job():
+        writer = client.writer(*old)
+        earlier = signal.signal(signal.SIGUSR1, logged(lambda *_: writer.close()))
+        try:
+            signal.raise_signal(signal.SIGUSR1)
+        finally:
+            signal.signal(signal.SIGUSR1, earlier)
+
+    with pytest.raises(RuntimeError, match="signal's handler"):
+        logged(job)()
+
+
+def test_a_signal_that_was_queued_does_not_abort_a_job(client, bucket):
+    queued = []
+    earlier = signal.signal(signal.SIGUSR1, lambda *arguments: queued.append(arguments))
+    with io.TextIOWrapper(client.writer(bucket, "a")):
+        signal.raise_signal(signal.SIGUSR1)
+        signal.raise_signal(signal.SIGUSR1)
+        signal.signal(signal.SIGUSR1, earlier)
+        _held_only_here = queued.pop()
+    assert client.get(bucket, "a") == b""
+
+
+def test_a_signals_handler_can_still_save(client, bucket):
+    def dump():
+        with io.TextIOWrapper(client.writer(bucket, "own")) as file:
+            file.write("state")
+
+    with io.TextIOWrapper(client.writer(bucket, "went on")):
+        for act in [client.writer(bucket, "commit").commit, dump]:
+            with on_signal(act):
+                signal.raise_signal(signal.SIGUSR1)
+    assert [it.name for it in client.list(bucket)] == ["commit", "own", "went on"]
+
+
 def test_p2_c_an_exception_that_a_wrapper_sets_aside_aborts(client, old):
     class Failing(io.BufferedWriter):
         def write(self, data):

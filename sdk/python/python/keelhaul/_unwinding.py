@@ -47,6 +47,8 @@ class Lookout:
             return RuntimeError("a wrapper has failed, and has closed its file all the same")
         if self._opener.finalizer != finalizer():
             return RuntimeError("a finalizer cannot tell whether the job has ended well")
+        if self._opener.is_interrupted():
+            return RuntimeError("a signal's handler cannot tell whether the job has ended well")
         if self.is_vouched_for or self._opener.is_current():
             return None
         return self._first_new(self._opener.handling()) or RuntimeError(
@@ -66,6 +68,7 @@ class _Job:
     def __init__(self) -> None:
         self._token, self._call = _probe.set(None), _call_in_pool()
         self._thread, self.finalizer = threading.current_thread(), finalizer()
+        self._calls = {_name_call(*it) for it in pairwise(callers())}
 
     def is_current(self) -> bool:
         # A native library, such as Arrow, passes its files among threads that run no Python job.
@@ -79,6 +82,22 @@ class _Job:
         self._token = _probe.set(None)
         return self._call == _call_in_pool()
 
+    def is_interrupted(self) -> bool:
+        """Whether a signal's handler is running, which did not open the file itself.
+
+        It may have been replaced by now, or have dropped its arguments. But the interpreter holds
+        those in a tuple until it returns: the signal's number, and the frame that was interrupted.
+        """
+        if threading.get_ident() != threading.main_thread().ident:
+            return False
+        frames = [it for inner, it in _shared_callers() if _name_call(inner, it) not in self._calls]
+        found = _holders(tuple, frames)
+        for arguments in found:
+            is_like = len(arguments) == 2 and type(arguments[0]) is int
+            if is_like and not _is_kept(arguments, found):
+                return True
+        return False
+
     def handling(self) -> Iterator[Sighting]:
         """What its thread is handling. A pool hands our refusal back to it, in place of that."""
         found: object = sys._current_exceptions().get(self._thread.ident or 0)
@@ -86,6 +105,24 @@ class _Job:
         error = found[1] if isinstance(found, tuple) else found
         if isinstance(error, Exception) and _call_in_pool():
             yield error, 0
+
+
+def _name_call(inner: FrameType, caller: FrameType) -> tuple[int, ...]:
+    """To hold the frames themselves would keep a dropped writer from being aborted."""
+    return id(inner), id(inner.f_code), id(caller), caller.f_lasti
+
+
+def _is_kept(arguments: object, found: object) -> bool:
+    """Whether the program holds it, as it does if an earlier handler has queued its arguments."""
+    if any(it is not found for it in gc.get_referrers(arguments)):
+        return True
+    # The collector does not see the variables of a function that is running.
+    return id(arguments) in {
+        id(it)
+        for frame in callers()
+        if frame.f_globals is not globals()
+        for it in frame.f_locals.values()
+    }
 
 
 def _is_native(thread: threading.Thread) -> bool:
@@ -120,15 +157,8 @@ def _has_set_aside_exception() -> bool:
 
     If Python code raised that, its traceback ends in a frame that the closing one has called.
     """
-    # That frame refers to its caller, so the heap need be searched only if a count is unusual.
-    counted = [(it, sys.getrefcount(it)) for it in callers()]
-    closing = [
-        frame
-        for (inner, _), (frame, count) in pairwise(counted)
-        if inner.f_code.co_name == "close" and count > counted[0][1]
-    ]
-    # Among them is this function's own frame, which would keep them all until a collection.
-    del counted
+    # That frame refers to its caller.
+    closing = [frame for inner, frame in _shared_callers() if inner.f_code.co_name == "close"]
     # A search takes longer for each thing that it looks for, and a job may keep thousands of errors.
     reached = {it.tb_next.tb_frame for it in _holders(TracebackType, closing) if it.tb_next}
     left = [it for it in _holders(FrameType, closing) if it not in reached and _raised(it)]
@@ -137,6 +167,18 @@ def _has_set_aside_exception() -> bool:
     later = _holders(BaseException, _holders(BaseException, traces))
     over = {it.__context__.__traceback__ for it in later if it.__context__ is not None}
     return not over.issuperset(traces)
+
+
+def _shared_callers() -> list[tuple[FrameType, FrameType]]:
+    """The callers that something refers to, each after the frame that it has called.
+
+    The heap need be searched only for these, and there are usually none.
+    """
+    # A list that held this function's own frame would keep them all until a collection.
+    frames = list(callers())[1:]
+    counts = [sys.getrefcount(it) for it in frames]
+    usual = min(counts)
+    return [pair for pair, count in zip(pairwise(frames), counts[1:], strict=True) if count > usual]
 
 
 def _holders(kind: type[_Kind], held: Sequence[object]) -> list[_Kind]:
