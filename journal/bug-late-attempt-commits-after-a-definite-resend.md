@@ -34,7 +34,7 @@ that is delayed before any front has read it, and for a client that does not bin
 `testing/known-bugs/clients/late-attempt-commits-after-a-definite-resend.py`, the script that first
 showed the bug, is such a case. It passed while the answer was unknown, and fails again now.
 
-**Why no fix exists.** Three things are required. A missing bucket is a certain failure. It is not the
+**Why no fix keeps all that is promised.** Three things are required. A missing bucket is a certain failure. It is not the
 key's result, so the key works once the bucket exists (P3.d, O-17). And a pause or a wrong clock may
 cost time, but never a right answer.
 
@@ -49,8 +49,16 @@ so the first's does too. Each way out therefore gives up one of the three, or cl
 | Call a missing bucket unknown | It was built, and the script passed. It was undone for the exit code. |
 | Record the refusal as the key's result, in the root shard | It would close all of this. But whoever forgot to make a bucket would be told for all of `retention` that it is missing, after making it. That breaks P3.d, with no fault at all. Not built. |
 | Have the first request carry a generation, or a time, that the client has heard | A client that has been idle has heard the same in both runs. If it asks first, that question is the request that waits, which is today's design. |
-| Refuse to bind a call that is older than its bucket | It takes two machines' clocks. With a small error, a put just after `mb` is told that its bucket is missing. With a margin, the calls inside the margin still pass. Not built. |
+| Refuse to bind a call that is older than its bucket | It takes two machines' clocks. With a small error, a put just after `mb` is told that its bucket is missing. With a margin, the calls inside it still pass, unless every refusal first waits that long. Even then it would rest on clocks, and miss a delayed S3 request. Not built. |
 | Refuse only once every gateway has ended the calls that it holds | The script would pass, since its gateway is paused. But a request that is still in the network would commit as now, and one dead gateway would make every missing bucket unknown. Not built. |
+
+**A second reading** accepts the two runs, and asked where the three requirements come from. The first and the third
+are the project's fixed terms: the exit code, and that a refusal has no effect. The second is a judgement. P3.d says that a
+passing error is no result, and does not name a missing bucket, while a copy's missing *source* bucket is a result. So
+recording the refusal is a whole fix, for whoever will read P3.d that way. It was left because O-17 has always let such a key
+work, and the cure is worse. It would stop a job with a fixed key for a day after one forgotten `mb`, with no fault at all.
+The bug needs two calls with one key at once, a stall, and a bucket that is made during the stall. It then applies the
+write once, and a call that binds is told so.
 
 **Test.** Without the binding, `p2_e_no_earlier_call_takes_effect_after_its_bucket_was_not_found` printed
 `left: [Err(OutcomeUnknown), Ok(Written { version: 1, ...`;
@@ -62,7 +70,9 @@ failure`. The two tests with a paused gateway, `p2_e_a_first_request_in_a_paused
 `p2_e_no_earlier_run_of_a_command_takes_effect_after_its_bucket_was_not_found` printed `left: Some(0)`;
 `p3_e_a_key_is_looked_up_after_its_bucket_has_been_seen_to_be_gone`, `Err(BucketNotFound)`;
 and S3's `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect`, `400 != 500`.
-`StorageFull` and `SourceChanged` have only a unit test. Some tests
+With those two answers made certain again, `p2_e_a_full_cluster_is_not_called_a_failure_…` printed
+`"storage is full: …", and then Ok(Written { version: 1, ...`, and `p2_e_a_changed_source_is_not_called_a_failure_…`
+the same of its error. Both have an earlier call in a paused gateway, and are in Rust only. Some tests
 [were changed](changing-fault-tests.md#later-changes).
 
 **Attempt to break it.** On a debug build, an earlier put waited in a paused gateway, for a bucket

@@ -65,7 +65,9 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The wait until a gateway has stopped working on stalled requests](bug-test-of-unread-lists-times-out-under-load.md) has its two minutes anew whenever a request ends | A second reader agrees. It only sets the scene, and its limit was one on the machine's speed. The load and every check are the same, and a gateway that neither ends a request nor comes to rest still fails. |
 | [An assertion of a certain `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/multipart.rs` | It required the bug. It now expects the same certain failure from a key that is known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. A second reader found neither laxer. Three assertions of a certain `BucketNotFound` were changed with it, and are back as they were. |
 | [Two tests in which a small put takes effect before any answer has come](bug-late-attempt-commits-after-a-definite-resend.md), `p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again` and `p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again`, use a key that the library made | A second reader agrees that they are as strict. A put with a chosen key now waits to be bound, so neither could set its scene. The faults and every check are the same. |
-| [The tests that a missing bucket is unknown under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, Go's `faults_test.go` and `test_repeats.py` | **They are laxer,** as a second reader confirmed on running nodes. They now require a certain failure, and in Rust and Go, that an upload under way cannot commit after it. That is less than `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` asked, whose first request waited in a paused gateway. That case is a known issue again. Two tests in `client/doubt.rs` have since brought the paused gateway back. In `p2_e_a_first_request_in_a_paused_gateway_…`, which has the old scene, the request that waited must not commit. In `p2_e_an_attempt_in_a_paused_gateway_…`, a call that was bound must fail too. **Neither lets an unbound call go on after the pause,** as the old test did. Only the known issue's script does, and it is expected to fail. A second reader agrees, by reading: the two only add checks, and are still less than the old test. |
+| [The tests that a missing bucket is unknown under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, Go's `faults_test.go` and `test_repeats.py` | **They are laxer,** as a second reader confirmed on running nodes. They now require a certain failure, and in Rust and Go, that an upload under way cannot commit after it. That is less than `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` asked, whose first request waited in a paused gateway. That case is a known issue again. Two tests in `client/doubt.rs` have since brought the paused gateway back. In `p2_e_a_first_request_in_a_paused_gateway_…`, which has the old scene, the request that waited must not commit. In `p2_e_an_attempt_in_a_paused_gateway_…`, a call that was bound must fail too. **Neither lets an unbound call go on after the pause,** as the old test did. Only the known issue's script does, and it is expected to fail. A second reader agrees, by reading: the two only add checks, and are still less than the old test. The next row makes up the rest. |
+| The dropped `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` lives on in two halves | `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result` has its scene word for word, and two of its three assertions: the resend's cause, and that a repeat gets the earlier call's success. The third, that the resend is no certain failure of a write that then takes effect, is the open bug. The known issue's script now asks it of each client that lost such an assertion: the Rust library through Python, Go's `PutBytes` and `PutParallel`, S3 and `rm`, and of `cp` too. Each has an earlier call in a paused gateway, which the old Go, S3 and `rm` tests lacked. It passes only if all six are right. |
+| The mutant `self-copy-unconditional` follows [its rewritten source](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md) | A second reader agrees, by reading. Its text matches once. Before and after, it only leaves `based_on` empty for a copy onto itself, which is the defect that its `meaning` names. The branch that it now skips also begins the write again, but with nothing else changed. Its seeds are the same. |
 | `a_client_with_one_connection_retries_on_another_gateway_too` shares its setting with [the tests of copies](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md) | Its lines only moved into functions. The fault, the calls and the checks are the same. A second reader agrees, by reading. |
 | The simulator's test that a success before the sync is caught needs three of the short run's fourteen seeds to catch it, and not one of the first six | The first version, which asked for one of fourteen, was **too lax**, and the review asked for this share. Any change to the source gives each seed another history, and two more messages in a handshake left none of the six with a power cut that loses data. Of seeds 0 to 39, 22 caught the defect, and of the fourteen, ten. The claim is still that the short run notices. The review accepts this version. |
 | `s_7_a_keeper_is_asked_…` holds every page with the credit of uploads, since [unread downloads](bug-unread-sockets-starve-their-own-tenant.md) no longer can | A second reader agrees, by reading. The old scene required the bug. It has as many unread connections, must fill the same 87% of the budget, and makes the same checks. Without the budget for keepers it still prints `the answers came only after an unread connection was closed`. |

@@ -10,7 +10,7 @@ use keelhaul_client::{
     Client, Config, CopyOptions, DeleteOptions, ErrorKind, Key, MultipartOptions, PutOptions,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, Log, connect, keyed};
-use keelhaul_lab::{MIB, random_bytes};
+use keelhaul_lab::{Cluster, MIB, random_bytes};
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
@@ -174,6 +174,70 @@ async fn p2_e_an_attempt_in_a_paused_gateway_does_not_commit_after_its_resend_ha
     assert_eq!(results, [Err(ErrorKind::BucketNotFound); 2]);
     assert_eq!(second.head(BUCKET, "a", None).await.unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(put().await.unwrap().version, 1);
+}
+
+/// Whether the resend may be called a failure here is a known issue, whose script asks that.
+#[tokio::test(flavor = "multi_thread")]
+async fn p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result() {
+    let farm = Farm::replicated(|_| {}).await;
+    let [(first, _), (second, _)] = clients_of_two_gateways(&farm);
+    first.ready().await.unwrap();
+    let put = async |client: &Client| client.put("late", "a", Bytes::from("1"), keyed("k")).await;
+    farm.cluster.pause("gateway-0");
+    let (earlier, resend) = tokio::join!(put(&first), async {
+        let resend = put(&second).await.unwrap_err();
+        second.create_bucket("late").await.unwrap();
+        farm.cluster.resume("gateway-0");
+        resend
+    });
+    assert_eq!(resend.cause_kind(), ErrorKind::BucketNotFound);
+    assert_eq!(put(&second).await.unwrap(), earlier.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_e_a_changed_source_is_not_called_a_failure_while_an_earlier_copy_can_commit() {
+    let farm = Farm::replicated(|_| {}).await;
+    let [(first, _), (second, _)] = clients_of_two_gateways(&farm);
+    first.ready().await.unwrap();
+    let stale = Some(farm.put("source", &"old".into()).await.version);
+    farm.put("source", &"new".into()).await;
+    let copy = async |client: &Client, key: Option<&'static str>, based_on| {
+        let options = CopyOptions { key: key.map(Key::new), based_on, ..CopyOptions::default() };
+        client.copy(BUCKET, "source", BUCKET, "a", options).await
+    };
+    assert_eq!(copy(&second, None, stale).await.unwrap_err().kind(), ErrorKind::SourceChanged);
+
+    farm.cluster.pause("gateway-0");
+    let (earlier, resend) = tokio::join!(copy(&first, Some("k"), None), async {
+        let resend = copy(&second, Some("k"), stale).await.unwrap_err();
+        farm.cluster.resume("gateway-0");
+        resend
+    });
+    assert!(resend.is_outcome_unknown(), "\"{resend}\", and then {earlier:?}");
+    assert_eq!(resend.cause_kind(), ErrorKind::SourceChanged);
+    assert_eq!(copy(&second, Some("k"), stale).await.unwrap(), earlier.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_e_a_full_cluster_is_not_called_a_failure_while_an_earlier_put_can_commit() {
+    let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(1);
+    let farm = Farm::on(cluster.set("storage.capacity=1MiB").start(), |_| {}).await;
+    let [(first, _), (second, _)] = clients_of_two_gateways(&farm);
+    first.ready().await.unwrap();
+    // It fits on no node, whereas the earlier call's empty body needs none.
+    let large = random_bytes(1, 4 * MIB);
+    let fresh = second.put(BUCKET, "a", large.clone(), PutOptions::default()).await;
+    assert_eq!(fresh.unwrap_err().kind(), ErrorKind::StorageFull);
+
+    farm.cluster.pause("gateway-0");
+    let (earlier, resend) = tokio::join!(first.put(BUCKET, "a", Bytes::new(), keyed("k")), async {
+        let resend = second.put(BUCKET, "a", large, keyed("k")).await.unwrap_err();
+        farm.cluster.resume("gateway-0");
+        resend
+    });
+    assert!(resend.is_outcome_unknown(), "\"{resend}\", and then {earlier:?}");
+    assert_eq!(resend.cause_kind(), ErrorKind::StorageFull);
+    assert_eq!(second.put(BUCKET, "a", Bytes::new(), keyed("k")).await.unwrap(), earlier.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]
