@@ -411,6 +411,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [fsspec ignored conditions, keys, versions and modes](bug-fsspec-ignores-keywords.md)
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bug-fsspec-leaves-files-out.md)
 - [A mapping from `fsspec.get_mapper` took an outage for an absence](bug-fsspec-mapping-takes-an-outage-for-an-absence.md)
+- [Behind one of fsspec's caches, `exists` took an outage for an absence](bug-fsspec-cache-takes-an-outage-for-an-absence.md)
 - [A Python writer that another thread closed saved half a job](bug-python-close-from-another-job.md)
 - [A Python writer that a signal's handler closed saved half a job](bug-python-signal-handler-saves-half-a-job.md)
 - [A file behind one of fsspec's caches was saved after an exception](bug-fsspec-cache-saves-after-an-exception.md)

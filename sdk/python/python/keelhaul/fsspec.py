@@ -431,13 +431,6 @@ class _Mapping(FSMap):
         except FileNotFoundError as error:
             raise KeyError(key) from error
 
-    def __contains__(self, key):
-        # A cache's own `isfile` would hide the error.
-        try:
-            return self.fs.info(self._key_to_str(key))["type"] == "file"
-        except FileNotFoundError:
-            return False
-
 
 def _new_mapping(cls, root=None, fs=None, *_, **__):
     """Chooses our class for a mapping of our file system.
@@ -449,6 +442,29 @@ def _new_mapping(cls, root=None, fs=None, *_, **__):
 
 
 FSMap.__new__ = staticmethod(_new_mapping)
+
+
+def _mend_cache_test(name, types):
+    """A cache answers this test itself, and takes every error of ours for an absence.
+
+    A cache on top of any other file system answers just as it would without this.
+    """
+    inherited = getattr(CachingFileSystem, name)
+
+    def test(self, path, **options):
+        if not _is_ours(self):
+            return inherited(self, path, **options)
+        try:
+            return self.info(path, **options)["type"] in types
+        except FileNotFoundError:
+            return False
+
+    setattr(CachingFileSystem, name, test)
+
+
+_mend_cache_test("exists", {"file", "directory"})
+_mend_cache_test("isfile", {"file"})
+_mend_cache_test("isdir", {"directory"})
 
 
 class _DeferredWriter(Writer):
