@@ -342,6 +342,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The cluster was healthy while a path to a storage node lost large packets](bug-healthy-while-large-packets-are-lost.md)
 - [An upload that committed after the audit hid the loss of its chunks](bug-late-commit-escapes-the-audit.md)
 - [The audit misses some uploads that commit after their chunks were lost](bug-audit-misses-some-late-commits.md)
+- [A commit that outlived its gateway escaped the audit](bug-commit-outlives-its-gateway.md)
 - [A new cluster was unhealthy for its first second](bug-new-cluster-is-unhealthy-for-a-second.md)
 - [What a failed write left on a node that was cut off held up its groups' moves](bug-failed-write-holds-up-a-move.md)
 - [A storage node's disk engine was outside its memory budget](bug-disk-engine-outgrows-the-budget.md)

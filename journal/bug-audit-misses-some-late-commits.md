@@ -19,9 +19,8 @@ it, if any. If both are too old, it fails with `Superseded`, and the client send
 
 To wait for these uploads instead would let any client, or any dead gateway, keep the cluster unhealthy.
 
-It does not cover a commit that reaches its shard after the audit, from a listed gateway that has died
-and started again. That was tried, with a gateway that was killed a second into a cut, and the commit
-never took effect.
+A commit that reaches its shard after the audit, from a listed gateway that has died and started again,
+was [fenced later](bug-commit-outlives-its-gateway.md).
 
 **Test.** Without the fence, these two could not read the object that they had saved, and the second
 printed `this node does not have the chunk`:

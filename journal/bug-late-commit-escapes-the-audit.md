@@ -14,7 +14,7 @@ map. The cluster is unhealthy until they have none, and a further urgent pass ha
 still succeeds, as it would have a moment before the disks were lost, but its object is named as
 lost.
 
-It does not cover a commit that takes effect after its gateway has given up on it, or has died. An
+A commit whose gateway has given up on it, or has died, is [turned back](bug-commit-outlives-its-gateway.md). An
 upload that goes on while another attempt holds its checkpoint, or at a gateway that was removed, is
 [fenced instead](bug-audit-misses-some-late-commits.md).
 

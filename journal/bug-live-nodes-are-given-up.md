@@ -13,10 +13,9 @@ has named it with `--give-up`. If the audit misses chunks, the report has an ent
 and `apply` fails with the names of the nodes and objects. The drain goes on by itself if the nodes
 come back.
 
-One case remains. A chunk may be sealed on only two nodes that are then both removed as dead, while
-its upload waits, with no checkpoint, for longer than `dead_after` and an audit. Nothing that the
-keeper can reach knows of that chunk, so no proof is possible. It is the loss of two disks at once,
-and the next audit reports it.
+One case remained: a chunk that is sealed on only two nodes, which are both removed as dead while its
+upload has no checkpoint. The audit now [waits for such an upload](bug-nodes-go-before-a-late-commit.md)
+before it lets those nodes go, or else [fences it](bug-audit-misses-some-late-commits.md).
 
 **Test.**
 `p1_b_silent_nodes_with_the_only_copies_are_not_given_up_and_start_again_with_their_machine` printed

@@ -4,6 +4,12 @@
 //! that they have under way, and waits for those. It cannot wait for a gateway that the roster does not
 //! list, or for an attempt that makes no checkpoints. So it raises a fence in each range before it scans.
 //! Such a write has then either been applied, and is scanned, or is refused.
+//!
+//! Nor can it wait for a command that is still on its way when its gateway dies or gives up. So the fence
+//! turns back each earlier attempt once, and only a gateway that still waits for the answer can go on.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keelhaul_model::cluster::ClusterMap;
@@ -63,6 +69,7 @@ pub(super) struct Claims {
     /// The claim for chunks that the catalog has been sent, and is not known to have recorded. A later
     /// roster does not improve it, since the gateway may have been left out of one in between.
     pending: Mutex<Option<Claim>>,
+    met_fence: AtomicU64,
 }
 
 impl Claims {
@@ -70,7 +77,8 @@ impl Claims {
     pub(super) fn new(maps: &Maps) -> Self {
         let map = maps.known();
         let was_listed = maps.gateway.get().is_some_and(|name| is_listed(name, &map));
-        Self { first_epoch: map.epoch.0, was_listed, pending: Mutex::default() }
+        let (pending, met_fence) = Default::default();
+        Self { first_epoch: map.epoch.0, was_listed, pending, met_fence }
     }
 
     /// For a checkpoint or a commit that is about to be sent.
@@ -78,14 +86,20 @@ impl Claims {
         let (name, map) = (maps.gateway.get()?, maps.known());
         let awaited_under =
             (self.was_listed && is_listed(name, &map)).then_some(map.roster_revision);
-        let claim = Claim { first_epoch: self.first_epoch, awaited_under };
-        Some(*self.pending.lock().get_or_insert(claim))
+        let claim = Claim { first_epoch: self.first_epoch, awaited_under, met_fence: None };
+        let met_fence = Some(self.met_fence.load(Relaxed));
+        Some(Claim { met_fence, ..*self.pending.lock().get_or_insert(claim) })
+    }
+
+    /// Takes note that the fence of this `epoch` has turned a step back.
+    pub(super) fn meet_fence(&self, epoch: u64) {
+        self.met_fence.store(epoch, Relaxed);
     }
 
     /// Takes note of the answer to a checkpoint. If it was not recorded, nothing names its chunks until
     /// the client ends the upload, and no audit waits for a client.
     pub(super) fn settle(&self, is_recorded: bool) {
-        let unawaited = Claim { first_epoch: self.first_epoch, awaited_under: None };
+        let unawaited = Claim { first_epoch: self.first_epoch, ..Claim::default() };
         *self.pending.lock() = (!is_recorded).then_some(unawaited);
     }
 }

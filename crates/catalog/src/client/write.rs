@@ -315,7 +315,13 @@ impl Write {
             let (intent, step) = (intent.clone(), Some(step.clone()));
             Action::Write(commands::Write { intent, step, claim })
         };
-        catalog.buckets().execute_when_open(bucket, &intent.position, action, retry).await
+        let buckets = catalog.buckets();
+        loop {
+            match buckets.execute_when_open(bucket, &intent.position, action, retry).await? {
+                Reply::BehindFence(epoch) => claims.meet_fence(epoch),
+                reply => return Ok(reply),
+            }
+        }
     }
 
     fn written(&self, receipt: Receipt) -> Result<Written> {

@@ -145,6 +145,10 @@ pub(crate) struct Claim {
     /// The revision of a roster under which an audit would wait for this step, if there is one.
     #[prost(uint64, optional, tag = "2")]
     pub(crate) awaited_under: Option<u64>,
+    /// The epoch of the latest fence that has turned the attempt back, or 0. It shows that the step
+    /// was sent after that fence was raised. A gateway of an earlier version leaves it out.
+    #[prost(uint64, optional, tag = "3")]
+    pub(crate) met_fence: Option<u64>,
 }
 
 /// What all the steps of one attempt at a write have in common.

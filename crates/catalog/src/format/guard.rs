@@ -73,6 +73,11 @@ impl AuditFence {
         claim.first_epoch >= self.epoch
             || claim.awaited_under.is_some_and(|revision| revision >= self.roster_revision)
     }
+
+    /// Whether the audit's wait may have ended while this step was still on its way to the shard.
+    pub(crate) fn may_have_overtaken(self, claim: Claim) -> bool {
+        claim.first_epoch < self.epoch && claim.met_fence.is_some_and(|met| met != self.epoch)
+    }
 }
 
 /// Recognises the keys that were made before a restore, whose receipts it may have lost.

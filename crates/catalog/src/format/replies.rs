@@ -37,6 +37,10 @@ pub(crate) enum Reply {
     /// So many records were removed.
     #[prost(uint64, tag = "9")]
     Removed(u64),
+    /// The step may have been sent before the audit's fence of this epoch was raised, by a gateway
+    /// that has died or given up since. Nothing changed. One that still waits sends it again.
+    #[prost(uint64, tag = "10")]
+    BehindFence(u64),
 
     /// The shard does not own the range at that epoch. Nothing changed.
     #[prost(message, tag = "13")]
@@ -51,7 +55,7 @@ pub(crate) enum Reply {
 
 #[derive(Clone, PartialEq, Message)]
 struct Envelope {
-    #[prost(oneof = "Reply", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 15")]
+    #[prost(oneof = "Reply", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 13, 14, 15")]
     reply: Option<Reply>,
 }
 

@@ -78,8 +78,12 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
             return Ok(reply);
         }
     };
-    if view.guard.audit_fence.zip(claim).is_some_and(|(fence, claim)| !fence.admits(claim)) {
-        return Err(Error::Superseded);
+    if let Some((fence, claim)) = view.guard.audit_fence.zip(claim) {
+        if !fence.admits(claim) {
+            return Err(Error::Superseded);
+        } else if fence.may_have_overtaken(claim) {
+            return Ok(Reply::BehindFence(fence.epoch));
+        }
     }
     let had_record = state.record.is_some();
     let receipt = match step {

@@ -1,9 +1,11 @@
 //! Which writes the audit's fence refuses.
 
 use keelhaul_catalog::Error;
+use keelhaul_catalog::transport::ShardSet;
+use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::cluster::{self, ClusterMap};
 
-use crate::harness::{Gateway, World, key};
+use crate::harness::{Gateway, World, attempt, key};
 use crate::uploads::checkpointed;
 
 /// Puts a roster with these gateways in force, and fences the catalog as an audit does.
@@ -43,6 +45,37 @@ async fn p1_h_the_fence_refuses_only_the_earlier_attempts_that_the_audit_does_no
     }
     holder.finish().await.unwrap();
     unlisted.put("unasked", key("k"), "bytes").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_commit_that_outlives_its_gateway_does_not_pass_the_fence() {
+    let world = World::start().await;
+    let keeper = world.gateway();
+    audit(&keeper, 1, &["dies"]).await;
+    // In the second round, the gateway lives to send it again after one fence, but not after the next.
+    for (name, sent_before) in [("first", 0), ("second", 1)] {
+        let gateway = world.gateway();
+        gateway.refresh_map().await.unwrap();
+        gateway.write_as_gateway("dies");
+        let upload = gateway.upload(name, key("k"), "bytes").await;
+        if sent_before > 0 {
+            audit(&keeper, 1, &["dies"]).await;
+        }
+        let mut pause = gateway.tap.pause_after(sent_before);
+        tokio::select! {
+            result = upload.finish() => panic!("it was not held up: {result:?}"),
+            () = pause.reached() => {}
+        }
+        audit(&keeper, 1, &["dies"]).await;
+
+        for shard in world.shards.map() {
+            let (shard, command) =
+                (world.shards.connect().shard(&shard), gateway.tap.last_command());
+            let arrive = async || shard.execute(command.clone(), attempt()).await.ok();
+            eventually_some("the shard answers", arrive).await;
+        }
+        assert_eq!(keeper.version(name).await, None, "it was committed behind the audit");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
