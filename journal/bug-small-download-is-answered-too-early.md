@@ -11,9 +11,17 @@ gateway waiters come and go, and a download that looked between two of them lost
 **Fix.** Memory also counts as short once the surplus has gone, which happens before anybody has to
 wait for a page.
 
-**Test.** That test, unchanged. It printed `a download failed: Closed { code: 0x0101` without the fix, and
-passed 32 runs of 32 with it.
+That narrowed it, and did not end it. Slots run out at 72% of the budget, where 1% of surplus is left, so a
+download could still find neither a waiter nor a lack of surplus. So memory is short too from the 50% at which
+slots are rationed. The test's streams hold about 70% from its start to its end, so none of its downloads can now be
+answered early, whenever it looks.
 
-**Cost.** From 73% of the budget on, a small download holds its slot until its blocks have left. That was
-not timed. One that was answered while there was still a surplus can end as `Busy`, and the libraries
-send it again.
+**Test.** That test, unchanged. It printed `a download failed: Closed { code: 0x0101` without the fix, and
+passed 32 runs of 32 with it. `p5_g_memory_is_short_between_two_waits_for_a_slot` has the gap alone, and printed
+`it is not short` without the second half.
+
+**Attempt to break it.** A second reader found no hang and no wrong answer in the first half, but found that gap.
+
+**Cost.** From 73% of the budget on, or 50% in connections and slots, a small download holds its slot until its
+blocks have left. That was not timed. One that was answered before a shortage began can end as `Busy` (O-40). That
+breaks no promise: the libraries send it again, and it then waits for its blocks.

@@ -88,7 +88,7 @@ struct Download<'a> {
     reader: Reader,
     /// The HEAD, while it waits to share a write with the first blocks.
     head: Option<Bytes>,
-    /// Then the body leaves in one write with its CLOSE.
+    /// Then the body leaves in one write with its CLOSE, unless memory is short.
     is_small: bool,
     /// The offset up to which it has spent permits of the gateway's CPU, and the one at which it ends.
     paid_to: u64,
@@ -126,7 +126,8 @@ impl<'a> Download<'a> {
         Ok(Self { call, reader, head: Some(encode(&head)), is_small, paid_to: first.offset, end })
     }
 
-    /// Returns when the body has left, or if it is small, when all of it is queued.
+    /// Returns when the body has left. If it is small and memory is not short, it is enough that all
+    /// of it is queued.
     async fn run(&mut self) -> Result<(), Error> {
         let stream = self.call.stream;
         // A client that has given no credit may be waiting to see the head first (O-38).

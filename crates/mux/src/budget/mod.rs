@@ -23,6 +23,7 @@ use std::{fmt, mem};
 
 use keelhaul_queue::Backlog;
 use keelhaul_wire::BLOCK_SIZE;
+use keelhaul_wire::policy::SlotController;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -270,9 +271,12 @@ impl Budget {
         self.room(Purpose::Surplus)
     }
 
-    /// Whether anybody is waiting for memory, or may be at any moment, since the surplus has gone.
+    /// Whether anybody is waiting for memory, or may be at any moment. A wait for pages comes only
+    /// after the surplus has gone, and a wait for slots only after they have been rationed.
     pub fn is_short(&self) -> bool {
-        self.has_waiters() || self.surplus() < PAGE_BYTES
+        self.has_waiters()
+            || self.surplus() < PAGE_BYTES
+            || self.overhead_percent() >= SlotController::RATIONED_FROM
     }
 
     pub(crate) fn has_waiters(&self) -> bool {
@@ -464,5 +468,21 @@ impl Drop for Charge {
             self.budget.0.overhead.fetch_sub(self.bytes, SeqCst);
             self.budget.release(self.bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn p5_g_memory_is_short_between_two_waits_for_a_slot() {
+        let budget = Budget::new(32 << 20);
+        assert!(!budget.is_short());
+        let slot = || budget.try_take(Purpose::Stream, 4 << 10);
+        let mut slots = Vec::from_iter(std::iter::from_fn(slot));
+        // The streams of a whole connection end, and nobody has asked for their slots yet.
+        slots.truncate(slots.len() - 128);
+        assert!(budget.is_short(), "it is not short at {budget:?}");
     }
 }

@@ -46,6 +46,9 @@ pub struct SlotDemand {
 }
 
 impl SlotController {
+    /// From this percentage of overhead on, a connection no longer keeps the slots of its last peak.
+    pub const RATIONED_FROM: u64 = 50;
+
     /// For a connection that may have `most` ordinary slots and `reserved` others.
     pub fn new(most: u32, reserved: u32) -> Self {
         let reserved = Reserved { most: reserved, ..Reserved::default() };
@@ -93,8 +96,8 @@ impl SlotController {
         let forecast = match overhead_percent {
             _ if is_near_limit => self.busy,
             ..25 => self.peak + 8,
-            25..50 => self.peak.max(self.busy + 4),
-            50..70 => self.busy + 2,
+            25..Self::RATIONED_FROM => self.peak.max(self.busy + 4),
+            Self::RATIONED_FROM..70 => self.busy + 2,
             _ => self.busy,
         };
         let needed = self.busy.saturating_add(self.callers(wire)).clamp(1, self.most);
