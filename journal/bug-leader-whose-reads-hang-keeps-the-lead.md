@@ -15,4 +15,9 @@ waiting until the key is read". The script passes.
 twice over. Each was named, and three times reads worked again within 3 s. The fourth took 23 s:
 that member had handed over once already, and waited out the 30 s between hand-overs.
 
-**Cost.** A lock for each read from the disk, and for each step of a member.
+**Since then.** That is as long as a client's timeout, so calls could fail. The spacing is there to keep a lead
+from going round under load, and no longer holds a leader whose commits would take two seconds.
+`p1_f_a_stuck_leader_hands_over_though_it_has_just_done_so` printed `it keeps the lead` without that.
+
+**Cost.** A lock for each read from the disk, and for each step of a member. If load makes whoever leads that slow,
+the lead can move every few seconds.

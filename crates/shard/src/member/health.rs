@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_model::Term;
 
-use super::{MemberId, Ping, Pong, Settings};
+use super::{MemberId, Ping, Pong, STUCK_AFTER, Settings};
 
 /// A leader hands over when, in so many rounds of pings in a row, another member would be so many
 /// times as fast and would save each commit so long. Less would react to noise.
@@ -17,7 +17,7 @@ const SLOW_ROUNDS: u32 = 4;
 const TIMES_AS_FAST: u32 = 3;
 const LEAST_SAVING: Duration = Duration::from_millis(10);
 /// When load makes whoever leads look slow, this keeps the lead from going round and round. Each
-/// hand-over delays commits a little; longer leaves a slow leader in place.
+/// hand-over delays commits a little; longer leaves a slow leader in place. A stuck one does not wait.
 const HAND_OVER_SPACING: Duration = Duration::from_secs(30);
 /// A member that has not answered for so many rounds may be dead.
 const SILENT_ROUNDS: u32 = 4;
@@ -142,7 +142,8 @@ impl Health {
         self.slow_rounds = if better.is_some() { self.slow_rounds + 1 } else { 0 };
         // If it still leads the same term, the last attempt failed, and is simply made again.
         let is_recent = |(then, at): (Term, Instant)| then != term && now < at + HAND_OVER_SPACING;
-        if self.slow_rounds < SLOW_ROUNDS || self.handed_over.is_some_and(is_recent) {
+        let is_stuck = own.is_some_and(|own| own >= STUCK_AFTER);
+        if self.slow_rounds < SLOW_ROUNDS || !is_stuck && self.handed_over.is_some_and(is_recent) {
             return None;
         }
         (self.slow_rounds, self.handed_over) = (0, Some((term, now)));
@@ -186,4 +187,33 @@ impl Health {
 
 pub(super) fn micros(time: Duration) -> u64 {
     time.as_micros() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn p1_f_a_stuck_leader_hands_over_though_it_has_just_done_so() {
+        let settings = Settings {
+            id: MemberId(1),
+            size: 3,
+            shard: ShardId(0),
+            election_timeout: Duration::from_millis(500),
+            clock_period: Duration::from_secs(1),
+            log_cache_bytes: 0,
+            rules: keelhaul_catalog::evaluate::evaluate,
+        };
+        let (now, other) = (Instant::now(), MemberId(2));
+        let mut health = Health::new(&settings, now);
+        let mut successor = |own, term| {
+            let fastest = Some((Duration::from_millis(1), other));
+            (0..SLOW_ROUNDS).find_map(|_| health.successor(Some(own), fastest, Term(term), now))
+        };
+        let slow = Duration::from_millis(100);
+        assert_eq!((successor(slow, 1), successor(slow, 3)), (Some(other), None));
+        assert_eq!(successor(STUCK_AFTER, 3), Some(other), "it keeps the lead");
+    }
 }
