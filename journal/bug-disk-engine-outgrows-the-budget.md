@@ -14,8 +14,7 @@ Less than 8 MiB would not do, since a run of the heap that is still filling coul
 room that the next appends wait for. A budget under 32 MiB, which neither `generate` nor the default
 ever gives, is refused at the start and by `--check`.
 
-The table of open chunks is still charged to nothing. By reading, it takes about 200 bytes for each
-upload that is under way at the node, and holds 294,912 at most. No run has shown it to pass a budget.
+The table of open chunks was [charged later](bug-open-chunks-outgrow-the-budget.md).
 
 **Test.** `p5_l_a_storage_nodes_write_buffers_stay_within_its_budget` printed `it grew by 37 MiB`
 without the fix, and 23 with it.

@@ -89,7 +89,7 @@ impl Appender {
         space.take(u64::from(count) * SLOT_BYTES).inspect_err(|e| self.core.note_failure(e))?;
 
         let first = self.buffer(blocks, permit)?;
-        let slots = (first.0..).map(HeapSlot).take(blocks.count());
+        let slots = (0..count).map(|index| HeapSlot(first.0 + u64::from(index)));
         let in_heap = slots.clone().enumerate().map(|(index, slot)| {
             let (bytes, checksum) = blocks.block(index);
             let number = first_block as u16 + index as u16;

@@ -238,7 +238,7 @@ impl Store {
             superseded: Mutex::default(),
             witnesses: Mutex::default(),
             heap: Heap::default(),
-            open: OpenChunks::default(),
+            open: OpenChunks::new(options.budget)?,
             upkeep: Mutex::new(true),
             removals: Default::default(),
             failed_at: Mutex::default(),

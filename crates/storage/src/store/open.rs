@@ -2,9 +2,11 @@
 //! none outlives the process.
 
 use std::collections::hash_map::Entry;
+use std::io;
 use std::time::{Duration, Instant};
 
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
+use keelhaul_mux::{Budget, Charge};
 use keelhaul_queue::Tenant;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -13,13 +15,17 @@ use super::Error;
 use super::chunk::{ChunkKey, Label, block_count, block_length};
 use super::heap::{Heap, HeapSlot};
 
-/// More lets more slow uploads go on at once, and each open chunk takes memory.
-const MAX_OPEN_CHUNKS: usize = 1 << 18;
-/// Further places, for when those are taken. A tenant gets one only while it has fewer chunks open
-/// than there are places left, so none can shut the others out (P5.i).
-const RESERVED_CHUNKS: usize = 1 << 15;
-/// An abandon is remembered until at least this many more have come.
-const REMEMBERED_ABANDONS: usize = 1 << 15;
+/// The table may take this part of the node's budget. More lets more slow uploads go on at once, but
+/// with the index's half it would leave no room for the streams that seal their chunks.
+const BUDGET_PARTS: u64 = 6;
+/// It is charged in steps of this part of its share. It keeps the first, so few appends touch the budget.
+const STEPS: u64 = 16;
+/// For a chunk's entry, in a hash table that may be under half full.
+const ENTRY_BYTES: u64 = 256;
+/// An abandon is remembered until at least this many more have come, or fewer with a small budget.
+const REMEMBERED_ABANDONS: u64 = 1 << 15;
+/// For a place in each of two hash sets.
+const ABANDON_BYTES: u64 = 136;
 
 /// Names an open chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,46 +54,74 @@ pub(super) struct HeapBlock {
     pub(super) length: u16,
 }
 
-#[derive(Default)]
 pub(super) struct OpenChunks {
     table: Mutex<Table>,
 }
 
-#[derive(Default)]
 struct Table {
     chunks: FxHashMap<Draft, OpenChunk>,
-    /// How many of them each tenant has.
-    counts: FxHashMap<Tenant, usize>,
+    memory: Memory,
     /// The latest abandons, and those before them. An abandon may overtake its chunk's appends,
     /// which travel on another link.
     abandoned: [FxHashSet<Draft>; 2],
+    remembered_abandons: usize,
 }
 
 impl Table {
-    fn open(&mut self, draft: Draft, chunk: OpenChunk) -> Result<&mut OpenChunk, Error> {
-        if !self.chunks.contains_key(&draft) {
-            if self.abandoned.iter().any(|drafts| drafts.contains(&draft)) {
-                return Err(Error::Incomplete);
-            }
-            let (all, own) = (self.chunks.len(), self.counts.get(&chunk.tenant).unwrap_or(&0));
-            if all >= MAX_OPEN_CHUNKS && all + own >= MAX_OPEN_CHUNKS + RESERVED_CHUNKS {
-                return Err(Error::Busy("too many chunks are open"));
-            }
-            *self.counts.entry(chunk.tenant).or_default() += 1;
-        }
-        Ok(self.chunks.entry(draft).or_insert(chunk))
-    }
-
     fn remove(&mut self, draft: Draft) -> Option<OpenChunk> {
         let chunk = self.chunks.remove(&draft)?;
-        if let Entry::Occupied(mut count) = self.counts.entry(chunk.tenant) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
-        }
+        self.memory.give_back(chunk.tenant, chunk_bytes(chunk.places));
         Some(chunk)
     }
+}
+
+/// Charges the table to the node's memory budget (P5.l).
+struct Memory {
+    budget: Budget,
+    step_bytes: u64,
+    /// For the first step, and for the abandons.
+    _fixed: Charge,
+    further_steps: Vec<Charge>,
+    bytes: u64,
+    by_tenant: FxHashMap<Tenant, u64>,
+}
+
+impl Memory {
+    /// The last steps go only to a tenant that holds less than is left, so that none can shut the
+    /// others out (P5.i). New chunks meet that rule first, so that those which are open can go on.
+    fn take(&mut self, tenant: Tenant, bytes: u64, is_new: bool) -> Result<(), Error> {
+        let (all, own) = (self.bytes + bytes, self.by_tenant.get(&tenant).unwrap_or(&0));
+        let for_anyone = if is_new { STEPS * 3 / 4 } else { STEPS * 7 / 8 };
+        if all > for_anyone * self.step_bytes && all + own > STEPS * self.step_bytes {
+            return Err(Error::Busy("too many chunks are open"));
+        }
+        while self.further_steps.len() < self.further_steps_for(all) {
+            let step = self.budget.set_aside(self.step_bytes);
+            self.further_steps.push(step.ok_or(Error::Busy("there is no memory for open chunks"))?);
+        }
+        self.bytes = all;
+        *self.by_tenant.entry(tenant).or_default() += bytes;
+        Ok(())
+    }
+
+    fn give_back(&mut self, tenant: Tenant, bytes: u64) {
+        self.bytes -= bytes;
+        self.further_steps.truncate(self.further_steps_for(self.bytes));
+        if let Entry::Occupied(mut own) = self.by_tenant.entry(tenant) {
+            *own.get_mut() -= bytes;
+            if *own.get() == 0 {
+                own.remove();
+            }
+        }
+    }
+
+    fn further_steps_for(&self, bytes: u64) -> usize {
+        (bytes.saturating_sub(1) / self.step_bytes) as usize
+    }
+}
+
+fn chunk_bytes(places: usize) -> u64 {
+    ENTRY_BYTES + (places * size_of::<HeapBlock>()) as u64
 }
 
 struct OpenChunk {
@@ -95,10 +129,30 @@ struct OpenChunk {
     position: BlockPosition,
     /// In order of number.
     blocks: Vec<HeapBlock>,
+    /// For how many blocks it has been charged.
+    places: usize,
     touched: Instant,
 }
 
 impl OpenChunks {
+    pub(super) fn new(budget: &Budget) -> io::Result<Self> {
+        let limit = budget.usage().limit;
+        let step_bytes = (limit / BUDGET_PARTS / STEPS).max(1);
+        let abandons = REMEMBERED_ABANDONS.min((limit >> 12).next_power_of_two());
+        let fixed = budget.set_aside(step_bytes + abandons * ABANDON_BYTES);
+        let memory = Memory {
+            budget: budget.clone(),
+            step_bytes,
+            _fixed: fixed.ok_or(io::ErrorKind::OutOfMemory)?,
+            further_steps: Vec::new(),
+            bytes: 0,
+            by_tenant: FxHashMap::default(),
+        };
+        let (chunks, abandoned) = Default::default();
+        let table = Table { chunks, memory, abandoned, remembered_abandons: abandons as usize };
+        Ok(Self { table: Mutex::new(table) })
+    }
+
     pub(super) fn count(&self) -> usize {
         self.table.lock().chunks.len()
     }
@@ -111,15 +165,30 @@ impl OpenChunks {
         draft: Draft,
         tenant: Tenant,
         position: BlockPosition,
-        blocks: impl Iterator<Item = HeapBlock>,
+        blocks: impl ExactSizeIterator<Item = HeapBlock>,
     ) -> Result<(), Error> {
         let touched = Instant::now();
-        let mut table = self.table.lock();
-        let chunk =
-            table.open(draft, OpenChunk { tenant, position, blocks: Vec::new(), touched })?;
+        let Table { chunks, memory, abandoned, .. } = &mut *self.table.lock();
+        let held = chunks.get(&draft).map_or(0, |chunk| chunk.blocks.len());
+        let places = (held + blocks.len()).next_power_of_two();
+        let chunk = match chunks.entry(draft) {
+            Entry::Occupied(chunk) => chunk.into_mut(),
+            Entry::Vacant(_) if abandoned.iter().any(|drafts| drafts.contains(&draft)) => {
+                return Err(Error::Incomplete);
+            }
+            Entry::Vacant(entry) => {
+                memory.take(tenant, chunk_bytes(places), true)?;
+                entry.insert(OpenChunk { tenant, position, blocks: Vec::new(), places, touched })
+            }
+        };
         if chunk.position != position {
             return Err(Error::Invalid("the chunk was begun with another salt or origin"));
         }
+        if places > chunk.places {
+            memory.take(chunk.tenant, chunk_bytes(places) - chunk_bytes(chunk.places), false)?;
+            chunk.places = places;
+        }
+        chunk.blocks.reserve_exact(chunk.places - held);
         chunk.touched = touched;
         for block in blocks {
             match chunk.blocks.binary_search_by_key(&block.number, |block| block.number) {
@@ -148,8 +217,9 @@ impl OpenChunks {
 
     /// Keeps a chunk that is not open from being opened, for a while.
     pub(super) fn bar(&self, draft: Draft) {
-        let [latest, earlier] = &mut self.table.lock().abandoned;
-        if latest.len() >= REMEMBERED_ABANDONS {
+        let Table { abandoned: [latest, earlier], remembered_abandons, .. } =
+            &mut *self.table.lock();
+        if latest.len() >= *remembered_abandons {
             *earlier = std::mem::take(latest);
         }
         latest.insert(draft);
@@ -162,7 +232,10 @@ impl OpenChunks {
             let mut table = self.table.lock();
             let idle = table.chunks.iter().filter(|(_, chunk)| now - chunk.touched >= lifetime);
             let drafts = Vec::from_iter(idle.map(|(draft, _)| *draft));
-            drafts.into_iter().filter_map(|draft| table.remove(draft)).collect()
+            let idle = drafts.into_iter().filter_map(|draft| table.remove(draft)).collect();
+            // The entries that have gone are no longer charged.
+            table.chunks.shrink_to_fit();
+            idle
         };
         heap.free(idle.iter().flat_map(OpenChunk::slots));
         idle.len()

@@ -11,6 +11,8 @@ use keelhaul_model::cluster::Group;
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 
 use super::*;
+use crate::store::heap::HeapSlot;
+use crate::store::open::HeapBlock;
 use crate::timers::HUNG_AFTER;
 
 #[tokio::test]
@@ -367,7 +369,7 @@ async fn p1_h_a_seal_whose_sync_hangs_shows_in_the_status() {
 
 #[test]
 fn p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others() {
-    let (table, heap) = (OpenChunks::default(), Heap::default());
+    let (table, heap) = (OpenChunks::new(&Budget::new(32 << 20)).unwrap(), Heap::default());
     let open = |tenant, number| {
         let (draft, position) =
             (Draft::by_writer(ChunkKey::last_at(number)), BlockPosition { salt: 0, offset: 0 });
@@ -375,4 +377,29 @@ fn p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others() {
     };
     let count = (0..).take_while(|&number| open(1, number).is_ok()).count() as u64;
     assert!((count..count + 1000).all(|number| open(2, number).is_ok()));
+}
+
+#[test]
+fn p5_l_the_table_of_open_chunks_is_charged_to_the_budget() {
+    for blocks in [1, 2048] {
+        let (budget, heap) = (Budget::new(32 << 20), Heap::default());
+        let table = OpenChunks::new(&budget).unwrap();
+        let (empty, draft) = (budget.usage(), |it| Draft::by_writer(ChunkKey::last_at(it)));
+        let add = |chunk, numbers: std::ops::Range<u16>| {
+            let block = |number| HeapBlock { slot: HeapSlot(0), checksum: 0, number, length: 1 };
+            let position = BlockPosition { salt: 0, offset: 0 };
+            table.add(&heap, draft(chunk), keelhaul_queue::Tenant(1), position, numbers.map(block))
+        };
+        let fill = |chunk| add(chunk, 0..1).and_then(|()| add(chunk, 1..blocks));
+        let count =
+            (0..300_000 / u64::from(blocks)).take_while(|&it| fill(it).is_ok()).count() as u64;
+        let bytes = count * (200 + 16 * u64::from(blocks));
+        assert!(
+            bytes <= budget.usage().overhead,
+            "{count} chunks take {bytes} bytes of {budget:?}"
+        );
+        assert!(add(0, blocks..2048).is_ok(), "a chunk that is open cannot go on");
+        table.expire(&heap, std::time::Duration::ZERO);
+        assert_eq!(budget.usage(), empty);
+    }
 }

@@ -233,6 +233,11 @@ async fn p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing() {
         ready(Store::open(Arc::new(disk.clone()), &options).unwrap())
     };
     let (budget, smaller) = (Budget::new(64 << 10), Budget::new(16 << 10));
+    let empty_table = |budget: &Budget| {
+        let _table = OpenChunks::new(budget).unwrap();
+        budget.usage().overhead
+    };
+    let (table, smaller_table) = (empty_table(&budget), empty_table(&smaller));
     let store = open(&budget);
     let mut samples = Vec::new();
     let refused = loop {
@@ -244,7 +249,7 @@ async fn p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing() {
         }
     };
     assert!(matches!(refused, Error::IndexFull));
-    assert_eq!(budget.usage().overhead, 32 << 10);
+    assert_eq!(budget.usage().overhead - table, 32 << 10);
 
     drop(store);
     let store = open(&smaller);
@@ -253,6 +258,10 @@ async fn p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing() {
         sample.read_all(&store).await.unwrap();
         sample.remove(&store).await.unwrap();
     }
-    assert_eq!(smaller.usage().overhead, 4 << 10, "only the write buffers are left");
+    assert_eq!(
+        smaller.usage().overhead - smaller_table,
+        4 << 10,
+        "only the write buffers are left"
+    );
     samples[0].put(&store, Epoch(1)).await.unwrap();
 }

@@ -1,0 +1,21 @@
+# A storage node's table of open chunks was outside its budget
+
+It is what was left of [the disk engine's memory](bug-disk-engine-outgrows-the-budget.md), a part of X20 of the list
+of promises.
+
+**How it showed.** By reading, and then in the test below. A node with a budget of 32 MiB took 262,144 open chunks,
+at about 200 bytes each and 16 more for each block. Stalled uploads can hold those, against promise 73.
+
+**Cause.** The table was bounded by a fixed count, whatever the budget and however long its chunks, and was charged to
+nothing.
+
+**Fix.** It is bounded by its bytes, at a sixth of the budget, and is charged as it grows. Beyond three quarters of
+that, a new chunk is refused as `Busy` unless its tenant holds little. Open chunks go on to seven eighths. The
+abandons that a node remembers are sized from the budget too, and set aside.
+
+**Test.** `p5_l_the_table_of_open_chunks_is_charged_to_the_budget` printed `262144 chunks take 56623104 bytes` without the bound and
+the charge. It fills the table itself. No cluster was run with so many uploads.
+
+**Cost.** A node sets aside about 1% of its budget and up to 4 MiB more. One tenant can have about 120,000 chunks open at a
+node of 256 MiB, or 16 to 32 GiB in them, where it had 262,144 of any size. From 600 MiB on it can have more than
+before.
