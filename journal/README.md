@@ -275,6 +275,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A member that was restored with its memory voted with an old log](bug-member-restored-with-its-memory-votes.md)
 - [One thread that could not start could end a node](bug-one-failed-thread-ends-a-node.md)
 - [A catalog member held more than its budget and its cache](bug-member-outgrows-its-budget.md)
+- [A catalog member's cache was outside its budget](bug-members-cache-is-outside-its-budget.md)
 - [A leader whose disk had failed once could stay silent for good](bug-leader-never-reopens-its-files.md)
 - [A range move took a catalog member past its budget](bug-range-move-outgrows-a-members-budget.md)
 - [One failed lookup made a member delete its store](bug-one-failed-stat-deletes-the-store.md)

@@ -16,6 +16,7 @@ const FORMAT: u32 = 1;
 /// A member has up to this many [buffers](Config::buffer_bytes) for its store's latest writes, one
 /// more for the end of its log, and one for a leader's overlay.
 pub(crate) const STORE_BUFFERS: u8 = 4;
+const BUFFERS: u64 = STORE_BUFFERS as u64 + 2;
 
 /// A catalog member's config file.
 #[derive(Clone, Debug, Deserialize)]
@@ -37,10 +38,9 @@ pub struct Config {
     /// wait, such as `grace`, may last two steps longer than was asked for. Default: 1 second.
     #[serde(default = "millis::<1000>")]
     pub clock_period: Time,
-    /// Memory for blocks of the store that were read lately. The store's index and filters need
-    /// about 2 bytes more for each object. Default: 256 MiB.
-    #[serde(default = "cache")]
-    pub cache: Size,
+    /// The part of `node.memory` that is for blocks of the store that were read lately. Default: a
+    /// quarter of what its write buffers leave, and 256 MiB at most.
+    pub cache: Option<Size>,
     /// Once the store is this large, or its disk is nearly full, the shard refuses new objects.
     /// Default: no limit but the disk.
     pub quota: Option<Size>,
@@ -63,10 +63,6 @@ fn millis<const COUNT: u64>() -> Time {
     Time::millis(COUNT)
 }
 
-fn cache() -> Size {
-    Size::mib(256)
-}
-
 fn refill_rate() -> Rate {
     Rate(1_000_000_000)
 }
@@ -86,7 +82,7 @@ impl Config {
             members,
             election_timeout: millis::<500>(),
             clock_period: millis::<1000>(),
-            cache: cache(),
+            cache: None,
             quota: None,
             refill_rate: refill_rate(),
         }
@@ -132,6 +128,10 @@ impl Config {
         if self.refill_rate.0 == 0 {
             return invalid("`refill_rate` must not be zero".into());
         }
+        // Stream slots may fill 72% of a budget, with all that is set aside.
+        if self.set_aside_bytes() > self.budget_bytes() / 3 * 2 {
+            return invalid("`node.memory` is too small for `cache`, which is a part of it".into());
+        }
         let (id, rules) = (MemberId(own as u64 + 1), keelhaul_catalog::evaluate::evaluate);
         let (size, shard, log_cache_bytes) = (members.len(), self.shard, self.buffer_bytes());
         Ok(Settings { id, size, shard, election_timeout, clock_period, log_cache_bytes, rules })
@@ -140,8 +140,21 @@ impl Config {
     /// The size of each of a member's buffers, which are a part of its budget. A restart replays up
     /// to two from the log, so larger would be slower to start. Smaller make more files to compact.
     pub(crate) fn buffer_bytes(&self) -> u64 {
-        let budget = self.node.memory.unwrap_or_else(machine::default_budget);
-        (budget.0 / 16).clamp(64 << 10, 16 << 20)
+        (self.budget_bytes() / 16).clamp(64 << 10, 16 << 20)
+    }
+
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        let left = self.budget_bytes().saturating_sub(BUFFERS * self.buffer_bytes());
+        self.cache.map_or((left / 4).min(256 << 20), |cache| cache.0)
+    }
+
+    /// What its buffers and its cache take of its budget (P5.l).
+    pub(crate) fn set_aside_bytes(&self) -> u64 {
+        self.cache_bytes().saturating_add(BUFFERS * self.buffer_bytes())
+    }
+
+    fn budget_bytes(&self) -> u64 {
+        self.node.memory.unwrap_or_else(machine::default_budget).0
     }
 
     /// In the order of their [ids](MemberId).

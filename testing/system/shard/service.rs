@@ -277,6 +277,33 @@ async fn p5_l_a_member_stays_within_its_budget_and_its_cache() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p5_l_a_members_cache_is_a_part_of_its_budget() {
+    /// Its budget, and what it holds when it is idle.
+    const ALLOWED_MIB: u64 = 32 + 8;
+    let mut shard = Shard::plan(1, "");
+    let member = &mut shard.members[0];
+    member.create();
+    // What has just been freed would count for a second, and more so on a faster machine.
+    member.environment.push(("_RJEM_MALLOC_CONF", "dirty_decay_ms:0".into()));
+    let mut command = member.command();
+    command.args(["--set=node.memory=32MiB", "--set=node.threads=2"]);
+    member.start_as(command);
+    let (ledger, client) = (Ledger::new(&shard), shard.client());
+    for page in 0..128 {
+        let row = |n| Entry { key: format!("k{page}/{n}").into(), value: Some(noise(4096)) };
+        ledger.commit(Swap { writes: (0..128).map(row).collect(), ..Swap::default() }).await;
+    }
+    for page in 0..128 {
+        let rows =
+            || Query::span(format!("k{page}/").into(), format!("k{page}0").into(), Some(128));
+        eventually_some("a page is read", async || client.read(rows(), soon()).await.ok()).await;
+    }
+    let mib = held_mib(&shard.members[0]);
+    println!("a member holds {mib} MiB");
+    assert!(mib <= ALLOWED_MIB, "a member holds {mib} MiB");
+}
+
 /// A move delivers files of records, and then the changes that were made meanwhile, in pages of 1 MiB.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p5_l_a_member_stays_within_its_budget_during_the_deliveries_of_a_move() {

@@ -176,7 +176,8 @@ impl Folder {
                 log.claim(&config.identity(), false)?;
             }
         }
-        let memory = Memory { cache_bytes: config.cache.0, buffer_bytes: config.buffer_bytes() };
+        let memory =
+            Memory { cache_bytes: config.cache_bytes(), buffer_bytes: config.buffer_bytes() };
         let store = RocksStore::open_current(self, memory, log.stored()?.state.trimmed.index > 0)?;
         let set_landmarks = || {
             self.set_landmark("log", self.log()?.join(LOG_LOCK))?;

@@ -45,7 +45,6 @@ pub use self::pledge::Pledge;
 use self::reads::Reads;
 use self::subscribers::Subscribers;
 use self::tally::Tallies;
-use crate::config::STORE_BUFFERS;
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
 use crate::member::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
@@ -126,8 +125,7 @@ impl Server {
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
         let (workers, pledges) = (Handle::current(), pledge::Held::default());
-        let _buffers =
-            node.budget().set_aside(u64::from(STORE_BUFFERS + 2) * config.buffer_bytes());
+        let _buffers = node.budget().set_aside(config.set_aside_bytes());
         let _buffers =
             _buffers.ok_or_else(|| Error::Config("`node.memory` is too small".into()))?;
         Ok(Arc::new(Self {
