@@ -15,3 +15,6 @@ client with one connection has nothing to compare it with, and so still stays.
 
 **Cost.** A gateway that is only further away than the others, by over 50 ms, now loses small
 operations, and by over 150 ms its connections.
+
+**Why one connection may stay.** To such a client, a gateway that has always been slow looks just like a cluster that is far
+away. Its answers are right, and it still leaves a gateway that slows down later, is paused, or is cut off.

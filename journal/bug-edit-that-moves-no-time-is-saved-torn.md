@@ -29,3 +29,8 @@ its file's attributes on. Both were mended, and pass now. No file that was left 
 its disk, which was not measured. If that takes over five minutes, the parts of a parallel put expire, and the file is
 sent again in one stream. A byte that is changed and changed back between its two readings, with no
 time moved, is not seen.
+
+**Why neither is a bug.** Parts that have expired make the completion fail for certain, with `UploadNotFound`, and the
+plain put that follows holds its stream open while it reads again. So that costs time, and never the answer. This
+comes from a reading, and no such run was made. And no reader can see a change that leaves no trace in the file's bytes,
+size or times.

@@ -21,3 +21,5 @@ one of the two was restarted and the other's disk made writable again, and both 
 
 **Cost.** None. A disk that fails every sync with another error still stops the start, until it is
 mounted read-only.
+
+**Why a disk that fails every sync may stop the start.** The node is then down, which every promise allows for.

@@ -29,3 +29,6 @@ the simulator's ending gives way only where the documents now say that the shard
 
 **Cost.** A shard of five with one member down and one empty disk cannot take a restart of a third
 until the empty one has caught up.
+
+**Still open.** Two old disks are [a known issue](../README.md#known-issues). `testing/known-bugs/promises/two-old-disks-lose-saved-writes.py`
+printed `4 of 10 saved objects are said not to exist`, and with the third member back, lost none.

@@ -8,6 +8,9 @@ they were. Sixteen break no promise, or cannot be otherwise.
 someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 [the check](../docs/testing/audit.md#the-list-of-promises).
 
+What is left of X1 to X3, X5, X10, X15, X16 and X22 is among [the known issues](../README.md#known-issues), with a test for
+X3, X10, X15 and X22.
+
 ## Closed
 
 | | |
