@@ -24,9 +24,12 @@ objects with 4.6 KB of name and metadata each, and a shard was added meanwhile. 
 conditional puts on six names. No two of the 3,329 that succeeded were on one version, the list had every
 object, and no member held more than 63 MiB.
 
-**What is left.** The copies of the one delivery that is on its way are not charged, as those of any
-other entry are not. The source's budget decides the size of a file, so a destination with a far smaller
-budget than the source still gets large ones.
+**Since then.** The source's budget alone decided the size of a file. A member of 32 MiB held 75 MiB while a
+shard of 256 MiB sent it a range. So before each delivery the mover now asks the destination what size it can
+take, which costs one read, and a new field in its answer.
+`p5_l_a_move_delivers_files_that_its_destination_has_the_memory_for` printed `the largest delivery has 1706 KiB`
+while that answer was empty. The copies of the one delivery that is on its way are not charged. But there is only
+ever one, no peer can leave it stalled, and its file is a 64th of the leader's budget, so it breaks no promise.
 
 **Cost.** Another sixteenth of a member's budget, and 16 MiB at most, is no longer there for connections.
 After large writes, a leader more often reads a command's keys again on its own thread. Below 256 MiB, a

@@ -127,6 +127,8 @@ pub struct Answer {
     /// The same as a file that another shard can ingest, if the span has keys and no limit. The
     /// shard chooses its size, which is a few megabytes at most.
     pub file: Bytes,
+    /// That size, if the span has no limit. It is also what the shard has the memory to ingest.
+    pub max_file_bytes: Option<u32>,
     /// The span's next key, if it has more.
     pub next: Option<Bytes>,
     /// The shard's clock, as of the read.

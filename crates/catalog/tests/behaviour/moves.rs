@@ -9,6 +9,7 @@ use futures::future::join_all;
 use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
 use keelhaul_model::cluster::{ClusterMap, RangeMove, Shard};
 use keelhaul_model::object::List;
+use keelhaul_model::units::Size;
 use keelhaul_model::{ShardId, Version};
 
 use crate::harness::{BUCKET, Gateway, Shards, World, key, new_key, request, sample_rows};
@@ -446,4 +447,26 @@ async fn p3_e_a_large_range_is_copied_in_files_and_split_near_its_middle() {
         let versions = join_all(batch.iter().map(|name| writer.version(name))).await;
         assert!(versions.iter().all(|version| *version == Some(2)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p5_l_a_move_delivers_files_that_its_destination_has_the_memory_for() {
+    let world = World::start().await;
+    world.shards.restart(1, |config| config.node.memory = Some(Size::mib(32)));
+    let keeper = world.gateway();
+    for batch in 0..40 {
+        let put = async |name: String| {
+            let upload = keeper.upload(&name, new_key(), "first").await;
+            (0..100).fold(upload, |upload, _| upload.with("more")).finish().await.unwrap();
+        };
+        join_all(names(&batch.to_string()).into_iter().map(put)).await;
+    }
+    begin(&keeper, 2).await;
+    let mut largest = 0;
+    while keeper.moves().advance().await.unwrap().is_some() {
+        largest = largest.max(keeper.tap.last_command().len() >> 10);
+    }
+    assert!((512..1024).contains(&largest), "the largest delivery has {largest} KiB");
+    let [stayed, moved] = stored(&world, b'o').await;
+    assert_eq!(stayed + moved, 40 * NAMES);
 }

@@ -159,20 +159,24 @@ impl RocksStore {
         rows.seek(start);
         match limit {
             Some(limit) => found.rows = take_rows(&mut rows, *limit as usize, *max_bytes),
-            None => found.file = self.take_file(&mut rows).map_err(ReadError::Disk)?,
+            None => {
+                let own = self.memory.export_bytes() as u32;
+                let file = self.take_file(&mut rows, max_bytes.unwrap_or(own).min(own).max(1));
+                (found.file, found.max_file_bytes) = (file.map_err(ReadError::Disk)?, Some(own));
+            }
         }
         rows.status()?;
         found.next = rows.key().map(Bytes::copy_from_slice);
         Ok(found)
     }
 
-    fn take_file(&self, rows: &mut DBRawIterator<'_>) -> Result<Bytes, DiskError> {
+    fn take_file(&self, rows: &mut DBRawIterator<'_>, max_bytes: u32) -> Result<Bytes, DiskError> {
         if !rows.valid() {
             return Ok(Bytes::new());
         }
         let (path, mut writer) = (self.folder.scratch(), SstFileWriter::create(&self.options));
         writer.open(&path)?;
-        let max_bytes = self.memory.export_bytes();
+        let max_bytes = u64::from(max_bytes);
         while let Some((key, value)) = rows.item().filter(|_| writer.file_size() < max_bytes) {
             writer.put(key, value)?;
             rows.next();

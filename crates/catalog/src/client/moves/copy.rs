@@ -7,7 +7,7 @@ use super::Mover;
 use crate::format::commands::{Changes, Entry, KeySpan, Swap};
 use crate::format::keys::{self, MoveKeys, Space};
 use crate::format::records::{Arrival, Counter};
-use crate::transport::{Answer, Query};
+use crate::transport::{Answer, Query, Span};
 use crate::{Error, Result, format};
 
 /// The most log entries or rows in one delivery. The shard bounds their bytes.
@@ -92,18 +92,28 @@ impl Mover<'_> {
 
     /// Exports records from the key `from` on. Gives the key to go on from, unless that was all.
     async fn add_files(&self, swap: &mut Swap, from: &Bytes) -> Result<Option<Bytes>> {
+        let max_bytes = self.max_file_bytes().await?;
         for span in self.moving.records().into_iter().filter(|span| span.end > from) {
             let start = span.start.max(from.clone());
             if swap.files.iter().map(Bytes::len).sum::<usize>() >= DELIVERY_BYTES {
                 return Ok(Some(start));
             }
-            let export = self.read_source(start, span.end, None).await?;
+            let span = Some(Span { start, end: span.end, limit: None, max_bytes });
+            let query = Query { keys: Vec::new(), span };
+            let export = self.source.shard.read(query, &mut self.maps.retry()).await?;
             swap.files.extend(Some(export.file).filter(|file| !file.is_empty()));
             if export.next.is_some() {
                 return Ok(export.next);
             }
         }
         Ok(None)
+    }
+
+    /// What the destination can take. Its members may have less memory than the source's (P5.l).
+    async fn max_file_bytes(&self) -> Result<Option<u32>> {
+        // No key is in this span, but the shard has to look.
+        let nothing = Query::span(Bytes::new(), Bytes::from_static(&[0]), None);
+        Ok(self.destination.read(nothing, &mut self.maps.retry()).await?.max_file_bytes)
     }
 
     /// Applies the source's log on the destination, at least as far as it goes now.

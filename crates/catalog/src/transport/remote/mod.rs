@@ -276,6 +276,7 @@ impl ShardClient for Shard {
                 values: found.values.into_iter().map(|value| value.bytes).collect(),
                 rows: found.rows.into_iter().map(|row| (row.key, row.value)).collect(),
                 file: found.file,
+                max_file_bytes: found.max_file_bytes,
                 next: found.next,
                 clock: Clock { now_ms: found.clock_ms, period_ms: found.period_ms },
             })

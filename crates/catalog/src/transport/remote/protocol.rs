@@ -209,7 +209,7 @@ pub struct Span {
     /// The most rows to return. With none, they are returned as a file.
     #[prost(uint32, optional, tag = "3")]
     pub limit: Option<u32>,
-    /// The rows end with the one that takes them to this size, if the shard's own limit is not less.
+    /// The rows, or the file, end with the row that reaches this size, if the shard's own limit is not less.
     #[prost(uint32, optional, tag = "4")]
     pub max_bytes: Option<u32>,
 }
@@ -314,6 +314,9 @@ pub struct Found {
     /// That clock's period.
     #[prost(uint64, tag = "6")]
     pub period_ms: u64,
+    /// The size of file that this member's memory allows, if the span had no limit.
+    #[prost(uint32, optional, tag = "7")]
+    pub max_file_bytes: Option<u32>,
 }
 
 /// A key's value, or its absence.
