@@ -10,7 +10,10 @@ our `info`.
 `FileNotFoundError` for an absence, and on top of any other they call the defaults. [Our
 mapping](bug-fsspec-mapping-takes-an-outage-for-an-absence.md) no longer needs a lookup of its own.
 
-**Test.** `test_p4_a_a_cache_does_not_take_an_outage_for_an_absence` printed `DID NOT RAISE` for all three caches.
+**Test.** `test_p4_a_a_cache_does_not_take_an_outage_for_an_absence` printed `DID NOT RAISE` for each cache.
 
-**Cost.** We set three more attributes on a class of fsspec's. The stale bytes that a cache may give are what its user
+**Attempt to break it.** Those three held, but `walk` behind two stacked caches still hid an outage. It is now passed on
+to ours, and the test has that case.
+
+**Cost.** We set four more attributes on a class of fsspec's. The stale bytes that a cache may give are what its user
 asks for, and are not a read of ours.

@@ -341,19 +341,23 @@ def test_nor_does_a_mapping_that_fsspec_makes_itself(unreachable, bucket, layer)
     assert type(fsspec.get_mapper("memory://m")) is fsspec.FSMap
 
 
-@pytest.mark.parametrize("cache", ["simplecache", "filecache", "blockcache"])
+@pytest.mark.parametrize("cache", ["simplecache", "blockcache", "simplecache::filecache"])
 def test_p4_a_a_cache_does_not_take_an_outage_for_an_absence(fs, unreachable, bucket, cache):
     url = f"{cache}::kh://{bucket}/a/b"
     cached, path = fsspec.url_to_fs(url, kh={"config": unreachable, "timeout": 0.1})
     for test in [cached.exists, cached.lexists, cached.isfile, cached.isdir]:
         with pytest.raises(keelhaul.Unavailable):
             test(path)
+    with pytest.raises(keelhaul.Unavailable):
+        list(cached.walk(path))
     fs.pipe_file(path, b"new")
     cached, _ = fsspec.url_to_fs(url)
     for name, answers in [("a/b", [1, 1, 0]), ("a", [1, 0, 1]), ("c", [0, 0, 0])]:
         tests = [cached.exists, cached.isfile, cached.isdir]
         assert [test(f"{bucket}/{name}") for test in tests] == answers
-    assert not fsspec.filesystem(cache, target_protocol="memory").exists("nothing")
+    assert [files for *_, files in cached.walk(f"{bucket}/a")] == [["b"]]
+    other, path = fsspec.url_to_fs(f"{cache}::memory://nothing")
+    assert not other.exists(path) and not list(other.walk(path))
 
 
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])

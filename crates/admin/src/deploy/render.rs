@@ -152,21 +152,20 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
         neighbours(topology, node, Role::Gateway) + neighbours(topology, node, Role::Storage);
     let share = Size::mib((topology.machine(node).memory?.0 / 2 / sharers.max(1) as u64) >> 20);
     let useful = match node.role {
-        // A member's cache is nearly a quarter of that.
-        Role::Gateway | Role::Catalog => Size::gib(1),
+        Role::Gateway => Size::gib(1),
         // Its index has up to half of its budget, so more lets it hold more chunks.
         Role::Storage => share.max(Size::mib(32)),
         _ => Size::mib(256),
     };
     let share = share.clamp(Size::mib(32), useful);
     // A keeper keeps two links to every storage node, and every node keeps one to a catalog member.
-    // Links may have only a part of a budget, so each peer counts as four, or beside a cache as six.
+    // Links may have only a part of a budget, so each peer counts as four.
     let peers = match node.role {
-        Role::Keeper => 4 * topology.of(Role::Storage).count(),
-        Role::Catalog => 6 * topology.nodes.len(),
+        Role::Keeper => topology.of(Role::Storage).count(),
+        Role::Catalog => topology.nodes.len(),
         _ => 0,
     };
-    Some(share.max(Size(keelhaul_mux::CONNECTION_BYTES * peers as u64)))
+    Some(share.max(Size(4 * keelhaul_mux::CONNECTION_BYTES * peers as u64)))
 }
 
 /// The nodes of one role split their machine's cores. Roles overlap, since they are seldom all

@@ -462,6 +462,13 @@ def _mend_cache_test(name, types):
     setattr(CachingFileSystem, name, test)
 
 
+def _walk_cache(self, *arguments, **options):
+    """Only a cache on top of this one calls it. The default takes an error for an empty folder."""
+    walk = self.fs.walk if _is_ours(self) else super(CachingFileSystem, self).walk
+    return walk(*arguments, **options)
+
+
+CachingFileSystem.walk = _walk_cache
 _mend_cache_test("exists", {"file", "directory"})
 _mend_cache_test("isfile", {"file"})
 _mend_cache_test("isdir", {"directory"})
