@@ -85,3 +85,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | The script of [the lost shard](bug-cut-off-gateway-writes-to-a-lost-shard.md) gives way to `p1_h_no_keys_move_to_a_shard_that_an_override_could_forget` | The script needs keys to move while a member of the root is down, and that is now refused. The test sets the same scene, lets the keys move or not, and requires that every object can be read after the override. The script lives on with the member on an old copy, as `old-copy-forgets-a-move.py`. It has had no second reading yet. |
 | `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` leaves out of its two figures what [an empty table of open chunks](bug-open-chunks-outgrow-the-budget.md) sets aside | As strict: both are still exact. |
 | `p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others` gives its table a budget | The table now needs one. It is the least that a node takes, which leaves the least room for others, and the check is the same. |
+| `the_reference_configs_name_every_field_and_its_true_default` counts `cache` among the fields whose default the machine decides | Its default [now follows `node.memory`](bug-members-cache-is-outside-its-budget.md), which is in that list already. The field must still be named, and parse. |

@@ -38,8 +38,8 @@ pub struct Config {
     /// wait, such as `grace`, may last two steps longer than was asked for. Default: 1 second.
     #[serde(default = "millis::<1000>")]
     pub clock_period: Time,
-    /// The part of `node.memory` that is for blocks of the store that were read lately. Default: a
-    /// quarter of what its write buffers leave, and 256 MiB at most.
+    /// The part of `node.memory` that is for blocks of the store that were read lately. Default:
+    /// what its write buffers leave of three eighths of that, from a 64th of it up to 256 MiB.
     pub cache: Option<Size>,
     /// Once the store is this large, or its disk is nearly full, the shard refuses new objects.
     /// Default: no limit but the disk.
@@ -143,9 +143,11 @@ impl Config {
         (self.budget_bytes() / 16).clamp(64 << 10, 16 << 20)
     }
 
+    /// A larger default would leave no slots to a member whose links take a quarter of its budget.
     pub(crate) fn cache_bytes(&self) -> u64 {
-        let left = self.budget_bytes().saturating_sub(BUFFERS * self.buffer_bytes());
-        self.cache.map_or((left / 4).min(256 << 20), |cache| cache.0)
+        let budget = self.budget_bytes();
+        let left = (budget / 8 * 3).saturating_sub(BUFFERS * self.buffer_bytes());
+        self.cache.map_or(left.max(budget / 64).min(256 << 20), |cache| cache.0)
     }
 
     /// What its buffers and its cache take of its budget (P5.l).

@@ -155,6 +155,8 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
         Role::Gateway => Size::gib(1),
         // Its index has up to half of its budget, so more lets it hold more chunks.
         Role::Storage => share.max(Size::mib(32)),
+        // Only what it has beyond 256 MiB gives it a cache of any size.
+        Role::Catalog => Size::mib(512),
         _ => Size::mib(256),
     };
     let share = share.clamp(Size::mib(32), useful);

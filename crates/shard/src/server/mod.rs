@@ -331,6 +331,16 @@ mod tests {
         Config::new(node.unwrap(), ShardId(0), folder.join("data"), members)
     }
 
+    #[test]
+    fn p5_l_the_default_cache_leaves_room_for_links_and_slots() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = alone(folder.path());
+        for mib in [32, 36, 256, 512, 1024, 4096] {
+            config.node.memory = Some(keelhaul_model::units::Size::mib(mib));
+            assert!(config.set_aside_bytes() <= (mib << 20) * 2 / 5, "with {mib} MiB");
+        }
+    }
+
     fn open(config: &Config) -> Result<(), Error> {
         open_folder(config)?.open_files(config).map(drop)
     }
