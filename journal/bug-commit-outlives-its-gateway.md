@@ -18,6 +18,12 @@ recorded that gateway, and its next pass raises a later fence. A command whose g
 **Test.** `p1_h_a_commit_that_outlives_its_gateway_does_not_pass_the_fence` holds a commit back, and gives it to
 real shards after the fence. Without the fix it printed `it was committed behind the audit`.
 
+**Attempt to break it.** Uploads of 96 KiB and of 10 MiB paused before their ends, 45 at a time, while storage nodes
+were killed eight times, and twice emptied. One gateway was killed four times, and another was of the earlier version.
+The cluster became healthy each time, only the killed gateway's uploads failed, and all 813 that were saved read back
+right. No commit was held up on its way in that run. That the resend ends, and that the next pass has a later fence,
+was only read.
+
 **Cost.** One more round trip to the shard for each upload that began before an urgent audit and ends after it, and
 for each at a gateway that has yet to read that audit's map. A claim has a new field, and a shard a new reply. Old
 data folders open, and the commits of a gateway of an earlier version are judged as before.

@@ -25,6 +25,10 @@ that were read back after a kill of every node were right. With a budget of 32 M
 MiB at most, and with 16 by 13. **With 8 MiB it grew by 14,** so budgets under 32 MiB are now refused. Without
 that, `p5_l_a_budget_that_could_not_be_kept_is_refused` printed `8 MiB were taken`.
 
+**A second attempt.** `--check` refuses 31 MiB and takes 32, and `keelhaul serve` refuses 8 MiB for its storage node
+with the same message. At 32 MiB, three nodes took 18,000 paused uploads at once, and saved them all. They held 25 MiB
+at most, of which 5 when idle.
+
 **Cost.** The index has room for up to 1.2 million chunks fewer: for 2 million at 256 MiB, where it had
 2.7. Below 448 MiB the buffers are smaller, so in a burst more small chunks are written twice, and fewer
 share a sync. That was not timed. A node that was given under 32 MiB no longer starts.

@@ -17,10 +17,10 @@ has served has such a command already.
 one entry` without the fix. The test that showed the bug is unchanged. With 17 different pauses of up to
 220 ms it ended with 72 to 104 MiB of log, and it still fails without the rule that it guards.
 
-**Attempt to break it.** Only read, by someone else: later writes of the state already send the same
-command while nothing is trimmed. Nobody but its author ran it on real nodes.
-
-**Attempt to break it.** Only by reading: the command can drop no entry, and every new log gets it.
+**Attempt to break it.** By reading, the command can drop no entry, every new log gets it, and later writes of the
+state already send it while nothing is trimmed. On real nodes, a new shard of three took 128,000 small puts with one
+member dead. The others' logs grew to 128 MiB, and then stayed between 72 and 96. The third came back, all three lost
+their power, and the latest versions of all 800 names were right. That was not run without the fix.
 
 **Cost.** In its first run a member now copies moved entries again to free their files, as it always
 did in later runs.

@@ -19,5 +19,9 @@ that member had handed over once already, and waited out the 30 s between hand-o
 from going round under load, and no longer holds a leader whose commits would take two seconds.
 `p1_f_a_stuck_leader_hands_over_though_it_has_just_done_so` printed `it keeps the lead` without that.
 
+**A second attempt.** In a shard of three, the disk of whoever led was frozen seven times in a row, a second apart,
+under puts. The lead moved within 2.2 s each time, and then stayed put. All 554 saved objects were right. That froze
+writes, and not reads. A lead that goes round under load was not tried.
+
 **Cost.** A lock for each read from the disk, and for each step of a member. If load makes whoever leads that slow,
 the lead can move every few seconds.

@@ -16,6 +16,10 @@ had the 36 MiB that `generate` had given them then never served, since their lin
 each member overcommitted a small machine. Both were mended, and `p5_l_the_default_cache_leaves_room_for_links_and_slots`
 guards the first.
 
+With the mending, that cluster of 57 was healthy, and its members used 65% of their budgets when idle, where they had
+used 64%. A member's config from the earlier `generate` passes `--check`. With `cache = "256MiB"` added, it is refused
+with the reason.
+
 **Cost.** A member that keeps a budget of 256 MiB has a cache of only 4 MiB, so more of its reads go to the kernel's cache.
 That was not timed, and the published benchmarks had 256 MiB. Run `generate` again, which gives 96 MiB, or raise
 `node.memory` to 1 GiB, which gives 256 MiB. A config that names a `cache` needs that much more `node.memory`. No format

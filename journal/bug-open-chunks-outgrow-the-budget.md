@@ -14,7 +14,14 @@ that, a new chunk is refused as `Busy` unless its tenant holds little. Open chun
 abandons that a node remembers are sized from the budget too, and set aside.
 
 **Test.** `p5_l_the_table_of_open_chunks_is_charged_to_the_budget` printed `262144 chunks take 56623104 bytes` without the bound and
-the charge. It fills the table itself. No cluster was run with so many uploads.
+the charge. It fills the table itself.
+
+**Attempt to break it.** One tenant paused 18,000 uploads of 48 KiB on three storage nodes of 32 MiB. No node held
+over 25 MiB, each table was empty afterwards, and a sample of the objects was right. **But the bound refuses work that
+fitted.** The table stopped at 14,563 chunks, and the other 3,437 uploads ended as `Busy`, most of them only when they
+went on. Meanwhile that tenant's puts of 100 KB and 3 MiB were `Busy` too. Without the fix all of these succeeded,
+also in 25 MiB. By reading, a node whose budget is nearly full also refuses any tenant's append that needs a further
+step of the table.
 
 **Cost.** A node sets aside about 1% of its budget and up to 4 MiB more. One tenant can have about 120,000 chunks open at a
 node of 256 MiB, or 16 to 32 GiB in them, where it had 262,144 of any size. From 600 MiB on it can have more than

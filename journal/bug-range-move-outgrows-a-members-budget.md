@@ -31,6 +31,10 @@ take, which costs one read, and a new field in its answer.
 while that answer was empty. The copies of the one delivery that is on its way are not charged. But there is only
 ever one, no peer can leave it stalled, and its file is a 64th of the leader's budget, so it breaks no promise.
 
+**A second attempt.** A shard of 256 MiB with 25,000 objects gave keys to one of 32 MiB under puts, and a member of
+the destination was killed meanwhile. No member there held over 25 MiB. With members of the earlier version, which
+name no size, the move ended too, and one held 52 MiB. Every object was right in each of the three runs.
+
 **Cost.** Another sixteenth of a member's budget, and 16 MiB at most, is no longer there for connections.
 After large writes, a leader more often reads a command's keys again on its own thread. Below 256 MiB, a
 move makes more files and more commits: with 32 MiB, the script's move took about five times as long, in

@@ -21,6 +21,9 @@ passed 32 runs of 32 with it. `p5_g_memory_is_short_between_two_waits_for_a_slot
 `it is not short` without the second half.
 
 **Attempt to break it.** A second reader found no hang and no wrong answer in the first half, but found that gap.
+Each half was then run in a gateway of 32 MiB, with 1,200 to 5,200 stalled downloads, of which a quarter came and
+went. At each load, 32 downloads of 200 KB shared a slow connection. None failed or hung, at 63% of the budget or at
+71% with waiters. But no block was dropped, so these runs did not meet the race itself.
 
 **Cost.** From 73% of the budget on, or 50% in connections and slots, a small download holds its slot until its
 blocks have left. That was not timed. One that was answered before a shortage began can end as `Busy` (O-40). That

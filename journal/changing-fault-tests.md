@@ -66,7 +66,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | [An assertion of a certain `PartMismatch` under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/multipart.rs` | It required the bug. It now expects the same certain failure from a key that is known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. A second reader found neither laxer. Three assertions of a certain `BucketNotFound` were changed with it, and are back as they were. |
 | [Two tests in which a small put takes effect before any answer has come](bug-late-attempt-commits-after-a-definite-resend.md), `p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again` and `p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again`, use a key that the library made | A second reader agrees that they are as strict. A put with a chosen key now waits to be bound, so neither could set its scene. The faults and every check are the same. |
 | [The tests that a missing bucket is unknown under a chosen key](bug-late-attempt-commits-after-a-definite-resend.md), in `client/doubt.rs`, Go's `faults_test.go` and `test_repeats.py` | **They are laxer,** as a second reader confirmed on running nodes. They now require a certain failure, and in Rust and Go, that an upload under way cannot commit after it. That is less than `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` asked, whose first request waited in a paused gateway. That case is a known issue again. Two tests in `client/doubt.rs` have since brought the paused gateway back. In `p2_e_a_first_request_in_a_paused_gateway_…`, which has the old scene, the request that waited must not commit. In `p2_e_an_attempt_in_a_paused_gateway_…`, a call that was bound must fail too. **Neither lets an unbound call go on after the pause,** as the old test did. Only the known issue's script does, and it is expected to fail. A second reader agrees, by reading: the two only add checks, and are still less than the old test. The next row makes up the rest. |
-| The dropped `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` lives on in two halves | `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result` has its scene word for word, and two of its three assertions: the resend's cause, and that a repeat gets the earlier call's success. The third, that the resend is no certain failure of a write that then takes effect, is the open bug. The known issue's script now asks it of each client that lost such an assertion: the Rust library through Python, Go's `PutBytes` and `PutParallel`, S3 and `rm`, and of `cp` too. Each has an earlier call in a paused gateway, which the old Go, S3 and `rm` tests lacked. It passes only if all six are right. |
+| The dropped `p2_e_a_resend_is_not_called_a_failure_while_an_earlier_call_can_commit` lives on in two halves | `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result` has its scene word for word, and two of its three assertions: the resend's cause, and that a repeat gets the earlier call's success. The third, that the resend is no certain failure of a write that then takes effect, is the open bug. The known issue's script now asks it of each client that lost such an assertion: the Rust library through Python, Go's `PutBytes` and `PutParallel`, S3 and `rm`, and of `cp` too. Each has an earlier call in a paused gateway, which the old Go, S3 and `rm` tests lacked. It passes only if all six are right. A second reader agrees that the two halves together ask all that the old test did. The script showed the bug for Python, S3, `cp` and `rm`, and its two Go cases were only read. Since it is expected to fail, the third assertion guards nothing until the bug is fixed. |
 | The mutant `self-copy-unconditional` follows [its rewritten source](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md) | A second reader agrees, by reading. Its text matches once. Before and after, it only leaves `based_on` empty for a copy onto itself, which is the defect that its `meaning` names. The branch that it now skips also begins the write again, but with nothing else changed. Its seeds are the same. |
 | `a_client_with_one_connection_retries_on_another_gateway_too` shares its setting with [the tests of copies](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md) | Its lines only moved into functions. The fault, the calls and the checks are the same. A second reader agrees, by reading. |
 | The simulator's test that a success before the sync is caught needs three of the short run's fourteen seeds to catch it, and not one of the first six | The first version, which asked for one of fourteen, was **too lax**, and the review asked for this share. Any change to the source gives each seed another history, and two more messages in a handshake left none of the six with a power cut that loses data. Of seeds 0 to 39, 22 caught the defect, and of the fourteen, ten. The claim is still that the short run notices. The review accepts this version. |
@@ -83,6 +83,6 @@ Each was made with the fix that it links to, and checked by someone else.
 | The script of [the audit's late commits](bug-audit-misses-some-late-commits.md) gives way to two tests in `late_commits.rs` | A second reader agrees, by reading, that they are as strict. The script needs its one attempt to succeed, and that is now refused. The tests set the same two scenes, let the client retry, and require that a saved object can be read, whatever the status says. |
 | `p4_f_a_member_with_an_unreadable_sector_is_refilled` shares its scene with [the test of a stalled scrub](bug-stall-stops-a-members-scrub.md) | Its lines only moved into a function. The fault, the limits and the checks are the same. A second reader agrees, by reading. |
 | The script of [the lost shard](bug-cut-off-gateway-writes-to-a-lost-shard.md) gives way to `p1_h_no_keys_move_to_a_shard_that_an_override_could_forget` | The script needs keys to move while a member of the root is down, and that is now refused. The test sets the same scene, lets the keys move or not, and requires that every object can be read after the override. The script lives on with the member on an old copy, as `old-copy-forgets-a-move.py`. It has had no second reading yet. |
-| `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` leaves out of its two figures what [an empty table of open chunks](bug-open-chunks-outgrow-the-budget.md) sets aside | As strict: both are still exact. |
-| `p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others` gives its table a budget | The table now needs one. It is the least that a node takes, which leaves the least room for others, and the check is the same. |
-| `the_reference_configs_name_every_field_and_its_true_default` counts `cache` among the fields whose default the machine decides | Its default [now follows `node.memory`](bug-members-cache-is-outside-its-budget.md), which is in that list already. The field must still be named, and parse. |
+| `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` leaves out of its two figures what [an empty table of open chunks](bug-open-chunks-outgrow-the-budget.md) sets aside | As strict: both are still exact. A second reader agrees, by reading: what is left out is measured on a table of its own, so a charge that leaked would still show. |
+| `p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others` gives its table a budget | The table now needs one. It is the least that a node takes, which leaves the least room for others, and the check is the same. A second reader agrees, by reading. |
+| `the_reference_configs_name_every_field_and_its_true_default` counts `cache` among the fields whose default the machine decides | Its default [now follows `node.memory`](bug-members-cache-is-outside-its-budget.md), which is in that list already. The field must still be named, and parse. A second reader accepts that, since there is no longer one default to compare with. It is one comparison less: no test holds the figures in that field's comment, which are right by reading. |
