@@ -13,7 +13,7 @@ handler which has been replaced, or has dropped its arguments. A handler can sti
 that it has just opened itself.
 
 **Test.** `test_p2_c_a_signals_handler_does_not_save_the_job_that_it_interrupts` printed `DID NOT RAISE RuntimeError`,
-and found the old object replaced. `test_a_signals_handler_can_still_save` is its control. The tests have run on Python 3.11 only.
+and found the old object replaced. `test_a_signals_handler_can_still_save` is its control. The tests have run on Python 3.11 to 3.13.
 
 **Attempt to break it.** Plain and partial handlers, an alarm in a sleep, gzip, fsspec, asyncio and a timer of 2 kHz
 saved no half job. But a handler that shared a decorator with the job was taken for the opener, and one that had only
