@@ -23,6 +23,8 @@ were killed eight times, and twice emptied. One gateway was killed four times, a
 The cluster became healthy each time, only the killed gateway's uploads failed, and all 813 that were saved read back
 right. No commit was held up on its way in that run. That the resend ends, and that the next pass has a later fence,
 was only read.
+A second run had members of both versions in each of two shards, and a third shard was added meanwhile. It ended the same way,
+with 821 objects.
 
 **Cost.** One more round trip to the shard for each upload that began before an urgent audit and ends after it, and
 for each at a gateway that has yet to read that audit's map. A claim has a new field, and a shard a new reply. Old
