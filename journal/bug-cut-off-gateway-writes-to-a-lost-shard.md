@@ -33,20 +33,25 @@ could then leave the range with no owner.
 | `p1_h_a_root_that_has_forgotten_the_end_of_a_move_does_not_take_the_range_back` | "get later/0: object not found" |
 | `p1_h_a_move_whose_source_has_lost_writes_takes_along_all_the_later_ones` | "get later/0: object not found" |
 | `p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept` | "a range has two owners" |
-| `p1_h_no_range_leaves_a_shard_that_an_override_could_give_it_back_to` | Not yet run without it. |
-| `p1_h_a_destination_that_has_forgotten_the_end_of_a_move_gets_the_range_again` | Not yet run without it. |
+| `p1_h_no_range_leaves_a_shard_that_an_override_could_give_it_back_to` | "put later/16: the outcome is unknown: timed out" |
+| `p1_h_a_destination_that_has_forgotten_the_end_of_a_move_gets_the_range_again` | "a key range is not where the cluster map says" |
+| `p1_h_a_shard_stays_on_the_map_while_an_override_could_give_it_its_keys_back` | "the shard may be switched off" |
 
 No test loses the calling off of a move. The script can no longer set its scene, and
 [has been replaced](changing-fault-tests.md).
 
 **Attempt to break it.** A second reading found that the first fix left the destination out, which could
 even take a range that it had only half of. It also found that the source began its log for a move that
-could not end. Both are mended.
+could not end. A run then showed that an override could bring back, with its keys, a shard that had been
+removed and switched off, and the root waited for it for ever. So a shard leaves the map only once every
+member of the root knows that it is empty. All three are mended. Eight moves under 5,336 puts, with 34 runs
+of `resume-collection` and killed keepers, lost nothing. Nor did overrides of the source and of the root in
+the middle of a move, after which the keys were moved back.
 
 **What is left.** [An old copy from before the move](bug-old-copy-forgets-a-move.md) has no trace of it.
 
 **Cost.** A move waits while a member of the root, the source or the destination is down, and the
-hand-over takes one more read. While a range moves, each read
+hand-over takes one more read. The removal of a shard waits for every member of the root. While a range moves, each read
 of it takes a second read, and each command reads one more key. After an override of the source, or
 `resume-collection`, a moving range waits half a second, or until the destination answers, and is copied
 again. The guard, the record of an arrival and the release have a new field each. Old folders still open.

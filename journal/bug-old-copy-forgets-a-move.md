@@ -4,7 +4,7 @@
 
 **How it showed.** A member of the root was copied, and a shard was added and given keys. Two of the
 root's disks were then emptied, the third was put back on the copy, and the override was used. A gateway
-that was cut off from the root went on confirming puts on the new shard, which could not be read
+that was cut off from the root confirmed 10 puts on the new shard which could not be read
 afterwards. By reading, it is the same with a move's source on such copies, and with `resume-collection`.
 
 **Cause.** Nothing that is left of the shard knows of the move. If the source is another shard than the

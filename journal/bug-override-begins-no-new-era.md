@@ -3,7 +3,7 @@
 These were left of [a wider bug](bug-cut-off-gateway-writes-to-a-lost-bucket.md).
 
 **How it showed.** A second override lost the first one's pardon. A gateway that was cut off in between
-confirmed 16 puts into a lost bucket. And by reading, if every member restarted just after an override, there
+confirmed 16 puts into a lost bucket. And if every member restarted just after an override, there
 was no pardon at all. `admin status` said nothing while the root waited for the other shards to be told.
 
 **Cause.** The era was the count of the root's pardons, and went back with the root. An override's id was
@@ -22,7 +22,7 @@ it. It removes the id once the pardon is recorded. The root's wait is a problem 
 |---|---|
 | `p1_h_an_override_that_loses_an_earlier_one_begins_another_era` | "a gateway that may have a lost bucket's id is served" |
 | `p1_h_it_is_not_healthy_while_the_root_waits_for_its_loss_to_be_told` | "gave up waiting until the wait is named" |
-| `p1_h_an_override_is_pardoned_though_all_who_know_of_it_restart_before_the_first_request` | It has not yet failed without it. |
+| `p1_h_an_override_is_pardoned_though_all_who_know_of_it_restart_before_the_first_request` | "the shard answers as if it had lost nothing" |
 
 **Cost.** The cluster is unhealthy for about a second after `resume-collection`. Gateways of an older
 program are refused after the next pardon of the root, until they are upgraded. An override that never took

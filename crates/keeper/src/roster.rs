@@ -249,15 +249,18 @@ pub(crate) fn give_up(map: &mut ClusterMap, names: &[String]) {
     }
 }
 
-/// Takes off the map the storage nodes and shards that are leaving, once nothing is left on them.
+/// Takes off the map the storage nodes that are leaving, once nothing is left on them.
 pub(crate) fn remove_departed(map: &mut ClusterMap) {
     if map.storage_nodes.iter().any(|node| node.leaving) {
         let needed = still_needed(map);
         map.storage_nodes.retain(|node| !node.leaving || needed.contains(&node.id));
     }
-    let is_empty = |shard: &mut Shard| map.ranges.iter().all(|range| range.shard != shard.id);
-    while map.range_move.is_none() && map.shards.pop_if(|it| it.leaving && is_empty(it)).is_some() {
-    }
+}
+
+/// Whether the last shard is leaving, and nothing is left on it.
+pub(crate) fn has_drained_shard(map: &ClusterMap) -> bool {
+    let is_empty = |shard: &Shard| map.ranges.iter().all(|range| range.shard != shard.id);
+    map.range_move.is_none() && map.shards.last().is_some_and(|it| it.leaving && is_empty(it))
 }
 
 /// What remains to be done before the cluster is as its roster says, for people.

@@ -193,6 +193,37 @@ fn p1_h_no_range_leaves_a_shard_that_an_override_could_give_it_back_to() {
 }
 
 #[test]
+fn p1_h_a_shard_stays_on_the_map_while_an_override_could_give_it_its_keys_back() {
+    let (cluster, points) = about_to_move(1);
+    move_until(&cluster, Step::Finished);
+    fs::write(points.path().join("Frozen"), "").unwrap();
+    cluster.start_node("keeper-0");
+    cluster.excuse_exit("keeper-0");
+    let dir = cluster.dir().to_str().unwrap();
+    let mut removal = cluster.command();
+    let mut removal = removal.args(["cluster", "remove", dir, "shard-1"]).spawn().unwrap();
+    wait_until("the range is frozen", || !points.path().join("Frozen").exists());
+    cluster.wait_stopped("keeper-0");
+    removal.kill().unwrap();
+    removal.wait().unwrap();
+    move_until(&cluster, Step::Finished);
+    cluster.kill(SURVIVOR);
+
+    cluster.start_node("keeper-0");
+    let (_node, catalog, _) = connect(&cluster);
+    let shards = || cluster.runtime.block_on(catalog.refresh_map()).map(|map| map.shards.len());
+    wait_until("the keeper has gone round", || {
+        cluster.keeper_metric(r#"passes_total{task="place"}"#) >= 3.0
+    });
+    wait_until("the map is read", || {
+        shards().inspect(|count| assert_eq!(*count, 2, "the shard may be switched off")).is_ok()
+    });
+    cluster.start_node(SURVIVOR);
+    wait_until("the shard is off the map", || shards().is_ok_and(|count| count == 1));
+    cluster.verify();
+}
+
+#[test]
 fn p1_h_an_override_that_loses_an_earlier_one_begins_another_era() {
     let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
     kill_keepers(&cluster);

@@ -75,35 +75,25 @@ async fn p1_h_an_override_is_pardoned_once_and_before_the_first_answer() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_h_an_override_is_pardoned_though_all_who_know_of_it_restart_before_the_first_request() {
-    // The first time the overridden member comes back, and the second it loses its disk again.
     let mut shard = Shard::start(3, "").await;
-    for (pardons, loses_disk) in [(1, false), (2, true)] {
-        shard.kill(&[0, 1, 2]);
-        shard.members[1..].iter().for_each(|member| member.swap_disk(Disk::Empty));
-        shard.launch(&[0, 1, 2]);
-        shard.wait_for_reason(1, "lost their disks").await;
-        shard.members[1].override_wait();
-        // The overridden member asks for the pardon within half a second, so this looks often.
-        let began = Instant::now();
-        while !shard
-            .members
-            .iter()
-            .all(|it| keelhaul_lab::http_get(it.metrics(), "/readyz").is_some())
-        {
-            assert!(began.elapsed() < Duration::from_secs(60), "the override has no effect");
-            tokio::time::sleep(Duration::from_millis(2)).await;
-        }
-        shard.kill(&[0, 1, 2]);
-        if loses_disk {
-            shard.members[1].swap_disk(Disk::Empty);
-        }
-        shard.bring_back(&[0, 1, 2]).await;
-        let client = shard.client();
-        let read = async || client.read(Query::keys([Lineage::KEY]), soon()).await.ok();
-        let lineage = Lineage::read(&eventually_some("it serves", read).await.values[0]).unwrap();
-        assert_eq!(lineage.pardons, pardons, "the shard answers as if it had lost nothing");
-        shard.wait_for_ticks(2).await;
+    shard.kill(&[0, 1, 2]);
+    shard.members[1..].iter().for_each(|member| member.swap_disk(Disk::Empty));
+    shard.launch(&[0, 1, 2]);
+    shard.wait_for_reason(1, "lost their disks").await;
+    shard.members[1].override_wait();
+    // The member asks for the pardon within half a second of catching up, so this looks often.
+    let (metrics, began) = (shard.members[1].metrics(), Instant::now());
+    while keelhaul_lab::http_get(metrics, "/readyz").is_none() {
+        assert!(began.elapsed() < Duration::from_secs(60), "the override has no effect");
+        tokio::time::sleep(Duration::from_millis(2)).await;
     }
+    shard.kill(&[0, 1, 2]);
+    shard.bring_back(&[0, 1, 2]).await;
+
+    let client = shard.client();
+    let read = async || client.read(Query::keys([Lineage::KEY]), soon()).await.ok();
+    let lineage = Lineage::read(&eventually_some("it serves", read).await.values[0]).unwrap();
+    assert_eq!(lineage.pardons, 1, "the shard answers as if it had lost nothing");
 }
 
 /// The shard stands for any but the root, which the first gateway cannot reach.

@@ -180,8 +180,15 @@ impl Job for Placement {
         }
         let arrivals = sites::arrivals(keeper, &seen.survey).await;
         let troubles = Troubles::find(keeper, &seen.survey).await;
+        // A shard that is off the map gets switched off, so no override may bring back its keys.
+        let drained = Some(keeper.map()).filter(|map| roster::has_drained_shard(map));
+        let is_kept = drained.is_some() && keeper.catalog.moves().check_root().await.is_ok();
         let update = keeper.edit_map(|map| {
             self.update(map, &seen, &troubles, &keeper.config);
+            let may_remove = is_kept && drained.as_ref().is_some_and(|it| it.ranges == map.ranges);
+            while may_remove && roster::has_drained_shard(map) {
+                map.shards.pop();
+            }
             for node in &mut map.storage_nodes {
                 if let Some((site, Arrival::ItsDisk)) = arrivals.get(&node.id)
                     && node.next_site.as_ref() == Some(site)
@@ -194,6 +201,7 @@ impl Job for Placement {
         update.await?;
         let map = keeper.map();
         let is_waiting = map.storage_nodes.iter().any(|it| it.next_site.is_some() || it.stalled)
+            || roster::has_drained_shard(&map)
             || !(self.failing.is_empty() && troubles.unreached.is_empty());
         self.settled = (!is_waiting).then_some(seen.edition);
         let down = map.storage_nodes.iter().filter(|node| node.down).count();

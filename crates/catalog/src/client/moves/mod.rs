@@ -86,6 +86,11 @@ impl Moves<'_> {
         }
     }
 
+    /// Fails unless every member of the root has this process's map, so that no override can lose it.
+    pub async fn check_root(self) -> Result<()> {
+        recovery::check_members(&self.0.maps, self.0.maps.latest().await.shards.first()).await
+    }
+
     /// Takes the next step of the move in this process's map, if there is one.
     pub async fn advance(self) -> Result<Option<Step>> {
         let (maps, map) = (&self.0.maps, self.0.maps.latest().await);

@@ -81,38 +81,40 @@ fn replace_guard(range: &Range, old: &Guard, new: &Guard) -> Swap {
     Swap { checks, writes, ..Swap::default() }
 }
 
+/// A member counts as well only once it has applied all that any other had.
+pub(super) async fn check_members(maps: &Maps, shard: Option<&Shard>) -> Result<()> {
+    let Some(shard) = shard else { return Ok(()) };
+    for member in maps.cluster.shard(shard).members().await {
+        member.state.map_err(|why| {
+            Error::Unavailable(format!(
+                "the move of a key range waits for the member of shard {} at {}: {why}",
+                shard.id, member.address
+            ))
+        })?;
+    }
+    Ok(())
+}
+
 impl Mover<'_> {
     /// Fails unless this move is in the map on every member of the root.
     pub(super) async fn check_root_keeps_plan(&self) -> Result<()> {
         let stored = self.maps.home.get::<ClusterMap>(MAP, &mut self.maps.retry()).await?;
         let stored = stored.filter(|map| map.range_move.as_ref() == Some(self.plan));
-        self.check_members(stored.ok_or(Error::Conflict)?.shards.first()).await
+        check_members(self.maps, stored.ok_or(Error::Conflict)?.shards.first()).await
     }
 
     /// Fails unless every member of the source knows how far the move has come. The root need not,
     /// since it serves no gateway after a loss until [`recover_root`] has been through its map.
     pub(super) async fn check_source(&self) -> Result<()> {
         let source = self.plan.source.as_ref().map(|range| range.shard);
-        self.check_members(self.map.shards.iter().skip(1).find(|it| Some(it.id) == source)).await
+        check_members(self.maps, self.map.shards.iter().skip(1).find(|it| Some(it.id) == source))
+            .await
     }
 
     /// The same for the destination.
     pub(super) async fn check_destination(&self) -> Result<()> {
-        self.check_members(self.map.shards.iter().find(|it| it.id == self.plan.destination)).await
-    }
-
-    /// A member counts as well only once it has applied all that any other had.
-    async fn check_members(&self, shard: Option<&Shard>) -> Result<()> {
-        let Some(shard) = shard else { return Ok(()) };
-        for member in self.maps.cluster.shard(shard).members().await {
-            member.state.map_err(|why| {
-                Error::Unavailable(format!(
-                    "the move of a key range waits for the member of shard {} at {}: {why}",
-                    shard.id, member.address
-                ))
-            })?;
-        }
-        Ok(())
+        check_members(self.maps, self.map.shards.iter().find(|it| it.id == self.plan.destination))
+            .await
     }
 
     /// Takes the step that is due, if the source may have lost writes during the move.
