@@ -172,6 +172,14 @@ def override(nemesis, shard, behind):
         raise RuntimeError("the member does not take the override")
 
 
+def override_on_copies(nemesis, behind):
+    for node in nemesis.farm.shard(0):
+        node.kill()
+    for node in behind:
+        node.put_snapshot_back()
+    override(nemesis, 0, behind)
+
+
 def cut_off(nemesis, writers):
     """Only this gateway goes on writing, since any other would spread the news of an override."""
     nemesis.farm.cut([gateway := nemesis.pick("gateway")], nemesis.farm.shard(0))
@@ -222,8 +230,8 @@ def add_a_shard(nemesis):
         report = farm.report()
         return len(report.get("shards", [])) > number and not report["changes"]
 
-    if not until(has_keys, 40):
-        print("  the new shard gets no keys while members are down", flush=True)
+    if not until(has_keys, 20):
+        print("  the new shard has got no keys", flush=True)
 
 
 def recover(nemesis, writers, has_lost_a_move=False):
@@ -291,6 +299,23 @@ def override_that_loses_a_shard(nemesis):
 
 
 @apart(1, 9, 131)
+def override_on_copies_from_before_a_shard(nemesis):
+    """All the members are up while the keys move, and those that are left come back on old copies."""
+    farm = nemesis.farm
+    with Writers(nemesis) as writers:
+        writers.give_up_from_now()
+        time.sleep(2)
+        for node in (behind := farm.shard(0)[: farm.members // 2]):
+            node.snapshot()
+        add_a_shard(nemesis)
+        writers.await_puts()
+        forget(farm, but=(gateway := cut_off(nemesis, writers)))
+        override_on_copies(nemesis, behind)
+        await_the_root(nemesis, writers, gateway)
+        recover(nemesis, writers, has_lost_a_move=True)
+
+
+@apart(1, 9, 131)
 def override_that_loses_an_override(nemesis):
     """The members that are left for the second one come back on copies from before the first."""
     farm = nemesis.farm
@@ -305,11 +330,7 @@ def override_that_loses_an_override(nemesis):
         time.sleep(3)
         writers.await_puts()
         forget(farm, but=(gateway := cut_off(nemesis, writers)))
-        for node in farm.shard(0):
-            node.kill()
-        for node in behind:
-            node.put_snapshot_back()
-        override(nemesis, 0, behind)
+        override_on_copies(nemesis, behind)
         await_the_root(nemesis, writers, gateway)
         recover(nemesis, writers)
 
@@ -341,10 +362,10 @@ def override_and_a_crash_of_the_root(nemesis):
 
 
 def lose_another_shard(nemesis, writers, behind):
-    for node in nemesis.farm.shard(1):
+    for node in nemesis.farm.shard(shard := behind[0].shard):
         node.kill()
     writers.keep_from_now()
-    override(nemesis, 1, behind)
+    override(nemesis, shard, behind)
     time.sleep(2)
 
 
@@ -374,6 +395,28 @@ def override_that_loses_a_move(nemesis):
         forget(farm, but=gateway)
         lose_another_shard(nemesis, writers, behind)
         writers.through = [gateway]
+        recover(nemesis, writers, has_lost_a_move=True)
+
+
+@apart(1, 9, 131)
+def override_in_the_middle_of_a_move(nemesis):
+    """A minority of any shard, the new one included, dies while keys are moving."""
+    farm = nemesis.farm
+    with Writers(nemesis) as writers:
+        writers.give_up_from_now()
+        farm.add(farm.shard_plan(last := farm.all("catalog")[-1].shard + 1))
+        members = farm.shard(shard := nemesis.random.randint(0, last))
+        time.sleep(3)
+        shell(*farm.command("admin", "apply", "--no-wait", farm.dir))
+        time.sleep(nemesis.random.uniform(0, 2))
+        for node in (behind := nemesis.random.sample(members, len(members) // 2)):
+            node.kill()
+        time.sleep(4)
+        if shard:
+            forget(farm, but=cut_off(nemesis, writers))
+            lose_another_shard(nemesis, writers, behind)
+        else:
+            lose_the_root(nemesis, writers, behind)
         recover(nemesis, writers, has_lost_a_move=True)
 
 
