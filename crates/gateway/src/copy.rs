@@ -55,8 +55,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     let source = source?;
     let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
     if is_onto_itself {
-        let based_on = source.as_ref().map(|source| source.info.version);
-        write = call.catalog().objects().begin(WriteRequest { based_on, ..request }).await?;
+        write = write.based_on(source.as_ref().map(|source| source.info.version));
     }
     // An earlier attempt may have committed since the lookup, and may even have replaced the source.
     // So each of these answers asks for the key's result again, as a refusal and a commit do anyway.

@@ -5,6 +5,7 @@
 mod changes;
 mod collection;
 mod domains;
+mod eras;
 mod founding;
 mod late_commits;
 mod losses;

@@ -14,7 +14,7 @@ use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_node::{Node, Role};
 
 /// Ends the members of a shard, does `change` to the data folder of each, and starts them again.
-fn change_folders(cluster: &Cluster, shard: u32, change: impl Fn(&Path)) {
+pub(crate) fn change_folders(cluster: &Cluster, shard: u32, change: impl Fn(&Path)) {
     let mut members = cluster.nodes();
     members.retain(|node| node.name.starts_with(&format!("catalog-{shard}-")));
     members.iter().for_each(|member| cluster.kill(&member.name));
@@ -33,7 +33,7 @@ fn set_aside_and_create(folder: &Path) {
 }
 
 /// Exchanges a folder with the one that was set aside.
-fn exchange(folder: &Path) {
+pub(crate) fn exchange(folder: &Path) {
     let [aside, spare] = ["aside", "spare"].map(|suffix| folder.with_extension(suffix));
     for (from, to) in [(folder, &*spare), (&aside, folder), (&spare, &aside)] {
         fs::rename(from, to).unwrap();
@@ -134,7 +134,7 @@ fn p1_h_a_restored_shard_that_is_told_too_late_an_era_is_put_right() {
         sleeper.follow_era(u64::MAX);
         eventually("the shard has heard it", async || {
             let deadline = tokio::time::Instant::now() + Duration::from_secs(2);
-            let attempt = AttemptContext { tenant: Default::default(), deadline };
+            let attempt = AttemptContext { tenant: Default::default(), deadline, era: None };
             sleeper.root().read(Query::default(), attempt).await.is_ok()
         })
         .await;
@@ -145,7 +145,7 @@ fn p1_h_a_restored_shard_that_is_told_too_late_an_era_is_put_right() {
     });
 }
 
-fn set_a_copy_aside(cluster: &Harness, shard: u32) {
+pub(crate) fn set_a_copy_aside(cluster: &Harness, shard: u32) {
     change_folders(cluster, shard, |folder| {
         run(Command::new("cp").arg("-a").arg(folder).arg(folder.with_extension("aside")));
     });
@@ -345,7 +345,7 @@ fn p1_h_a_root_serves_after_an_override_only_once_a_gateway_that_is_cut_off_is_r
     });
     let read = || {
         let deadline = tokio::time::Instant::now() + Duration::from_secs(2);
-        let attempt = AttemptContext { tenant: Default::default(), deadline };
+        let attempt = AttemptContext { tenant: Default::default(), deadline, era: None };
         cluster.runtime.block_on(async { cut_off.read(Query::default(), attempt).await })
     };
     wait_until("the other shard serves it", || read().is_ok());

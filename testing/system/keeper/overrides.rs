@@ -53,7 +53,7 @@ fn connect(cluster: &Harness) -> (Node, Catalog, Remote) {
 
 fn soon() -> AttemptContext {
     let deadline = tokio::time::Instant::now() + Duration::from_secs(2);
-    AttemptContext { tenant: Default::default(), deadline }
+    AttemptContext { tenant: Default::default(), deadline, era: None }
 }
 
 /// Has one more shard added and its move planned. The test is then the only mover.

@@ -83,7 +83,7 @@ impl Swap {
 }
 
 pub(crate) fn soon() -> AttemptContext {
-    AttemptContext { tenant: Default::default(), deadline: Instant::now() + ATTEMPT }
+    AttemptContext { tenant: Default::default(), deadline: Instant::now() + ATTEMPT, era: None }
 }
 
 /// One attempt to read `key`.

@@ -9,12 +9,14 @@ use keelhaul_model::object::{BucketInfo, BucketPage, List};
 use parking_lot::RwLock;
 
 use super::list;
+use super::map::History;
 use super::retry::Retry;
 use super::router::{Bounds, Destination, Router};
 use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::{Bucket, DELETE_BUCKET};
 use crate::format::replies::Reply;
+use crate::transport::Query;
 use crate::{Error, Result, WriteKey, format};
 
 /// More spares the root shard reads when many buckets are in use, and costs each process memory.
@@ -45,12 +47,12 @@ pub(super) struct Cache(RwLock<HashMap<Bytes, Cached>>);
 struct Cached {
     id: BucketId,
     has_feed: bool,
-    /// The map's. A restore removes the later buckets, and leaves no closure to show it.
-    origin: u64,
+    /// A restore or a loss removes the later buckets, and leaves no closure to show it.
+    history: History,
 }
 
 /// A bucket as it was when this process last looked.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Known {
     name: Box<[u8]>,
     pub(super) id: BucketId,
@@ -58,8 +60,8 @@ pub(super) struct Known {
     pub(super) has_feed: bool,
     /// It had been deleted.
     pub(super) is_gone: bool,
-    /// The map's. Each [`Retry`] of a call that uses `id` must have it.
-    pub(super) origin: u64,
+    /// Each [`Retry`] of a call that uses `id` must have it.
+    pub(super) history: History,
 }
 
 /// The catalog's buckets. Get it from [`Catalog::buckets`](crate::Catalog::buckets).
@@ -81,7 +83,7 @@ pub struct Buckets<'a> {
     pub(super) cache: &'a Cache,
 }
 
-impl Buckets<'_> {
+impl<'a> Buckets<'a> {
     /// Makes a bucket, or replays the result that `key` had.
     pub async fn create(self, bucket: BucketName<'_>, key: WriteKey) -> Result<BucketInfo> {
         self.make(bucket, key, false).await
@@ -113,10 +115,10 @@ impl Buckets<'_> {
         self.cache.0.write().remove(&name);
         let created_ms = receipt.answer(digest)?.modified_ms;
         let retry = &mut self.router.retry();
-        if let Ok(origin) = self.origin(retry).await
-            && let Ok(Some(record)) = self.record(&name, retry).await
+        if let Ok((history, [record, _])) = self.look_up(&name, retry).await
+            && let Ok(Some(record)) = format::decode_value(&record)
         {
-            self.reopen_everywhere(record, origin).await;
+            self.through(&self.router.within(history)).reopen_everywhere(record).await;
         }
         Ok(BucketInfo { name: bucket.name.to_owned(), created_ms, feed: has_feed })
     }
@@ -125,7 +127,10 @@ impl Buckets<'_> {
     pub async fn delete(self, bucket: BucketName<'_>, key: WriteKey) -> Result<()> {
         let (name, retry) = (bucket.tuple(), &mut self.router.retry());
         let request = BucketRequest { name: name.clone(), key, has_feed: false };
-        let origin = self.origin(retry).await?;
+        let history = self.history(retry).await?;
+        retry.history = Some(history);
+        let router = self.router.within(history);
+        let buckets = self.through(&router);
         let mut begin = BeginBucketDelete { request, examined: None, was_empty: false };
         loop {
             let action = Action::BeginBucketDelete(begin.clone());
@@ -136,10 +141,10 @@ impl Buckets<'_> {
                 }
                 Reply::Bucket(marked) if marked.deleter.is_some() => {
                     retry.in_doubt = true;
-                    self.finish_delete(&name, marked, origin).await
+                    buckets.finish_delete(&name, marked).await
                 }
                 Reply::Bucket(Bucket { id, .. }) => {
-                    let is_empty = self.is_empty(id).await;
+                    let is_empty = buckets.is_empty(id).await;
                     is_empty.map(|empty| (begin.examined, begin.was_empty) = (Some(id.0), empty))
                 }
                 other => Err(other.unexpected()),
@@ -197,14 +202,14 @@ impl Buckets<'_> {
 
     /// The same, but it also finds a bucket that has been deleted.
     async fn resolve_ever(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
-        let (name, origin) = (bucket.tuple(), self.origin(retry).await?);
-        retry.origin = Some(origin);
-        let cached = self.cache.0.read().get(&name).copied().filter(|it| it.origin == origin);
+        let (name, history) = (bucket.tuple(), self.history(retry).await?);
+        let cached = self.cache.0.read().get(&name).copied().filter(|it| it.history == history);
         if let Some(Cached { id, has_feed, .. }) = cached {
-            return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false, origin });
+            retry.history = Some(history);
+            return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false, history });
         }
-        let keys = [Space::Bucket.key(&name), Space::FormerBucket.key(&name)];
-        let [current, former] = self.router.maps.root.shard.values(keys, retry).await?;
+        let (history, [current, former]) = self.look_up(&name, retry).await?;
+        retry.history = Some(history);
         let is_gone = current.is_none();
         let Bucket { id, has_feed, .. } =
             format::decode_value(&current.or(former))?.ok_or(Error::BucketNotFound)?;
@@ -213,9 +218,9 @@ impl Buckets<'_> {
             if cache.len() >= MAX_CACHED {
                 cache.clear();
             }
-            cache.insert(name.clone(), Cached { id, has_feed, origin });
+            cache.insert(name.clone(), Cached { id, has_feed, history });
         }
-        Ok(Known { name: name[..].into(), id, has_feed, is_gone, origin })
+        Ok(Known { name: name[..].into(), id, has_feed, is_gone, history })
     }
 
     /// Like [`Self::locate`], for a write. Its receipt outlives its bucket (P3.e), so only the range
@@ -251,7 +256,7 @@ impl Buckets<'_> {
         action: impl Fn() -> Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
-        retry.origin = Some(bucket.origin);
+        retry.history = Some(bucket.history);
         let mut is_gone = false;
         loop {
             match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await?
@@ -276,13 +281,11 @@ impl Buckets<'_> {
     ) -> Result<()> {
         let record = self.current_record(known, &mut Retry::new(retry.attempt())).await;
         let record = record.map_err(|error| retry.failure(error))?;
+        let router = self.router.within(known.history);
+        let buckets = self.through(&router);
         let helped = match record.deleter {
-            Some(_) => {
-                self.finish_delete(&Bytes::copy_from_slice(&known.name), record, known.origin).await
-            }
-            None => {
-                self.in_range(position.as_bytes(), Action::ReopenBucket(record), known.origin).await
-            }
+            Some(_) => buckets.finish_delete(&Bytes::copy_from_slice(&known.name), record).await,
+            None => buckets.in_range(position.as_bytes(), Action::ReopenBucket(record)).await,
         };
         // Doubts about this work are not doubts about the caller's write.
         helped.map_err(|error| {
@@ -292,35 +295,56 @@ impl Buckets<'_> {
 
     /// Fails if the bucket is gone. Otherwise, what a reader found beside a closure stands.
     pub(super) async fn current_record(self, known: &Known, retry: &mut Retry) -> Result<Bucket> {
-        self.record(&known.name, retry).await?.ok_or_else(|| {
+        retry.history = Some(known.history);
+        let (_, [record, _]) = self.look_up(&known.name, retry).await?;
+        format::decode_value(&record)?.ok_or_else(|| {
             self.cache.0.write().remove(&*known.name);
             Error::BucketNotFound
         })
     }
 
-    /// The map's, under which a bucket's record that is read *afterwards* may be used.
-    async fn origin(self, retry: &mut Retry) -> Result<u64> {
-        Ok(self.router.maps.origin(&*self.router.maps.routes(retry).await?))
+    /// The one in which a bucket's record that is read *afterwards* may be used. It fails if the call
+    /// is tied to another.
+    async fn history(self, retry: &mut Retry) -> Result<History> {
+        let routes = self.router.routes(retry).await?;
+        Ok(retry.history.unwrap_or_else(|| self.router.maps.history(&routes)))
     }
 
-    async fn record(self, name: &[u8], retry: &mut Retry) -> Result<Option<Bucket>> {
-        self.router.maps.root.shard.get(Space::Bucket.key(name), retry).await
+    /// A name's current and former records, and the history in which they hold.
+    async fn look_up(
+        self,
+        name: &[u8],
+        retry: &mut Retry,
+    ) -> Result<(History, [Option<Bytes>; 2])> {
+        loop {
+            let history = self.history(retry).await?;
+            let query = Query::keys([Space::Bucket.key(name), Space::FormerBucket.key(name)]);
+            if let Some(answer) = self.router.maps.root.shard.try_read(query, retry).await? {
+                let mut values = answer.values.into_iter();
+                return Ok((history, std::array::from_fn(|_| values.next().flatten())));
+            }
+        }
+    }
+
+    /// The work on a delete takes many calls, so it needs a router that is [tied](Router::within).
+    fn through(self, router: &'a Router) -> Self {
+        Self { router, ..self }
     }
 
     /// Decides the delete that marked `marked`. Any number of processes may do so at once.
-    async fn finish_delete(self, name: &Bytes, marked: Bucket, origin: u64) -> Result<()> {
-        self.close_everywhere(marked, origin).await?;
+    async fn finish_delete(self, name: &Bytes, marked: Bucket) -> Result<()> {
+        self.close_everywhere(marked).await?;
         let was_empty = self.is_empty(marked.id).await?;
         let decide = DecideBucketDelete { name: name.clone(), marked, was_empty };
         let (decide, retry) = (Action::DecideBucketDelete(decide), &mut self.router.retry());
         if let Reply::Bucket(record) = self.router.execute(Destination::Root, decide, retry).await?
         {
-            self.reopen_everywhere(record, origin).await;
+            self.reopen_everywhere(record).await;
         }
         Ok(())
     }
 
-    async fn close_everywhere(self, marked: Bucket, origin: u64) -> Result<()> {
+    async fn close_everywhere(self, marked: Bucket) -> Result<()> {
         let mut closed = Vec::new();
         // Closing may reveal a newer map, with other ranges.
         loop {
@@ -328,22 +352,19 @@ impl Buckets<'_> {
             if starts == closed {
                 return Ok(());
             }
-            let close = |start| self.in_range(start, Action::CloseBucket(marked), origin);
+            let close = |start| self.in_range(start, Action::CloseBucket(marked));
             try_join_all(starts.iter().map(|start| close(&start[..]))).await?;
             closed = starts;
         }
     }
 
     /// A closure that this misses is lifted by the first writer to meet it.
-    async fn reopen_everywhere(self, record: Bucket, origin: u64) {
+    async fn reopen_everywhere(self, record: Bucket) {
         if record.closings > 0
             && record.deleter.is_none()
             && let Ok(starts) = self.range_starts().await
         {
-            join_all(
-                starts.iter().map(|it| self.in_range(it, Action::ReopenBucket(record), origin)),
-            )
-            .await;
+            join_all(starts.iter().map(|it| self.in_range(it, Action::ReopenBucket(record)))).await;
         }
     }
 
@@ -352,9 +373,8 @@ impl Buckets<'_> {
         Ok(routes.ranges.iter().map(|range| range.start.clone()).collect())
     }
 
-    async fn in_range(self, position: &[u8], action: Action, origin: u64) -> Result<()> {
+    async fn in_range(self, position: &[u8], action: Action) -> Result<()> {
         let retry = &mut self.router.retry();
-        retry.origin = Some(origin);
         self.router.execute(Destination::At(position), action, retry).await?.is_done().map(drop)
     }
 

@@ -82,9 +82,8 @@ impl Objects<'_> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let bucket = buckets.resolve(BucketName { tenant, name: &request.bucket }, retry).await?;
-        let (page, closed) = list::page(buckets.router, bucket.id, request, retry).await?;
-        // Its scans are calls of their own, which follow a restore.
-        buckets.router.routes(retry).await?;
+        let router = &buckets.router.within(bucket.history);
+        let (page, closed) = list::page(router, bucket.id, request, retry).await?;
         if closed {
             buckets.current_record(&bucket, retry).await?;
         }

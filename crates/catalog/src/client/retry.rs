@@ -5,6 +5,7 @@ use std::time::Duration;
 use keelhaul_queue::Tenant;
 use tokio::time::{Instant, sleep_until};
 
+use super::map::History;
 use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
 use crate::transport::AttemptContext;
 use crate::{Error, Result};
@@ -15,21 +16,23 @@ pub(crate) struct Retry {
     pause: Duration,
     /// Some command of this call may have been applied, or may yet be.
     pub(crate) in_doubt: bool,
-    /// The call uses a bucket's id, which holds only while the cluster map has this origin.
-    pub(crate) origin: Option<u64>,
+    /// The call uses a bucket's id or record, which holds only in this.
+    pub(crate) history: Option<History>,
 }
 
 impl Retry {
     pub(crate) fn until(deadline: Instant) -> Self {
-        Self::new(AttemptContext { tenant: Tenant::default(), deadline })
+        Self::new(AttemptContext { tenant: Tenant::default(), deadline, era: None })
     }
 
-    pub(crate) fn new(AttemptContext { tenant, deadline }: AttemptContext) -> Self {
-        Self { deadline, tenant, pause: 2 * ROUND_TRIP, in_doubt: false, origin: None }
+    /// For another call with the same tenant and deadline. It is tied to no history yet.
+    pub(crate) fn new(AttemptContext { tenant, deadline, .. }: AttemptContext) -> Self {
+        Self { deadline, tenant, pause: 2 * ROUND_TRIP, in_doubt: false, history: None }
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {
-        AttemptContext { tenant: self.tenant, deadline: self.deadline }
+        let era = self.history.and_then(|history| history.era);
+        AttemptContext { tenant: self.tenant, deadline: self.deadline, era }
     }
 
     /// Whether the call has too little time left to be sure of another attempt.

@@ -11,7 +11,7 @@ use keelhaul_queue::RequestContext;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::map::Maps;
+use super::map::{History, Maps};
 use super::retry::Retry;
 use super::routes::{Range, Routes};
 use super::{Options, moves};
@@ -76,18 +76,33 @@ pub(crate) struct Router {
     handing_over: Arc<Mutex<()>>,
     /// The request that its calls belong to.
     pub(super) context: RequestContext,
+    /// The only one in which its calls may be made, if there is such a limit.
+    history: Option<History>,
 }
 
 impl Router {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let maps = Arc::new(Maps::new(cluster, options));
-        Self { maps, handing_over: Arc::default(), context: RequestContext::default() }
+        Self {
+            maps,
+            handing_over: Arc::default(),
+            context: RequestContext::default(),
+            history: None,
+        }
+    }
+
+    /// A router for work of many calls, all of which rest on what was read in `history`.
+    pub(super) fn within(&self, history: History) -> Self {
+        Self { history: Some(history), ..self.clone() }
     }
 
     /// Starts a call's time.
     pub(crate) fn retry(&self) -> Retry {
         let deadline = self.context.step_deadline(self.maps.options.timeout);
-        Retry::new(AttemptContext { tenant: self.context.tenant, deadline })
+        let mut retry =
+            Retry::new(AttemptContext { tenant: self.context.tenant, deadline, era: None });
+        retry.history = self.history;
+        retry
     }
 
     /// Refuses a request that is about to begin, if the shard that it needs is overloaded (P6.d).
@@ -227,11 +242,12 @@ impl Router {
         Ok(rows)
     }
 
-    /// Fails if the catalog has been restored since the call looked its bucket up. A restore gives
-    /// every range a new epoch, so no guard accepts the routes from before it either.
+    /// Fails if this process has learnt of another [`History`] since the call looked its bucket up.
+    /// An attempt that is past this check still names its own era, and a restore gives every range a
+    /// new epoch, so the shards refuse that one.
     pub(crate) async fn routes(&self, retry: &mut Retry) -> Result<Arc<Routes>> {
         let routes = self.maps.routes(retry).await?;
-        if retry.origin.is_some_and(|origin| origin != self.maps.origin(&routes)) {
+        if retry.history.is_some_and(|history| history != self.maps.history(&routes)) {
             return Err(retry.failure(Error::Unavailable("it has just been restored".into())));
         }
         Ok(routes)
@@ -239,7 +255,8 @@ impl Router {
 
     async fn locate(&self, place: Destination<'_>, retry: &mut Retry) -> Result<Arc<Range>> {
         Ok(match place {
-            Destination::Root => self.maps.root.clone(),
+            Destination::Root if retry.history.is_none() => self.maps.root.clone(),
+            Destination::Root => self.routes(retry).await.map(|_| self.maps.root.clone())?,
             Destination::At(position) => self.routes(retry).await?.range_at(position).clone(),
         })
     }
@@ -256,6 +273,12 @@ impl Router {
             let _ = timeout_at(retry.deadline, hand_over).await;
         }
         Ok(())
+    }
+}
+
+impl std::fmt::Debug for Router {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Router")
     }
 }
 

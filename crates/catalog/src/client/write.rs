@@ -134,6 +134,22 @@ impl Write {
         Ok(write)
     }
 
+    /// An attempt in the place of this one, which is [based on](WriteRequest::based_on) `version`. It
+    /// keeps the bucket that this one found: a version that was read since means nothing in another.
+    #[must_use]
+    pub fn based_on(&self, version: Option<u64>) -> Self {
+        let Attempt { catalog, bucket, intent, same_body, in_doubt, result, .. } = &*self.0;
+        Self(Arc::new(Attempt {
+            catalog: catalog.clone(),
+            bucket: bucket.clone(),
+            intent: Intent { based_on: version, ..intent.clone() },
+            claims: Claims::new(&catalog.router.maps),
+            same_body: *same_body,
+            in_doubt: in_doubt.load(Ordering::Relaxed).into(),
+            result: result.clone(),
+        }))
+    }
+
     /// What this attempt's chunks must be sealed with.
     pub fn owner(&self) -> Owner {
         keys::owner_at(self.0.intent.position.as_bytes()).expect("a position names its owner")

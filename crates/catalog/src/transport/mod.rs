@@ -34,7 +34,7 @@ pub trait ShardSet: Send + Sync + 'static {
     /// Tells [`Self::root`] where the latest map says that its members are.
     fn follow_root(&self, root: &Shard);
 
-    /// Gives the [era](remote::lineage::Lineage::era), once the buckets of any other are forgotten.
+    /// Gives the [era](remote::lineage::Lineage::era) for the attempts that name none.
     fn follow_era(&self, _era: u64) {}
 
     /// Exports how long the shards take, and how often they do not answer.
@@ -81,6 +81,9 @@ pub struct AttemptContext {
     pub tenant: Tenant,
     /// When its caller stops waiting.
     pub deadline: Instant,
+    /// The [era](remote::lineage::Lineage::era) of what it was made from, such as a bucket's id. It is
+    /// sent in no other, however long it waits. With none, it is of the era in which it is made.
+    pub era: Option<u64>,
 }
 
 /// The kinds of work that have a queue each.

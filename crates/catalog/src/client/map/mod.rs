@@ -6,7 +6,7 @@
 pub(crate) mod delta;
 mod edit;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -42,6 +42,18 @@ struct Head {
     stamp: u64,
 }
 
+/// Which of its pasts the catalog has. A restore or a loss of the root's begins another, and may remove
+/// a bucket. So a bucket's id holds only in the history that this process knew before it looked that up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct History {
+    /// The map's.
+    origin: u64,
+    /// The root's.
+    losses: u64,
+    /// What the shards are told, so that they refuse the id once they know of a later history.
+    pub(super) era: Option<u64>,
+}
+
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
     pub(crate) cluster: Arc<dyn ShardSet>,
@@ -52,8 +64,8 @@ pub(crate) struct Maps {
     pub(crate) root: Arc<Range>,
     /// The same shard, for the map alone: see [`ShardSet::root_for_map`].
     pub(super) home: Shard,
-    /// Changes whenever the root shard is found to have lost writes, or may have.
-    losses: AtomicU64,
+    /// The root shard's, if this process follows that through its losses.
+    lineage: RwLock<Option<Lineage>>,
     /// What the root shard last said of [that](Lineage::is_unannounced).
     is_unannounced: AtomicBool,
     routes: RwLock<Option<Arc<Routes>>>,
@@ -67,7 +79,7 @@ pub(crate) struct Maps {
 impl Maps {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, Epoch(0)));
-        let (losses, is_unannounced, routes, latest, fetching) = Default::default();
+        let (lineage, is_unannounced, routes, latest, fetching) = Default::default();
         let home = Shard(cluster.root_for_map());
         Self {
             cluster,
@@ -75,7 +87,7 @@ impl Maps {
             gateway: OnceLock::new(),
             root,
             home,
-            losses,
+            lineage,
             is_unannounced,
             routes,
             latest,
@@ -139,9 +151,11 @@ impl Maps {
         }
     }
 
-    /// A bucket's id holds only while this stays the same: a restore or a loss may remove the bucket.
-    pub(crate) fn origin(&self, routes: &Routes) -> u64 {
-        routes.origin.wrapping_add(self.losses.load(Ordering::Relaxed))
+    /// The history that this process knows of now, if `routes` are its latest.
+    pub(crate) fn history(&self, routes: &Routes) -> History {
+        let (origin, lineage) = (routes.origin, self.lineage.read());
+        let era = lineage.as_ref().map(|it| it.own_era(origin));
+        History { origin, losses: lineage.as_ref().map_or(0, Lineage::losses), era }
     }
 
     /// Checks `map`, and works out its routes.
@@ -258,7 +272,7 @@ impl Maps {
         }
         let [head, lineage] = self.home.values([MAP_EPOCH, Lineage::KEY], retry).await?;
         let lineage = Lineage::read(&lineage)?;
-        self.losses.store(lineage.losses(), Ordering::Relaxed);
+        *self.lineage.write() = Some(lineage.clone());
         self.is_unannounced.store(lineage.is_unannounced, Ordering::Relaxed);
         Ok((format::decode_value(&head)?.ok_or_else(|| no_map(retry))?, Some(lineage)))
     }

@@ -21,14 +21,13 @@ pub(super) async fn page(
     tenant: &str,
     request: &ListMultiparts,
 ) -> Result<MultipartPage> {
-    let (router, retry) = (buckets.router, &mut buckets.router.retry());
+    let retry = &mut buckets.router.retry();
     let bucket = buckets.resolve(BucketName { tenant, name: &request.bucket }, retry).await?;
+    let router = &buckets.router.within(bucket.history);
     let partitions = 0..router.maps.routes(retry).await?.partitions;
     let scans =
         partitions.map(|partition| partition_uploads(router, partition as u8, bucket.id, request));
     let scans = try_join_all(scans).await?;
-    // The scans are calls of their own, which follow a restore.
-    router.routes(retry).await?;
     merge(&scans, buckets.current_record(&bucket, retry).await?.generation)
 }
 

@@ -66,6 +66,7 @@ struct Operation<K: Kind> {
     id: u64,
     input: K::Input,
     deadline: Instant,
+    era: Option<u64>,
     reply: Reply<K::Output>,
     /// Lasts until the shard has answered, even if the caller has gone.
     permit: Permit,
@@ -84,7 +85,7 @@ impl<K: Kind> Batcher<K> {
     pub(super) async fn call(
         self: &Arc<Self>,
         input: K::Input,
-        AttemptContext { tenant, deadline }: AttemptContext,
+        AttemptContext { tenant, deadline, era }: AttemptContext,
     ) -> Result<K::Output, Fault> {
         let unsent = || self.members.unavailable("a shard did not take the request in time");
         let request = RequestContext { tenant, ..RequestContext::default() };
@@ -95,7 +96,7 @@ impl<K: Kind> Batcher<K> {
             let mut state = self.state.lock();
             state.last_id += 1;
             let id = state.last_id;
-            state.queue.push_back(Operation { id, input, deadline, reply, permit });
+            state.queue.push_back(Operation { id, input, deadline, era, reply, permit });
             if state.senders < self.limits.batches && self.is_batch_due(&state) {
                 state.senders += 1;
                 task::spawn(self.clone().send_batches());
@@ -121,10 +122,11 @@ impl<K: Kind> Batcher<K> {
             let Some(deadline) = batch.iter().map(|operation| operation.deadline).max() else {
                 return;
             };
+            let era = batch[0].era;
             let split = |it: Operation<K>| (it.input, (it.reply, it.permit));
             let (inputs, replies): (Vec<_>, Vec<_>) = batch.into_iter().map(split).unzip();
             let outputs = match route {
-                Ok(route) => self.send(route, inputs, deadline).await,
+                Ok(route) => self.send(route, inputs, deadline, era).await,
                 Err(fault) => Err(fault),
             };
             self.state.lock().in_flight -= replies.len();
@@ -139,19 +141,22 @@ impl<K: Kind> Batcher<K> {
         route: Route,
         inputs: Vec<K::Input>,
         deadline: Instant,
+        era: Option<u64>,
     ) -> Result<Vec<K::Output>, Fault> {
         let time_left = deadline.saturating_duration_since(Instant::now());
         let time_left_ms = u32::try_from(time_left.as_millis()).unwrap_or(u32::MAX);
-        let request = Request { time_left_ms, relay: route.is_relay, ..Request::default() };
+        let request = Request { time_left_ms, relay: route.is_relay, era, ..Request::default() };
         self.members.supervise(route, deadline, self.kind.send(route, inputs, request)).await
     }
 
-    /// If it is empty, the task that asked must end.
+    /// Its operations are all of one era. If it is empty, the task that asked must end.
     fn next_batch(&self) -> Vec<Operation<K>> {
         let (mut state, mut batch, mut bytes) = (self.state.lock(), Vec::new(), 0);
         let is_due = self.is_batch_due(&state);
         while is_due && batch.len() < self.limits.operations && bytes < BATCH_BYTES {
-            let Some(operation) = state.queue.pop_front() else { break };
+            let era = batch.first().map(|first: &Operation<K>| first.era);
+            let fits = |next: &mut Operation<K>| era.is_none_or(|era| era == next.era);
+            let Some(operation) = state.queue.pop_front_if(fits) else { break };
             if !operation.reply.is_closed() {
                 bytes += prost::Message::encoded_len(&operation.input);
                 batch.push(operation);

@@ -225,6 +225,10 @@ impl Testimony {
         *self.era.lock() = Some(era);
     }
 
+    pub(super) fn era(&self) -> Option<u64> {
+        *self.era.lock()
+    }
+
     /// A clone for [the map's](Request::is_for_map) requests.
     pub(super) fn for_map(&self) -> Self {
         Self { is_for_map: true, ..self.clone() }
@@ -233,7 +237,6 @@ impl Testimony {
     /// No shard lacks the default mark.
     pub(super) fn show(&self, request: &mut Request) {
         self.was_shown.store(true, Ordering::Relaxed);
-        request.era = *self.era.lock();
         (request.mark, request.is_for_map) =
             (Some(self.latest.lock().unwrap_or_default()), self.is_for_map);
     }

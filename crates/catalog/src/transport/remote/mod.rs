@@ -216,6 +216,12 @@ impl Shard {
         })
     }
 
+    /// Settles the era before the attempt is queued. Only a process that keeps marks names one.
+    fn dated(&self, attempt: AttemptContext) -> AttemptContext {
+        let era = self.testimony.as_ref().and_then(|it| attempt.era.or_else(|| it.era()));
+        AttemptContext { era, ..attempt }
+    }
+
     /// A member's role, once it has applied the entry with this index.
     async fn role(&self, member: usize, applied: u64) -> Result<Role, String> {
         loop {
@@ -266,6 +272,7 @@ impl ShardClient for Shard {
     fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
         let (batcher, keys) =
             (if query.span.is_some() { &self.scans } else { &self.reads }, query.keys.len());
+        let attempt = self.dated(attempt);
         Box::pin(async move {
             let found =
                 self.timings.time(&self.timings.reads, batcher.call(query, attempt)).await?;
@@ -288,6 +295,7 @@ impl ShardClient for Shard {
         command: Bytes,
         attempt: AttemptContext,
     ) -> BoxFuture<'_, Result<Bytes, Fault>> {
+        let attempt = self.dated(attempt);
         Box::pin(self.timings.time(&self.timings.commits, self.commands.call(command, attempt)))
     }
 
@@ -343,7 +351,8 @@ impl ShardClient for Shard {
     fn remind(&self) {
         if self.testimony.as_ref().is_some_and(Testimony::is_unshown) {
             let (reads, deadline) = (self.reads.clone(), Instant::now() + 2 * SILENT_AFTER);
-            let attempt = AttemptContext { tenant: Tenant::default(), deadline };
+            let attempt =
+                self.dated(AttemptContext { tenant: Tenant::default(), deadline, era: None });
             tokio::spawn(async move { reads.call(Query::default(), attempt).await.ok() });
         }
     }

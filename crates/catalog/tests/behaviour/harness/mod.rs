@@ -123,7 +123,7 @@ impl World {
 
 /// For one attempt on a shard.
 pub(crate) fn attempt() -> AttemptContext {
-    AttemptContext { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT }
+    AttemptContext { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT, era: None }
 }
 
 #[derive(Clone)]
