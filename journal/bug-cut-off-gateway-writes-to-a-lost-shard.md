@@ -46,7 +46,10 @@ could not end. A run then showed that an override could bring back, with its key
 removed and switched off, and the root waited for it for ever. So a shard leaves the map only once every
 member of the root knows that it is empty. All three are mended. Eight moves under 5,336 puts, with 34 runs
 of `resume-collection` and killed keepers, lost nothing. Nor did overrides of the source and of the root in
-the middle of a move, after which the keys were moved back.
+the middle of a move, after which the keys were moved back. After an override of the destination between
+its copy and the sweep, the range was not served until `resume-collection`, which the status did not ask for.
+Nothing was lost, and [the guide](../docs/operate/catalog.md#the-override) now says so. The removal of a forgetful
+source's stale rows was read, and seems sound. Mixed versions and a lost calling off were not run.
 
 **What is left.** [An old copy from before the move](bug-old-copy-forgets-a-move.md) has no trace of it.
 

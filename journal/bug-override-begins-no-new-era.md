@@ -24,6 +24,12 @@ it. It removes the id once the pardon is recorded. The root's wait is a problem 
 | `p1_h_it_is_not_healthy_while_the_root_waits_for_its_loss_to_be_told` | "gave up waiting until the wait is named" |
 | `p1_h_an_override_is_pardoned_though_all_who_know_of_it_restart_before_the_first_request` | "the shard answers as if it had lost nothing" |
 
+**Attempt to break it.** The cluster served again after each of two overrides of the root in a row, and
+after dozens of runs of `resume-collection` under load. The rest was only read. That showed that an older
+program drops the lineage's new fields when it rewrites it, so the changelog forbids an override until every
+node is upgraded. No test has the overridden member lose its disk again before the pardon, which leaves only
+the others' copies of the id: the third test had that as a second round, which was dropped.
+
 **Cost.** The cluster is unhealthy for about a second after `resume-collection`. Gateways of an older
 program are refused after the next pardon of the root, until they are upgraded. An override that never took
 effect still gets its pardon after a restart, as does a copy of a folder that was taken in the half second

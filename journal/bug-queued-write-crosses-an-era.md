@@ -21,5 +21,11 @@ fix printed "these are served from the bucket that was lost: {"delete", "get", "
 The changes to lists, to a bucket's delete and to copies come from a reading, and have no test that
 fails without them.
 
+**Attempt to break it.** With real nodes, a gateway was cut off while an override lost a bucket, and
+150 puts began at it around the mending of the cut. Without the fix, 16 were confirmed and lost in the
+first round. With it, none was in three rounds. Nor was any of 5,990 puts beside eight moves and 38 runs of
+`resume-collection`, though 213 more were refused as `Unavailable`. Lists, a bucket's delete, copies
+and a restore were only read, and nothing was found.
+
 **Cost.** A request that is queued when the era changes gets `Unavailable`, and is retried. No format
 or protocol changes.
