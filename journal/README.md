@@ -265,7 +265,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 ### In the catalog
 
 - [One failed read made a member cut off its log](bug-one-failed-read-cuts-the-log.md)
-- [A shard that had gone back in time could go unnoticed](bug-old-shard-goes-unnoticed.md) (open once its witnesses have restarted)
+- [A shard that had gone back in time could go unnoticed](bug-old-shard-goes-unnoticed.md)
+- [An old shard passed for sound once its witnesses had restarted](bug-old-shard-passes-once-its-witnesses-restart.md) (open if no storage node has a mark)
 - [`resume-collection` could cover a later loss](bug-resume-collection-pardons-a-later-loss.md)
 - [A bucket that the root had lost passed to another tenant](bug-lost-bucket-passes-to-another-tenant.md)
 - [A gateway that was cut off confirmed puts into a bucket that an override had lost](bug-cut-off-gateway-writes-to-a-lost-bucket.md)

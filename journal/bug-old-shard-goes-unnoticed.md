@@ -19,14 +19,11 @@ the watermarks alone for two rounds, so that the latest folders still pass if th
 A mark says nothing of another creation of the shard, so a restore or a shard that is added again
 raises no alarm. `resume-collection` and the override *pardon* the shard, which voids earlier marks.
 
-**What is left.** If every gateway that confirmed a lost write has restarted too, and no keeper told
-a storage node, no fix is possible without a second, synced record of each commit outside its shard.
-Every process and every shard then holds what it would hold had those writes never been confirmed.
-Their chunks are on the disks, but so are those of an upload whose gateway died before its commit.
-Until a witness reaches the old copy, other gateways get its old answers, for the same reason. A mark
+**What was left.** If every gateway that confirmed a lost write had restarted too, and no keeper had told
+a storage node, nothing showed the loss. That needs a second, synced record of each commit outside its
+shard, which [was added later](bug-old-shard-passes-once-its-witnesses-restart.md).
+Until a witness reaches the old copy, other gateways get its old answers. A mark
 is also lost if it is more than 64 leaders old, or if its leader was deposed as it answered.
-This is [a known issue](../README.md#known-issues). Its test is expected to fail:
-`testing/known-bugs/promises/old-shard-passes-once-its-witnesses-restart.py`.
 
 **Test.** `p1_h_a_copy_from_while_no_keeper_ran_is_refused_until_the_latest_folders_are_back` and
 `p1_h_a_root_from_while_no_keeper_ran_is_refused_until_it_is_accepted`, which without the fix printed

@@ -5,7 +5,8 @@ nodes. A shard whose watermark is lower than they remember has gone back in time
 reports it, and deletes nothing on the catalog's word until an operator has acted.
 
 **Status:** decided in the second version, and still in force. Since then,
-[gateways are witnesses too](bug-old-shard-goes-unnoticed.md), which narrows the limits below.
+[gateways are witnesses too](bug-old-shard-goes-unnoticed.md), and
+[leave their marks on storage nodes](bug-old-shard-passes-once-its-witnesses-restart.md), which narrows the limits below.
 
 ## The problem
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{KeepMarks, ShardMark};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
 use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
@@ -46,6 +47,9 @@ const REWRITE_BURST: u32 = 256;
 
 /// Nearly the most that a request can have. A block could be longer, but a full gateway has no page.
 const ECHO_BYTES: usize = 7 << 10;
+
+/// So many fit in a request.
+const MARKS_IN_A_REQUEST: usize = 128;
 
 /// When to give up on a replica, a chunk or a link.
 #[derive(Clone, Debug)]
@@ -183,6 +187,16 @@ impl StorageClient {
         let together = async || futures::join!(echo(), echo(), echo()) == (true, true, true);
         // The first may only find that the node has restarted.
         together().await || together().await
+    }
+
+    /// Succeeds once the node with this id has `marks` on its disk.
+    pub async fn keep_marks(&self, node: NodeId, marks: &[ShardMark]) -> Result<(), Error> {
+        let node = self.topology().node(node)?;
+        for marks in marks.chunks(MARKS_IN_A_REQUEST) {
+            let operation = Operation::KeepMarks(KeepMarks { marks: marks.to_vec() });
+            node.call(&self.scope, operation, Vec::new()).await?;
+        }
+        Ok(())
     }
 
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.

@@ -19,6 +19,7 @@ mod context;
 mod copy;
 mod cpu_queue;
 mod get;
+mod marks;
 mod memory;
 mod metrics;
 mod multipart;
@@ -153,6 +154,7 @@ pub async fn run(
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
         () = revoking::sign_off(&gateway) => {}
+        () = marks::deposit(&gateway) => {}
         () = gateway.reach.watch(&gateway) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}

@@ -62,7 +62,8 @@ async fn accept(keeper: &Keeper, seen: &ResumeCollection) -> Result<(), Error> {
     let watermarks = keeper.catalog.watermarks();
     for (&shard, &reign) in &seen.reigns {
         let shard = ShardId(shard);
-        let accepted = watermarks.accept(shard, reign, keeper.watermarks.reached(shard), LEAP);
+        let (reached, marks) = (keeper.watermarks.reached(shard), keeper.watermarks.marks(shard));
+        let accepted = watermarks.accept(shard, reign, reached, LEAP, &marks);
         accepted.await.map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))?;
         watermarks.pass_on_era(shard).await?;
     }

@@ -4,12 +4,16 @@
 //! The leader raises a number in each shard, its *watermark*, once a round, and then tells the
 //! storage nodes. So a shard's watermark is never below one that was learnt before it was read,
 //! unless the shard has lost a write that it had committed.
+//!
+//! That misses the writes since the last round. But gateways leave the *marks* of their writes on
+//! storage nodes, and the keeper compares each shard with those too.
 
 use std::collections::BTreeMap;
 
 use keelhaul_catalog::Progress;
-use keelhaul_model::ShardId;
+use keelhaul_model::chunk::ShardMark;
 use keelhaul_model::cluster::{ClusterMap, Shard};
+use keelhaul_model::{NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -24,6 +28,8 @@ pub(crate) const LEAP: u64 = 1 << 20;
 pub(crate) struct KnownWatermarks {
     /// The highest that each shard is known to have reached, by shard id.
     reached: Mutex<BTreeMap<u32, u64>>,
+    /// What each storage node had when it last answered.
+    marks: Mutex<BTreeMap<NodeId, Vec<ShardMark>>>,
     /// This keeper has compared the shards with those since it began to lead, and none is behind.
     is_trusted: watch::Sender<bool>,
 }
@@ -33,6 +39,15 @@ impl KnownWatermarks {
     pub(crate) fn hear(&self, survey: &Survey) {
         let remembered = survey.statuses.values().flatten().flat_map(|it| &it.watermarks);
         remembered.for_each(|(&shard, &mark)| self.record(ShardId(shard), mark));
+        let mut marks = self.marks.lock();
+        marks.retain(|node, _| survey.statuses.contains_key(node));
+        let answered = survey.statuses.keys().filter_map(|&id| Some((id, survey.status(id)?)));
+        marks.extend(answered.map(|(node, status)| (node, status.marks.clone())));
+    }
+
+    /// They must be taken before the shard is read, or they may be of later writes.
+    pub(crate) fn marks(&self, shard: ShardId) -> Vec<ShardMark> {
+        self.marks.lock().values().flatten().filter(|it| it.shard == shard.0).copied().collect()
     }
 
     pub(crate) fn record(&self, shard: ShardId, mark: u64) {

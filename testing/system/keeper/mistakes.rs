@@ -244,6 +244,49 @@ fn p1_h_a_root_from_while_no_keeper_ran_is_refused_until_it_is_accepted() {
     cluster.verify();
 }
 
+/// Every node is killed as soon as one write is confirmed, so only the disks can know of it.
+fn lose_one_write_and_every_witness(cluster: &Harness, write: &[&str]) {
+    cluster.names("keeper").iter().for_each(|keeper| cluster.kill(keeper));
+    set_a_copy_aside(cluster, 0);
+    // The election must be over, since a write that meets one may get no mark.
+    cluster.run(&["ls", "kh://media"]);
+    cluster.run(write);
+    cluster.kill_all();
+    change_folders(cluster, 0, exchange);
+    cluster.start_all();
+    let status =
+        cluster.wait_status("it is noticed", |it| has_problem(it, "shard 0 has gone back"));
+    assert_eq!(status["collection_held"], true);
+    wait_until("the old copy refuses clients", || {
+        let list = cluster.command().args(["ls", "kh://media", "--timeout=2s"]).output();
+        !list.unwrap().status.success()
+    });
+}
+
+#[test]
+fn p1_h_a_lost_write_is_noticed_after_every_node_has_been_killed() {
+    let cluster = collecting_soon(1);
+    cluster.fill("kept", 10);
+    let file = cluster.dir().join("nodes/keeper-0/config.toml");
+    lose_one_write_and_every_witness(&cluster, &["cp", file.to_str().unwrap(), "kh://media/last"]);
+
+    cluster.kill_all();
+    change_folders(&cluster, 0, exchange);
+    cluster.start_all();
+    cluster.wait_healthy();
+    cluster.run(&["stat", "kh://media/last"]);
+}
+
+#[test]
+fn p1_h_one_acceptance_voids_the_marks_on_storage_nodes() {
+    let cluster = collecting_soon(1);
+    lose_one_write_and_every_witness(&cluster, &["admin", "limit", "guests", "--streams=5"]);
+    cluster.run(&["admin", "resume-collection"]);
+    cluster.wait_healthy();
+    cluster.fill("newer", 10);
+    cluster.verify();
+}
+
 #[test]
 fn p1_h_an_acceptance_does_not_cover_a_later_loss() {
     let cluster = collecting_soon(2);

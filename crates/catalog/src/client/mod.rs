@@ -119,6 +119,11 @@ impl Catalog {
         audit_fence::mend(&self.router, map).await
     }
 
+    /// The marks of this process's writes, if it is a gateway.
+    pub fn deposits(&self) -> Option<Arc<transport::Deposits>> {
+        self.router.maps.cluster.deposits()
+    }
+
     /// Exports how long the shards take, and how often they do not answer.
     pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
         self.router.maps.cluster.register(registry);

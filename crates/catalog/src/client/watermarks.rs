@@ -1,12 +1,16 @@
 //! A counter in each shard, by which an old copy of the shard can be told from the real one.
 
+use bytes::Bytes;
+use keelhaul_model::chunk::ShardMark;
 use keelhaul_model::{ShardId, Term};
 
+use super::retry::Retry;
 use super::router::Router;
 use super::shard::Shard;
 use crate::format::commands::{Entry, Swap};
 use crate::format::keys::WATERMARK;
 use crate::format::records::Counter;
+use crate::transport::Query;
 use crate::transport::remote::lineage::Lineage;
 use crate::{Error, Result, format};
 
@@ -20,7 +24,8 @@ pub struct Watermarks<'a>(pub(super) &'a Router);
 pub struct Progress {
     /// It is 0 until it is first raised.
     pub watermark: u64,
-    /// A gateway has [shown](crate::transport::remote::lineage) that it lacks a confirmed write.
+    /// A gateway has [shown](crate::transport::remote::lineage) that it lacks a confirmed write, or
+    /// one of the marks that it was compared with shows that.
     pub has_gone_back: bool,
     /// What it takes the [era](Lineage::era) to be.
     pub era: u64,
@@ -31,15 +36,27 @@ pub struct Progress {
 }
 
 impl Watermarks<'_> {
-    /// Reads it.
-    pub async fn read(self, shard: ShardId) -> Result<Progress> {
+    /// Reads it, and compares the shard with those of its `marks` that storage nodes have.
+    pub async fn read(self, shard: ShardId, marks: &[ShardMark]) -> Result<Progress> {
         let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
-        let [mark, lineage] = shard.values([WATERMARK, Lineage::KEY], retry).await?;
+        let ([mark, stored], shown) = read_and_compare(&shard, marks, retry).await?;
         let watermark = format::decode_value::<Counter>(&mark)?.unwrap_or_default().value;
-        let lineage = Lineage::read(&lineage)?;
+        let lineage = Lineage::read(&stored)?;
         let own_era = lineage.own_era(self.0.maps.routes(retry).await?.origin);
-        let Lineage { has_gone_back, era, is_unannounced, .. } = lineage;
+        let (Lineage { era, is_unannounced, .. }, has_gone_back) = (lineage, shown.has_gone_back);
         Ok(Progress { watermark, has_gone_back, era, own_era, is_unannounced })
+    }
+
+    /// Makes one attempt to have a shard record that it lacks one of `marks`, if it does, so that it
+    /// refuses gateways. Folders that are put in its place meanwhile are safe from that, since their
+    /// leader changes the lineage before it writes.
+    pub async fn show(self, shard: ShardId, marks: &[ShardMark]) -> Result<()> {
+        let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
+        let ([_, stored], shown) = read_and_compare(&shard, marks, retry).await?;
+        if shown != Lineage::read(&stored)? {
+            shard.swap(shown.swap(stored), retry).await?;
+        }
+        Ok(())
     }
 
     /// The id of its present leader's [reign](crate::transport::remote::lineage). A shard cannot
@@ -59,15 +76,21 @@ impl Watermarks<'_> {
     }
 
     /// Has a shard serve gateways again, whatever it has lost so far. The same write puts its
-    /// watermark `leap` above both what it is and what it had `reached`. It is a
+    /// watermark `leap` above both what it is and what it had `reached`, and voids `marks`. It is a
     /// [`Conflict`](Error::Conflict) if the shard is no longer in that [`reign`](Self::reign).
-    pub async fn accept(self, shard: ShardId, reign: u64, reached: u64, leap: u64) -> Result<()> {
+    pub async fn accept(
+        self,
+        shard: ShardId,
+        reign: u64,
+        reached: u64,
+        leap: u64,
+        marks: &[ShardMark],
+    ) -> Result<()> {
         let (shard, retry) = (self.shard(shard).await?, &mut self.0.retry());
         loop {
-            let [mark, stored] = shard.values([WATERMARK, Lineage::KEY], retry).await?;
+            let ([mark, stored], lineage) = read_and_compare(&shard, marks, retry).await?;
             let found = format::decode_value::<Counter>(&mark)?.unwrap_or_default().value;
             let value = found.max(reached).saturating_add(leap);
-            let lineage = Lineage::read(&stored)?;
             if lineage.reign() != Some(reign) {
                 return Err(Error::Conflict);
             }
@@ -104,4 +127,17 @@ impl Watermarks<'_> {
         let routes = self.0.maps.routes(&mut self.0.retry()).await?;
         routes.shard(id).cloned().ok_or(Error::Conflict)
     }
+}
+
+/// The stored watermark and lineage, and what the latter would be if the shard were shown `marks`.
+async fn read_and_compare(
+    shard: &Shard,
+    marks: &[ShardMark],
+    retry: &mut Retry,
+) -> Result<([Option<Bytes>; 2], Lineage)> {
+    let answer = shard.read(Query::keys([WATERMARK, Lineage::KEY]), retry).await?;
+    let mut values = answer.values.into_iter();
+    let [watermark, stored] = std::array::from_fn(|_| values.next().flatten());
+    let shown = Lineage::read(&stored)?.shown(marks, answer.tip);
+    Ok(([watermark, stored], shown))
 }

@@ -12,7 +12,7 @@ use keelhaul_model::cluster::Shard;
 use keelhaul_queue::{RequestContext, Tenant};
 use prometheus_client::registry::Registry;
 pub use remote::protocol::{Query, Span};
-pub use remote::{Remote, Subscription};
+pub use remote::{Deposits, Remote, Subscription};
 use tokio::time::Instant;
 
 use crate::evaluate::Clock;
@@ -36,6 +36,11 @@ pub trait ShardSet: Send + Sync + 'static {
 
     /// Gives the [era](remote::lineage::Lineage::era) for the attempts that name none.
     fn follow_era(&self, _era: u64) {}
+
+    /// The marks of this process's writes, if it keeps marks.
+    fn deposits(&self) -> Option<Arc<Deposits>> {
+        None
+    }
 
     /// Exports how long the shards take, and how often they do not answer.
     fn register(&self, _registry: &mut Registry) {}
@@ -136,6 +141,8 @@ pub struct Answer {
     pub next: Option<Bytes>,
     /// The shard's clock, as of the read.
     pub clock: Clock,
+    /// Where the shard's history ended, as of the read.
+    pub tip: Option<remote::lineage::Tip>,
 }
 
 /// An attempt that got no answer.

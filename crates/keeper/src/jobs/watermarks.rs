@@ -74,8 +74,8 @@ impl Watermarks {
         heard_storage: bool,
     ) -> Result<bool, Error> {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
-        let reached = keeper.watermarks.reached(id);
-        let progress = watermarks.read(id).await?;
+        let (reached, marks) = (keeper.watermarks.reached(id), keeper.watermarks.marks(id));
+        let progress = watermarks.read(id, &marks).await?;
         let Progress { watermark: found, own_era, era, .. } = progress;
         if id == ShardId(0) {
             self.era.store(own_era, Relaxed);
@@ -90,6 +90,8 @@ impl Watermarks {
             if self.verdicts.lock().note(id, Verdict::Behind, heard_storage) {
                 tracing::error!(shard = %id, found, reached, "a shard has gone back in time");
             }
+            // Otherwise it would go on taking writes, whose marks would crowd out the evidence.
+            watermarks.show(id, &marks).await?;
             return Ok(false);
         }
         self.verdicts.lock().note(id, Verdict::Current, heard_storage);

@@ -56,8 +56,9 @@ pub(super) async fn watermark_problems(
     // A restored shard is known to be old, but it is still a problem if it refuses the gateways.
     let is_excused = survey.map.restored.is_some();
     let compare = async |shard: &Shard| {
-        let reached = if is_excused { 0 } else { keeper.watermarks.reached(shard.id) };
-        compare_watermark(shard, reached, keeper.catalog.watermarks().read(shard.id)).await
+        let known = (keeper.watermarks.reached(shard.id), keeper.watermarks.marks(shard.id));
+        let (reached, marks) = if is_excused { (0, Vec::new()) } else { known };
+        compare_watermark(shard, reached, keeper.catalog.watermarks().read(shard.id, &marks)).await
     };
     let serves = |id| shards.iter().any(|report| report.shard == id && report.serves);
     let compared = with_keys(&survey.map).filter(|shard| serves(shard.id));

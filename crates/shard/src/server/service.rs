@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_catalog::transport::Fault;
+use keelhaul_catalog::transport::remote::lineage::Tip;
 use keelhaul_catalog::transport::remote::protocol::{
     self, Found, Operation, Query, Read, Request, Response,
 };
@@ -246,8 +247,11 @@ impl<E: Engine> Run<E> {
         let status = self.serving(deadline).await?;
         let clock_ms = status.applied.clock_ms;
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
+        let last_write = status.applied.last_write;
+        let tip = Some(Tip { creation: self.creation.digest(), last_write });
         let found = self.find(&read.queries, deadline).await?;
-        let found = Vec::from_iter(found.into_iter().map(|it| Found { clock_ms, period_ms, ..it }));
+        let found =
+            Vec::from_iter(found.into_iter().map(|it| Found { clock_ms, period_ms, tip, ..it }));
         self.server.metrics.queries.inc_by(found.len() as u64);
         Ok(Response { found, ..self.response(&status) })
     }

@@ -65,6 +65,7 @@ impl StorageService {
             Operation::Append(_)
             | Operation::Read(_)
             | Operation::Abandon(_)
+            | Operation::KeepMarks(_)
             | Operation::Echo(_) => Err(ErrorKind::Unsupported.into()),
         }
     }

@@ -126,6 +126,9 @@ impl StorageService {
                 self.store.abandon_for_good(Draft::by_writer(abandon.id.try_into()?));
                 Ok(())
             }
+            Operation::KeepMarks(request) if caller.role == Role::Gateway => {
+                Ok(Box::pin(self.store.unless_hung(self.store.keep_marks(request.marks))).await??)
+            }
             // Boxed, so that appends and reads do not carry these larger futures.
             operation if caller.role == Role::Keeper => {
                 Box::pin(self.store.unless_hung(self.upkeep(operation, stream))).await?

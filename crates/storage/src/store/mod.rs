@@ -1,6 +1,6 @@
 //! The disk engine: sealed chunks, kept safe through crashes and given back when deleted.
 //!
-//! A data folder holds a [`superblock`] and three kinds of numbered file:
+//! A data folder holds a [`superblock`], the catalog's [`marks`], and three kinds of numbered file:
 //!
 //! | | holds | written by | space comes back by |
 //! |---|---|---|---|
@@ -29,6 +29,7 @@ mod files;
 mod heap;
 mod index;
 mod index_memory;
+mod marks;
 mod metrics;
 mod open;
 mod piece;
@@ -81,6 +82,7 @@ use self::files::{FileId, Files, Kind};
 use self::heap::Heap;
 use self::index::{Index, Sealed};
 use self::index_memory::IndexMemory;
+use self::marks::Marks;
 use self::metrics::Metrics;
 pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
@@ -151,6 +153,8 @@ pub(crate) struct Store {
     inventory_blocking_pool: BlockingPool,
     /// For the keeper's questions, which need no disk. Behind upkeep, a busy node would seem dead.
     status_blocking_pool: BlockingPool,
+    /// Apart, since writes to the catalog wait for it.
+    marks_blocking_pool: BlockingPool,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -166,6 +170,7 @@ struct Core {
     superblock_stamp: Mutex<Option<Stamp>>,
     /// Ahead of those in the superblock, since they rise every second.
     watermarks: Mutex<BTreeMap<u32, u64>>,
+    marks: Marks,
     files: Files,
     timed_disk: Arc<TimedDisk>,
     space: Space,
@@ -228,6 +233,7 @@ impl Store {
             watermarks: Mutex::new(superblock.watermarks.clone()),
             superblock: Mutex::new(superblock),
             superblock_stamp: Mutex::new(Some(disk.stamp(SUPERBLOCK)?)),
+            marks: Marks::load(&*disk),
             files: Files::new(disk, &files)?,
             timed_disk,
             space: Space::new(options.capacity_bytes),
@@ -270,6 +276,7 @@ impl Store {
             upkeep_blocking_pool: BlockingPool::new(UPKEEP_THREADS),
             inventory_blocking_pool: BlockingPool::new(INVENTORY_THREADS),
             status_blocking_pool: BlockingPool::new(STATUS_THREADS),
+            marks_blocking_pool: BlockingPool::new(1),
             threads: Mutex::new(vec![small_thread, large_thread, heap_thread]),
         })
     }
@@ -297,6 +304,7 @@ impl Store {
         self.small_commits.close();
         self.large_commits.close();
         *self.core.upkeep.lock() = false;
+        self.core.marks.close();
         for thread in std::mem::take(&mut *self.threads.lock()) {
             // A commit queue's thread also runs requests, and one of those may drop the store.
             if thread.thread().id() != std::thread::current().id() {

@@ -26,7 +26,7 @@ pub(crate) const NAME: &str = "superblock";
 const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
 /// Raise it for a change that an older program could not safely ignore.
-const FORMAT: u32 = 2;
+pub(super) const FORMAT: u32 = 2;
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Superblock {
@@ -139,17 +139,19 @@ fn overwrite(disk: &dyn Disk, mut half: Vec<u8>) -> io::Result<()> {
     disk.sync()
 }
 
-/// A new file system, and a formatting that was cut short, leave files that do not count.
+/// A new file system, and a formatting that was cut short, leave files that do not count. Nor do
+/// marks, which may have been saved just after the folder was emptied.
 fn check_empty(disk: &dyn Disk) -> Result<(), OpenError> {
     let mut names = disk.names()?;
     names.retain(|name| !name.starts_with('.') && name != "lost+found" && name != NEXT_NAME);
+    names.retain(|name| !super::marks::NAMES.contains(&name.as_str()));
     if names.iter().any(|name| FileId::parse(name).is_some()) {
         return Err(OpenError::BadSuperblock);
     }
     names.pop().map_or(Ok(()), |name| Err(OpenError::Foreign(name)))
 }
 
-fn wrap(format: u32, payload: &[u8]) -> Vec<u8> {
+pub(super) fn wrap(format: u32, payload: &[u8]) -> Vec<u8> {
     let mut bytes = MAGIC.to_vec();
     bytes.put_u32(format);
     bytes.put_u32(payload.len() as u32);
@@ -159,7 +161,7 @@ fn wrap(format: u32, payload: &[u8]) -> Vec<u8> {
     bytes
 }
 
-fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
+pub(super) fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let mut rest = bytes.strip_prefix(MAGIC)?;
     let format = rest.try_get_u32().ok()?;
     let length = rest.try_get_u32().ok()?;

@@ -58,6 +58,7 @@ impl Upkeep<'_> {
             disk_id: core.disk_id,
             has_served: core.superblock.lock().has_served,
             watermarks: core.watermarks.lock().clone(),
+            marks: core.marks.all(),
             map_epoch: core.epochs.map_epoch().unwrap_or_default(),
             capacity_bytes: core.space.limit(),
             used_bytes: core.space.used(),

@@ -5,15 +5,19 @@
 //! *reign* before it first writes, and the shard keeps the latest reigns, its [`Lineage`]. The answer
 //! to a write has a [`Mark`], which a gateway shows with each later request. If the lineage does not
 //! pass through the mark, the leader records that, and refuses gateways until the loss is *pardoned*.
+//!
+//! A gateway also [deposits](super::Deposits) its marks on storage nodes, where a keeper finds them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use keelhaul_model::{Epoch, Term, now_ms};
+use keelhaul_model::chunk::ShardMark;
+use keelhaul_model::{Epoch, ShardId, Term, now_ms};
 use parking_lot::Mutex;
 use prost::Message;
 
+use super::Deposits;
 use super::protocol::Request;
 use crate::format::commands::{Action, Command, Entry, Swap};
 use crate::format::{self, keys};
@@ -36,6 +40,23 @@ pub struct Mark {
     /// The index of the last entry that had changed any key.
     #[prost(uint64, tag = "4")]
     last_write: u64,
+}
+
+impl From<&ShardMark> for Mark {
+    fn from(&ShardMark { creation, pardons, reign, last_write, .. }: &ShardMark) -> Self {
+        Self { creation, pardons, reign, last_write }
+    }
+}
+
+/// Where a shard's history ended when it was read.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Tip {
+    /// As in a [`Mark`].
+    #[prost(fixed64, tag = "1")]
+    pub creation: u64,
+    /// The index of the last entry that had changed any key.
+    #[prost(uint64, tag = "2")]
+    pub last_write: u64,
 }
 
 /// What a shard keeps of its own history.
@@ -119,6 +140,17 @@ impl Lineage {
             None => 0,
         };
         mark.last_write > end
+    }
+
+    /// The same as if the shard had been shown each of `marks`, which must be its own, and from
+    /// before `tip` was read. An older program gives no tip.
+    pub(crate) fn shown(self, marks: &[ShardMark], tip: Option<Tip>) -> Self {
+        let Some(Tip { creation, last_write }) = tip else { return self };
+        let own = marks.iter().map(Mark::from).filter(|mark| mark.creation == creation);
+        match own.filter(|mark| self.lacks(mark, last_write)).max_by_key(|mark| mark.pardons) {
+            Some(mark) => self.behind(&mark),
+            None => self,
+        }
     }
 
     /// A number that changes when the shard is found to have gone back, and when it is pardoned.
@@ -208,17 +240,20 @@ impl Lineage {
 /// What one process has seen one shard confirm. Clones share it.
 #[derive(Clone, Default)]
 pub(super) struct Testimony {
+    shard: ShardId,
     latest: Arc<Mutex<Option<Mark>>>,
     was_shown: Arc<AtomicBool>,
     is_for_map: bool,
     /// The same for all shards.
     era: Arc<Mutex<Option<u64>>>,
+    /// So are these.
+    pub(super) deposits: Arc<Deposits>,
 }
 
 impl Testimony {
     /// For another shard.
-    pub(super) fn sibling(&self) -> Self {
-        Self { era: self.era.clone(), ..Self::default() }
+    pub(super) fn sibling(&self, shard: ShardId) -> Self {
+        Self { shard, era: self.era.clone(), deposits: self.deposits.clone(), ..Self::default() }
     }
 
     pub(super) fn note_era(&self, era: u64) {
@@ -246,6 +281,8 @@ impl Testimony {
         let (mut latest, order) = (self.latest.lock(), |it: Mark| (it.pardons, it.last_write));
         if latest.is_none_or(|old| old.creation != mark.creation || order(old) < order(mark)) {
             *latest = Some(mark);
+            let (shard, Mark { creation, pardons, reign, last_write }) = (self.shard.0, mark);
+            self.deposits.add(ShardMark { shard, creation, pardons, reign, last_write });
         }
     }
 

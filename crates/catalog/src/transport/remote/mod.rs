@@ -1,6 +1,7 @@
 //! Shards whose members are `keelhaul catalog` processes, reached over the network.
 
 mod batcher;
+mod deposits;
 pub mod lineage;
 mod members;
 pub mod protocol;
@@ -21,6 +22,7 @@ use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::batcher::{Batcher, Kind, Limits};
+pub use self::deposits::Deposits;
 use self::lineage::Testimony;
 use self::members::{Members, Route};
 use self::protocol::{Execute, Operation, Request, Status};
@@ -112,7 +114,7 @@ impl ShardSet for Remote {
         }
         let members = Members::new(shard.id, &shard.endpoints, self.dialer.clone());
         let earlier = others.get(&shard.id).and_then(|it| it.testimony.clone());
-        let testimony = earlier.or_else(|| self.testimony.as_ref().map(Testimony::sibling));
+        let testimony = earlier.or_else(|| self.testimony.as_ref().map(|it| it.sibling(shard.id)));
         let client = Shard::new(members, testimony, &self.timings);
         others.insert(shard.id, client.clone());
         client
@@ -132,6 +134,10 @@ impl ShardSet for Remote {
 
     fn follow_era(&self, era: u64) {
         self.testimony.iter().for_each(|it| it.note_era(era));
+    }
+
+    fn deposits(&self) -> Option<Arc<Deposits>> {
+        self.testimony.as_ref().map(|it| it.deposits.clone())
     }
 
     fn register(&self, registry: &mut Registry) {
@@ -286,6 +292,7 @@ impl ShardClient for Shard {
                 max_file_bytes: found.max_file_bytes,
                 next: found.next,
                 clock: Clock { now_ms: found.clock_ms, period_ms: found.period_ms },
+                tip: found.tip,
             })
         })
     }
@@ -296,7 +303,14 @@ impl ShardClient for Shard {
         attempt: AttemptContext,
     ) -> BoxFuture<'_, Result<Bytes, Fault>> {
         let attempt = self.dated(attempt);
-        Box::pin(self.timings.time(&self.timings.commits, self.commands.call(command, attempt)))
+        Box::pin(async move {
+            let commit = self.commands.call(command, attempt);
+            let answer = self.timings.time(&self.timings.commits, commit).await?;
+            if let Some(testimony) = &self.testimony {
+                testimony.deposits.until_kept(attempt.deadline).await;
+            }
+            Ok(answer)
+        })
     }
 
     fn subscribe(&self, key: &[u8]) -> Subscription {

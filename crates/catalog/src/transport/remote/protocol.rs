@@ -15,7 +15,7 @@ use keelhaul_mux::{
 };
 use prost::Message;
 
-use super::lineage::Mark;
+use super::lineage::{Mark, Tip};
 use crate::timers::{SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
 
@@ -317,6 +317,9 @@ pub struct Found {
     /// The size of file that this member's memory allows, if the span had no limit.
     #[prost(uint32, optional, tag = "7")]
     pub max_file_bytes: Option<u32>,
+    /// Where the shard's history ended, at the read or just before.
+    #[prost(message, optional, tag = "8")]
+    pub tip: Option<Tip>,
 }
 
 /// A key's value, or its absence.

@@ -1,0 +1,171 @@
+//! The marks that gateways leave here, by which a keeper can tell that a catalog shard has lost a
+//! write which was confirmed.
+//!
+//! Writes wait for a save, so it costs only one sync: two files are overwritten in turn, and one of
+//! them is whole at every moment. Each is wrapped like a half of the [`superblock`].
+
+use std::io;
+use std::sync::Arc;
+
+use keelhaul_model::chunk::ShardMark;
+use parking_lot::Mutex;
+use prost::Message;
+
+use super::{Error, Store, superblock};
+use crate::disk::{Disk, File, Mode, Reach};
+
+pub(super) const NAMES: [&str; 2] = ["marks-0", "marks-1"];
+
+/// An old copy of a shard goes on counting, so its marks must not replace those of the real one.
+/// They do so only after it has taken writes under this many leaders, with no keeper looking.
+const REIGNS_OF_A_SHARD: usize = 8;
+const MAX_MARKS: usize = 4096;
+/// More than that many marks take.
+const MAX_FILE_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, PartialEq, Message)]
+struct Edition {
+    /// Rises with each change.
+    #[prost(uint64, tag = "1")]
+    number: u64,
+    /// One for each reign, in the order in which the reigns were first heard of.
+    #[prost(message, repeated, tag = "2")]
+    marks: Vec<ShardMark>,
+}
+
+pub(super) struct Marks {
+    latest: Mutex<Edition>,
+    /// `None` once the store is closed.
+    files: Mutex<Option<MarkFiles>>,
+}
+
+#[derive(Default)]
+struct MarkFiles {
+    open: [Option<Arc<dyn File>>; 2],
+    /// Which of them does not hold the last edition that was saved.
+    spare: usize,
+    /// The number of the last edition that this process has synced.
+    saved: u64,
+}
+
+impl Store {
+    /// Returns once `marks`, or later ones, are durable. Calls that overlap share a sync.
+    pub(crate) async fn keep_marks(&self, marks: Vec<ShardMark>) -> Result<(), Error> {
+        self.core.check_writable()?;
+        let (core, number) = (Arc::clone(&self.core), self.core.marks.add(marks));
+        let save = move || core.marks.save(&*core.files.disk, number);
+        self.marks_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed))
+    }
+}
+
+impl Marks {
+    /// Other nodes have the marks too, so a file that cannot be read is only overwritten.
+    pub(super) fn load(disk: &dyn Disk) -> Self {
+        let [first, second] = NAMES.map(|name| read(disk, name).unwrap_or_default());
+        let (latest, spare) = if first.number > second.number { (first, 1) } else { (second, 0) };
+        let files = MarkFiles { spare, ..MarkFiles::default() };
+        Self { latest: Mutex::new(latest), files: Mutex::new(Some(files)) }
+    }
+
+    pub(super) fn all(&self) -> Vec<ShardMark> {
+        self.latest.lock().marks.clone()
+    }
+
+    /// Blocks until nothing is writing to the files, and nothing will.
+    pub(super) fn close(&self) {
+        *self.files.lock() = None;
+    }
+
+    /// Gives the number of an edition that has them.
+    fn add(&self, marks: Vec<ShardMark>) -> u64 {
+        let mut latest = self.latest.lock();
+        marks.into_iter().for_each(|mark| latest.add(mark));
+        latest.number += 1;
+        latest.number
+    }
+
+    fn save(&self, disk: &dyn Disk, number: u64) -> Result<(), Error> {
+        let mut files = self.files.lock();
+        let files = files.as_mut().ok_or(Error::Closed)?;
+        if files.saved < number {
+            let edition = self.latest.lock().clone();
+            let file = match files.open[files.spare].take() {
+                Some(file) => file,
+                None => open(disk, NAMES[files.spare])?,
+            };
+            file.write_slice(&superblock::wrap(superblock::FORMAT, &edition.encode_to_vec()), 0)?;
+            file.sync()?;
+            files.open[files.spare] = Some(file);
+            (files.spare, files.saved) = (1 - files.spare, edition.number);
+        }
+        Ok(())
+    }
+}
+
+impl Edition {
+    fn add(&mut self, mark: ShardMark) {
+        let reign = |it: &ShardMark| (it.shard, it.creation, it.reign);
+        if let Some(known) = self.marks.iter_mut().find(|it| reign(it) == reign(&mark)) {
+            if (known.pardons, known.last_write) < (mark.pardons, mark.last_write) {
+                *known = mark;
+            }
+            return;
+        }
+        let of_shard = (0..self.marks.len()).filter(|&at| self.marks[at].shard == mark.shard);
+        let oldest_of_too_many = of_shard.rev().nth(REIGNS_OF_A_SHARD - 1);
+        if let Some(at) = oldest_of_too_many.or((self.marks.len() >= MAX_MARKS).then_some(0)) {
+            self.marks.remove(at);
+        }
+        self.marks.push(mark);
+    }
+}
+
+fn read(disk: &dyn Disk, name: &str) -> Option<Edition> {
+    let file = disk.open(name, Mode::ReadOnly).ok()?;
+    let length = file.size().ok()?.min(MAX_FILE_BYTES) as usize;
+    let bytes = file.read_vec(0, length, Reach::Device).ok()?;
+    Edition::decode(superblock::unwrap(&bytes)?.1).ok()
+}
+
+fn open(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
+    let file = match disk.open(name, Mode::Existing) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.open(name, Mode::Create)?,
+        opened => opened?,
+    };
+    disk.sync()?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::simulated::SimulatedDisk;
+
+    fn mark(shard: u32, reign: u64, last_write: u64) -> ShardMark {
+        ShardMark { shard, reign, last_write, ..ShardMark::default() }
+    }
+
+    #[test]
+    fn the_last_mark_of_each_of_a_shard_s_latest_reigns_is_kept() {
+        let mut edition = Edition::default();
+        for it in [mark(0, 1, 5), mark(0, 1, 7), mark(0, 1, 6), mark(0, 2, 90)] {
+            edition.add(it);
+        }
+        (0..20).for_each(|reign| edition.add(mark(1, reign, 1)));
+        let of_second = (12..20).map(|reign| mark(1, reign, 1));
+        let expected = [mark(0, 1, 7), mark(0, 2, 90)].into_iter().chain(of_second);
+        assert_eq!(edition.marks, Vec::from_iter(expected));
+    }
+
+    #[test]
+    fn a_torn_save_leaves_the_one_before_it() {
+        let disk = SimulatedDisk::new(0);
+        for last_write in 1..=3 {
+            let marks = Marks::load(&disk);
+            marks.save(&disk, marks.add(vec![mark(0, 1, last_write)])).unwrap();
+            assert_eq!(Marks::load(&disk).all(), [mark(0, 1, last_write)]);
+        }
+        disk.flip(NAMES[0], 20);
+        assert_eq!(Marks::load(&disk).all(), [mark(0, 1, 2)]);
+    }
+}

@@ -1,0 +1,55 @@
+# An old shard passed for sound once its witnesses had restarted
+
+**How it showed.** A shard's members were copied while no keeper ran, and 20 objects were saved. The
+members were put back on the copies, and the gateways restarted. Objects were missing, and the status
+was healthy. So it was if a keeper had run, but every node was killed within a minute of the copies.
+
+**Cause.** [The marks](bug-old-shard-goes-unnoticed.md) of confirmed writes were only in the gateways'
+memory, and storage nodes save [watermarks](watermarks.md) only once a minute.
+
+**Fix.** A gateway takes each mark to storage nodes in up to three failure domains, and the write
+waits until the first has synced it. Marks that come meanwhile share the next request, and gateways
+share a sync. A node keeps the last mark of each of a shard's latest eight reigns, so an old copy
+that goes on does not overwrite the evidence against it. The keeper gets the marks with each node's
+status, and compares them with the shard's lineage, by the rule that the shard itself uses. So other
+creations and pardoned losses raise no alarm. It reads the shard after it has taken the marks, and
+as it reads any key, so a deposed leader raises none either.
+
+It then has the shard record the loss, as a gateway's mark does, so that it refuses clients until the
+operator acts. Watermarks stay, for the keeper's own writes.
+
+**Test.** `p1_h_a_lost_write_is_noticed_after_every_node_has_been_killed` and
+`p1_h_one_acceptance_voids_the_marks_on_storage_nodes` kill every node straight after a single write.
+Without the fix each printed "gave up waiting until it is noticed". The script passed unchanged.
+
+**Attempt to break it.** At first the keeper only reported, and the old copy went on serving. After
+eight more leaders its marks had crowded out the evidence, and the alarm cleared itself. Hence the
+shard now records it. Puts took at most 25 ms with a frozen disk or a paused node in any one domain.
+No false alarm came from older storage programs, an old storage disk, a shard that was added again,
+ten leaders, two overrides, an acceptance, or a power cut of all nodes.
+
+**Cost.** Each write waits for one more round trip and one more sync, and up to three storage nodes
+sync. When every storage node falls silent, the writes of that moment wait for a second. An old copy
+that has confirmed writes must now always be followed by `resume-collection` if the latest folders
+are put back, since those writes are lost. Old folders still open, and old programs ignore the new
+files. Storage nodes, shards and the keeper must all be upgraded before marks are compared.
+
+## What is left
+
+One mark of any lost write is enough. A loss is still missed if there is none, no gateway that
+confirmed one of the writes still runs, and no watermark shows it. There is none in these cases:
+
+- No storage node took the mark within a second, and the gateway ended before one did. We let such
+  writes through, because tokens must be revoked and storage nodes replaced while all of those are
+  down, and objects deleted while all are full. Existing tests
+  hold the gateway to that, such as those in which a put overtakes a copy while all storage is paused.
+- The answer had no mark: its leader was deposed as it answered, or a resend was answered from the
+  receipt of an attempt whose gateway had died.
+- Every disk that had the mark was lost too, or the old copy confirmed writes under eight leaders
+  before a keeper looked.
+
+The loss is also noticed late if the nodes that have the mark are all down. The cluster is unhealthy
+meanwhile, but the old copy serves, and the keeper may collect by it. So too, it serves until a keeper runs.
+
+This is [a known issue](../README.md#known-issues). Its test is expected to fail:
+`testing/known-bugs/promises/old-shard-passes-if-no-storage-node-has-its-marks.py`.
