@@ -27,6 +27,10 @@ eight more leaders its marks had crowded out the evidence, and the alarm cleared
 shard now records it. Puts took at most 25 ms with a frozen disk or a paused node in any one domain.
 No false alarm came from older storage programs, an old storage disk, a shard that was added again,
 ten leaders, two overrides, an acceptance, or a power cut of all nodes.
+With the mend, the alarm outlasted ten restarts of the shard. None came from 66 restarts of a sound one, or
+from paused and cut-off members, under 3,243 puts. Full and read-only disks, a restore, another cluster's disk
+and `serve` were only read, or not looked at. By reading, a storage node that makes up a mark can now stop a shard.
+A second reader finds the known issue's new script as strict as the old, for what is left.
 
 **Cost.** Each write waits for one more round trip and one more sync, and up to three storage nodes
 sync. When every storage node falls silent, the writes of that moment wait for a second. An old copy
