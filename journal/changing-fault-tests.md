@@ -86,3 +86,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` leaves out of its two figures what [an empty table of open chunks](bug-open-chunks-outgrow-the-budget.md) sets aside | As strict: both are still exact. A second reader agrees, by reading: what is left out is measured on a table of its own, so a charge that leaked would still show. |
 | `p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others` gives its table a budget | The table now needs one. It is the least that a node takes, which leaves the least room for others, and the check is the same. A second reader agrees, by reading. |
 | `the_reference_configs_name_every_field_and_its_true_default` counts `cache` among the fields whose default the machine decides | Its default [now follows `node.memory`](bug-members-cache-is-outside-its-budget.md), which is in that list already. The field must still be named, and parse. A second reader accepts that, since there is no longer one default to compare with. It is one comparison less: no test holds the figures in that field's comment, which are right by reading. |
+| The harness of the catalog's `behaviour` tests gives no port to two members | `p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on` failed once as it started, with "Address already in use": a member of shard 1 had been given the port of one of shard 0 that was not listening yet. No fault, limit or check changed. A second reader agrees, by reading. |

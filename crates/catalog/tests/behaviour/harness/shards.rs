@@ -56,8 +56,11 @@ impl Shards {
     /// Starts one more shard. `fill` is given each member's empty store before that starts.
     pub(crate) fn add(&mut self, fill: impl Fn(&RocksStore)) {
         let id = self.members.len();
-        let bind = |_| TcpListener::bind((&*self.host, 0)).unwrap();
-        let listeners = Vec::from_iter((0..self.size).map(bind));
+        // An earlier member may not be listening yet, and then the kernel takes its port for free.
+        let given = Vec::from_iter(self.members.iter().flatten().map(|it| it.config.node.listen));
+        let is_new = |it: &TcpListener| !given.contains(&it.local_addr().unwrap());
+        let bound = std::iter::repeat_with(|| TcpListener::bind((&*self.host, 0)).unwrap());
+        let listeners = Vec::from_iter(bound.filter(is_new).take(self.size));
         let addresses = Vec::from_iter(listeners.into_iter().map(|it| it.local_addr().unwrap()));
         let deaf = Vec::from_iter(addresses.iter().map(|_| Arc::<AtomicBool>::default()));
         // Members reach each other through relays, and clients reach them directly.
