@@ -335,6 +335,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A disk that had recovered was not used to make up a lost copy](bug-recovered-disk-is-not-used-for-repair.md)
 - [A new leader gave groups to a disk that kept failing](bug-new-leader-forgets-a-broken-disk.md)
 - [The cluster was healthy while no gateway could read anything](bug-healthy-while-gateways-cannot-read.md)
+- [Groups could move to a node before the gateways were asked about it](bug-groups-move-before-gateways-are-asked.md)
 - [A large cluster would have been unhealthy whenever groups moved](bug-large-cluster-is-unhealthy-while-groups-move.md)
 - [The audit began again with each leader](bug-audit-begins-again-with-each-leader.md)
 - [Two sick disks in one group kept its move from ever ending](bug-two-sick-disks-hold-up-a-move.md)

@@ -62,6 +62,8 @@ impl Placement {
         let answered = |it: &&StorageNode| it.draining && seen.survey.status(it.id).is_some();
         let draining_alive: HashSet<_> =
             seen.survey.map.storage_nodes.iter().filter(answered).map(|it| it.id).collect();
+        // `map` may have made a node fit since the survey, but the gateways were not asked about it.
+        let (_, unasked) = nodes_with_no_group(&seen.survey);
         let mut states = HashMap::new();
         for node in &mut map.storage_nodes {
             node.silent_since_drain &= !draining_alive.contains(&node.id);
@@ -78,6 +80,7 @@ impl Placement {
             self.judge_copying(node, has_stalled, config);
             let state = match self.state_of(node, seen, config) {
                 NodeState::Fit if troubles.unreached.contains(&node.id) => NodeState::Unfit,
+                NodeState::Fit if unasked.contains(&node.id) => NodeState::Unfit,
                 state => state,
             };
             states.insert(node.id, state);
@@ -152,15 +155,7 @@ impl Troubles {
         let lasting = keeper.stalls.lasting(time, still_lacks);
         let stalls = lasting.into_iter().filter_map(stall).collect();
 
-        let members: HashSet<_> = survey.map.groups.iter().flat_map(|it| &it.members).collect();
-        let is_new = |node: &&StorageNode| {
-            !members.contains(&node.id)
-                && survey
-                    .status(node.id)
-                    .is_some_and(|it| NodeState::of(node, it) == NodeState::Fit)
-        };
-        let new = survey.map.storage_nodes.iter().filter(is_new).map(|node| node.id);
-        let mut unreached: HashSet<_> = new.collect();
+        let (mut unreached, _) = nodes_with_no_group(survey);
         if !unreached.is_empty() {
             let reaches = gateways::ask_all(keeper, &survey.map).await;
             unreached
@@ -168,6 +163,19 @@ impl Troubles {
         }
         Self { stalls, unreached }
     }
+}
+
+/// Those that are fit by the survey and its map, and the others.
+fn nodes_with_no_group(survey: &Survey) -> (HashSet<NodeId>, HashSet<NodeId>) {
+    let members: HashSet<_> = survey.map.groups.iter().flat_map(|it| &it.members).collect();
+    let (mut fit, mut others) = (HashSet::new(), HashSet::new());
+    for node in survey.map.storage_nodes.iter().filter(|node| !members.contains(&node.id)) {
+        match survey.status(node.id).map(|status| NodeState::of(node, status)) {
+            Some(NodeState::Fit) => fit.insert(node.id),
+            _ => others.insert(node.id),
+        };
+    }
+    (fit, others)
 }
 
 impl Job for Placement {
@@ -214,8 +222,8 @@ impl Job for Placement {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_model::ErrorKind;
     use keelhaul_model::chunk::NodeStatus;
+    use keelhaul_model::{Epoch, ErrorKind};
 
     use super::*;
     use crate::jobs::watch::Watch;
@@ -239,11 +247,30 @@ mod tests {
             silences,
             edition: 0,
         };
+        update(map, &seen);
+    }
+
+    fn update(map: &mut ClusterMap, seen: &Observation) {
         let example = include_str!("../../../../deploy/config/keeper.toml");
         let mut config: Config =
             keelhaul_node::config::parse(example, "keeper.toml".as_ref(), &[]).unwrap();
         config.roster = roster(4, 6);
-        Placement::new(Watch::new().1).update(map, &seen, &Troubles::default(), &config);
+        Placement::new(Watch::new().1).update(map, seen, &Troubles::default(), &config);
+    }
+
+    #[test]
+    fn p1_h_a_node_that_is_taken_back_gets_no_group_on_the_word_of_an_earlier_survey() {
+        let mut surveyed = placement::first_map("c", &roster(4, 6)).unwrap();
+        for group in &mut surveyed.groups {
+            group.members = [1, 2, 3].map(NodeId).into();
+        }
+        let mut map = surveyed.clone();
+        surveyed.storage_nodes[3].draining = true;
+        let status = || Ok(NodeStatus { map_epoch: Epoch(1), ..NodeStatus::default() });
+        let statuses = (1..=4).map(|id| (NodeId(id), status())).collect();
+        let survey = Survey { map: surveyed.into(), statuses };
+        update(&mut map, &Observation { survey, silences: HashMap::new(), edition: 0 });
+        assert!(map.groups.iter().all(|it| !it.members.contains(&NodeId(4))), "it has a group");
     }
 
     #[test]
