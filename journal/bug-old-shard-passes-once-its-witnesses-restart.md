@@ -33,7 +33,7 @@ and `serve` were only read, or not looked at. By reading, a storage node that ma
 A second reader finds the known issue's new script as strict as the old, for what is left.
 
 **Cost.** Each write waits for one more round trip and one more sync, and up to three storage nodes
-sync. When every storage node falls silent, the writes of that moment wait for a second. An old copy
+sync. Small puts are [13 to 25% fewer](cost-of-the-fixes.md#marks-on-storage-nodes). When every storage node falls silent, the writes of that moment wait for a second. An old copy
 that has confirmed writes must now always be followed by `resume-collection` if the latest folders
 are put back, since those writes are lost. Old folders still open, and old programs ignore the new
 files. Storage nodes, shards and the keeper must all be upgraded before marks are compared.

@@ -3,9 +3,9 @@
 Several [fixes](README.md#bugs) touch the path of every request, so they were timed together.
 The first time, the ranges before and after overlapped in every row. [The second time](#the-later-fixes),
 only `farm-full` was worse, and [more runs](#farm-full-again) did not bear that out. The farm still fits
-in the same memory.
+in the same memory. [The last fix](#marks-on-storage-nodes) makes small puts 13 to 25% slower.
 
-**Status:** measured at `3bff815`, at `07db3bf4`, just before `8dd2740d` and at `b47d8941`, against `0924388`.
+**Status:** measured at `3bff815`, at `07db3bf4`, just before `8dd2740d`, at `b47d8941` and at `082aa5d8`, against `0924388`.
 
 Each build ran three times, in turn, on one machine of 32 cores that had other tenants. The cluster had
 one gateway, three storage nodes and a shard of three, with its disks in memory. Each cell is the median,
@@ -96,3 +96,24 @@ ranges overlap in every row, but three medians are worse by 4 to 18%, and a loss
 | `farm-mix`, in 256 MiB | failed calls | 0 | 0 |
 | | small put's p99, ms | 9.2 (8.3 to 11.1) | 8.9 (7.3 to 9.5) |
 | All four | seconds of CPU | 608 (606 to 669) | 619 (561 to 658) |
+
+## Marks on storage nodes
+
+Every write now [waits until a storage node has synced its mark](bug-old-shard-passes-once-its-witnesses-restart.md).
+That has a cost which can be measured. These are three runs on each side, at `082aa5d8`. The host held the
+cores back for 11 to 26 s in the runs after, and for 1 to 2 s in those before, which may account for a part of it.
+
+| Workload | | Before | After |
+|---|---|---|---|
+| `small-put`, disks in memory | thousand calls in 8 s | 166 (162 to 187) | **124 (121 to 158)** |
+| `small-put`, one real disk | thousand calls in 8 s | 119 (116 to 120) | **104 (101 to 107)** |
+| `small-get` | thousand calls in 8 s | 273 (262 to 320) | 248 (210 to 285) |
+| `farm-mix`, in 256 MiB | failed calls | 0 | 0 |
+| | small put's median, ms | 3.0 (2.8 to 3.2) | **4.0 (3.6 to 4.1)** |
+| | small put's p99, ms | 6.7 (6.1 to 8.3) | 7.8 (7.1 to 8.2) |
+| All four | seconds of CPU | 565 (563 to 569) | 581 (578 to 587) |
+
+So small puts are 13 to 25% fewer, and each takes about a millisecond longer. On a disk that syncs slowly,
+a put takes one such sync longer. `farm-full` was not run again, and neither was a catalog that outgrows
+[a member's smaller cache](bug-members-cache-is-outside-its-budget.md). [The published benchmarks](../docs/benchmarks.md)
+are from before all these fixes.
