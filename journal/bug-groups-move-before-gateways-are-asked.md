@@ -16,4 +16,7 @@ has changed, so another round follows, in which the gateways are asked.
 those two maps, since real nodes meet the race only by chance. Without the fix it printed "it has a
 group". The fault test is unchanged.
 
+**Attempt to break it.** A second reader found nothing, by reading alone. The node is not left out for good,
+since a survey with a later map never counts as a repeat, and it holds up no other move meanwhile.
+
 **Cost.** Such a node may wait a second longer for its first groups.

@@ -28,9 +28,18 @@ shard now records it. Puts took at most 25 ms with a frozen disk or a paused nod
 No false alarm came from older storage programs, an old storage disk, a shard that was added again,
 ten leaders, two overrides, an acceptance, or a power cut of all nodes.
 With the mend, the alarm outlasted ten restarts of the shard. None came from 66 restarts of a sound one, or
-from paused and cut-off members, under 3,243 puts. Full and read-only disks, a restore, another cluster's disk
-and `serve` were only read, or not looked at. By reading, a storage node that makes up a mark can now stop a shard.
+from paused and cut-off members, under 3,243 puts. By reading, a storage node that makes up a mark can now stop a shard.
 A second reader finds the known issue's new script as strict as the old, for what is left.
+
+The final form then raised no false alarm with full disks, a read-only one, another cluster's disk or marks,
+or an upgrade, one role at a time. Nor did it with `serve`, when stopped, killed, put back on a copy of its
+folder, or run by the old program in between. Three restores of one backup, the folders from before them, and a
+shard that was removed and added again between overrides raised none either, in a build that also had the
+check for forgotten moves.
+
+One loss can need two acceptances. A copy had lost an earlier `resume-collection`, and was accepted while the only
+node with later marks was down. When that node returned, the shard stopped again. A second `resume-collection`
+ended that, and every object saved since the first was still listed. If the copy had lost no acceptance, one was enough.
 
 **Cost.** Each write waits for one more round trip and one more sync, and up to three storage nodes
 sync. Small puts are [13 to 25% fewer](cost-of-the-fixes.md#marks-on-storage-nodes). When every storage node falls silent, the writes of that moment wait for a second. An old copy
