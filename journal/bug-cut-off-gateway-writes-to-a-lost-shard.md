@@ -51,7 +51,7 @@ its copy and the sweep, the range was not served until `resume-collection`, whic
 Nothing was lost, and [the guide](../docs/operate/catalog.md#the-override) now says so. The removal of a forgetful
 source's stale rows was read, and seems sound. Mixed versions and a lost calling off were not run.
 
-**What is left.** [An old copy from before the move](bug-old-copy-forgets-a-move.md) has no trace of it.
+**What is left.** [An old copy from before the move](bug-old-copy-forgets-a-move.md) has no trace of it, and needed a fix of its own.
 
 **Cost.** A move waits while a member of the root, the source or the destination is down, and the
 hand-over takes one more read. The removal of a shard waits for every member of the root. While a range moves, each read

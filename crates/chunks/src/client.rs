@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{KeepMarks, ShardMark};
+use keelhaul_model::chunk::{KeepMarks, LastMoves, RecallMoves, ShardMark};
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::proto::Message;
 use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
 use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
 use keelhaul_queue::RequestContext;
@@ -197,6 +198,14 @@ impl StorageClient {
             node.call(&self.scope, operation, Vec::new()).await?;
         }
         Ok(())
+    }
+
+    /// The last moves of key ranges that the node with this id has on its disk.
+    pub async fn recall_moves(&self, node: NodeId) -> Result<LastMoves, Error> {
+        let (node, operation) =
+            (self.topology().node(node)?, Operation::RecallMoves(RecallMoves {}));
+        let answer = node.call(&self.scope, operation, Vec::new()).await?;
+        LastMoves::decode(answer).map_err(|it| Error::new(ErrorKind::Invalid, it.to_string()))
     }
 
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.

@@ -107,6 +107,7 @@ pub async fn run(
     let storage_config = memory.lend_to(keelhaul_chunks::Config { links, ..config.storage() });
     let storage =
         StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), storage_config);
+    marks::lend_storage(&catalog, storage.clone());
     let metrics = Metrics::default();
     node.register(|registry| {
         metrics.register(registry);
@@ -116,7 +117,6 @@ pub async fn run(
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
     let next_gateway = u64::from(rand::random::<u32>()).into();
-    let observer = Observer::new(config.stall_after.0);
     let gateway = Arc::new(Gateway {
         node,
         cpu: Arc::new(CpuQueue::new()),
@@ -127,7 +127,7 @@ pub async fn run(
         memory,
         next_report: NextReport::default(),
         lifecycle_changes: FairQueue::new([1]),
-        observer,
+        observer: Observer::new(config.stall_after.0),
         access,
         catalog,
         maps,

@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use keelhaul_catalog::Catalog;
 use keelhaul_catalog::transport::Deposits;
+use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::{NodeId, Priority};
 use keelhaul_queue::RequestContext;
@@ -17,6 +19,15 @@ use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 const COURIERS: usize = 3;
+
+/// Lets `catalog` compare the root's map with the moves that storage nodes know of.
+pub(crate) fn lend_storage(catalog: &Catalog, storage: StorageClient) {
+    catalog.recall_moves_with(move |node| {
+        let context = RequestContext { priority: Priority::Small, ..RequestContext::default() };
+        let storage = storage.for_request(context, Default::default());
+        Box::pin(async move { storage.recall_moves(node).await.ok() })
+    });
+}
 
 /// Never returns.
 pub(crate) async fn deposit(gateway: &Gateway) {

@@ -9,9 +9,9 @@
 
 use std::sync::Arc;
 
-use keelhaul_model::chunk::Status;
+use keelhaul_model::chunk::{LastMoves, Status};
 use keelhaul_model::cluster::{ClusterMap, ResumeCollection};
-use keelhaul_model::{Error, ErrorKind, ShardId};
+use keelhaul_model::{Error, ErrorKind, MoveProblem, ShardId};
 use tokio::time::timeout;
 
 use crate::Keeper;
@@ -48,7 +48,7 @@ async fn present_state(keeper: &Keeper) -> Result<(Arc<ClusterMap>, ResumeCollec
 
 async fn accept(keeper: &Keeper, seen: &ResumeCollection) -> Result<(), Error> {
     let (map, state) = present_state(keeper).await?;
-    if state != *seen {
+    if state.reigns != seen.reigns {
         let reason = "a shard has restarted or changed its leader meanwhile; run the command again";
         return Err(Error::new(ErrorKind::ConditionFailed, reason));
     }
@@ -57,6 +57,7 @@ async fn accept(keeper: &Keeper, seen: &ResumeCollection) -> Result<(), Error> {
         return Err(Error::new(ErrorKind::Unavailable, "no storage node answers"));
     }
     keeper.watermarks.hear(&survey);
+    let has_forgotten = check_moves(keeper, &survey, seen.forget_moves)?;
 
     // The root is first, so the others are told the era that its pardon begins.
     let watermarks = keeper.catalog.watermarks();
@@ -69,9 +70,25 @@ async fn accept(keeper: &Keeper, seen: &ResumeCollection) -> Result<(), Error> {
     }
     let release = keeper.edit_map(|next| {
         next.restored.take_if(|restored| Some(*restored) == map.restored);
+        if has_forgotten {
+            next.give_up_moves();
+        }
         Ok(())
     });
     release.await.map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))
+}
+
+/// Refuses what no gateway would then let the root serve. Says whether there are moves to give up.
+fn check_moves(keeper: &Keeper, survey: &Survey, may_forget: bool) -> Result<bool, Error> {
+    let (moves, map) = (keeper.watermarks.moves(), keeper.map());
+    let has_forgotten = moves.are_forgotten_by(&map);
+    if has_forgotten && !may_forget {
+        return Err(Error::new(ErrorKind::Invalid, MoveProblem::Forgotten.to_string()));
+    }
+    match LastMoves::check(&map, &survey.last_moves()) {
+        Err(it @ MoveProblem::Unheard) => Err(Error::new(ErrorKind::Unavailable, it.to_string())),
+        Ok(()) | Err(MoveProblem::Forgotten) => Ok(has_forgotten),
+    }
 }
 
 /// Writes the map back as it is. That fails if the root has lost the map that this keeper has, by

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use keelhaul_catalog::Progress;
-use keelhaul_model::chunk::ShardMark;
+use keelhaul_model::chunk::{LastMoves, ShardMark};
 use keelhaul_model::cluster::{ClusterMap, Shard};
 use keelhaul_model::{NodeId, ShardId};
 use parking_lot::Mutex;
@@ -30,6 +30,8 @@ pub(crate) struct KnownWatermarks {
     reached: Mutex<BTreeMap<u32, u64>>,
     /// What each storage node had when it last answered.
     marks: Mutex<BTreeMap<NodeId, Vec<ShardMark>>>,
+    /// All that storage nodes have told of.
+    moves: Mutex<LastMoves>,
     /// This keeper has compared the shards with those since it began to lead, and none is behind.
     is_trusted: watch::Sender<bool>,
 }
@@ -39,6 +41,7 @@ impl KnownWatermarks {
     pub(crate) fn hear(&self, survey: &Survey) {
         let remembered = survey.statuses.values().flatten().flat_map(|it| &it.watermarks);
         remembered.for_each(|(&shard, &mark)| self.record(ShardId(shard), mark));
+        survey.last_moves().iter().for_each(|(_, moves)| self.moves.lock().merge(moves));
         let mut marks = self.marks.lock();
         marks.retain(|node, _| survey.statuses.contains_key(node));
         let answered = survey.statuses.keys().filter_map(|&id| Some((id, survey.status(id)?)));
@@ -48,6 +51,11 @@ impl KnownWatermarks {
     /// They must be taken before the shard is read, or they may be of later writes.
     pub(crate) fn marks(&self, shard: ShardId) -> Vec<ShardMark> {
         self.marks.lock().values().flatten().filter(|it| it.shard == shard.0).copied().collect()
+    }
+
+    /// They must be taken before the map that they are compared with.
+    pub(crate) fn moves(&self) -> LastMoves {
+        self.moves.lock().clone()
     }
 
     pub(crate) fn record(&self, shard: ShardId, mark: u64) {

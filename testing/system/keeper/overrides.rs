@@ -12,6 +12,8 @@ use keelhaul_lab::{Cluster, wait_until};
 use keelhaul_model::ShardId;
 use keelhaul_node::{Node, Role};
 
+use crate::mistakes::{change_folders, exchange, set_a_copy_aside};
+
 const ROOT: [&str; 3] = ["catalog-0-0", "catalog-0-1", "catalog-0-2"];
 /// The member of the root whose disk is left.
 const SURVIVOR: &str = ROOT[0];
@@ -271,4 +273,85 @@ fn p1_h_it_is_not_healthy_while_the_root_waits_for_its_loss_to_be_told() {
     cluster.wait_status("the wait has ended", |it| {
         it["shards"][1]["serves"] == true && !has_problem(it, "has told every other shard")
     });
+}
+
+/// Gives a cluster its second shard, and then puts the root on copies from before that. Every node
+/// crashes in between, so only the disks know of the shard.
+fn forget_a_move() -> Harness {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(1));
+    cluster.fill("earlier", 40);
+    set_a_copy_aside(&cluster, 0);
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "shard"]);
+    cluster.kill_all();
+    change_folders(&cluster, 0, exchange);
+    cluster.start_all();
+    cluster
+}
+
+const FORGOTTEN: &str = "is from before the move of a key range";
+
+#[test]
+fn p1_h_a_root_from_before_a_move_stays_held_until_its_latest_folders_are_back() {
+    let cluster = forget_a_move();
+    kill_keepers(&cluster);
+    override_shard(&cluster, ROOT);
+    wait_until("the root serves, or a gateway has said why not", || {
+        let list = cluster.command().args(["ls", "--timeout=2s"]).output().unwrap();
+        assert!(!list.status.success(), "the root serves, though it has forgotten a shard");
+        fs::read_to_string(cluster.node("gateway-0").log).unwrap().contains(FORGOTTEN)
+    });
+    cluster.start_node("keeper-0");
+    let status = cluster.wait_status("it is named", |it| has_problem(it, FORGOTTEN));
+    assert_eq!(status["collection_held"], true);
+
+    cluster.kill_all();
+    change_folders(&cluster, 0, exchange);
+    cluster.start_all();
+    // The override counts as a write that the latest folders lack.
+    wait_until("they are accepted", || {
+        cluster.command().args(["admin", "resume-collection"]).output().unwrap().status.success()
+    });
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_a_root_from_before_a_move_is_accepted_only_if_the_move_is_given_up() {
+    let cluster = forget_a_move();
+    let resume = |flags: &[&str]| {
+        cluster.command().args(["admin", "resume-collection"]).args(flags).output().unwrap()
+    };
+    wait_until("it is refused for that reason", || {
+        let output = resume(&[]);
+        assert!(!output.status.success(), "a root that has forgotten a shard is accepted");
+        String::from_utf8_lossy(&output.stderr).contains(FORGOTTEN)
+    });
+    OTHER.iter().for_each(|member| cluster.kill(member));
+    wait_until("the move is given up", || resume(&["--forget-moves"]).status.success());
+    cluster.run(&["cluster", "remove", cluster.dir().to_str().unwrap(), "shard-1"]);
+    wait_until_root_serves(&cluster);
+    cluster.wait_healthy();
+    cluster.fill("later", 40);
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_a_move_and_an_override_of_the_root_wait_for_most_storage_nodes() {
+    let (cluster, _points) = about_to_move(1);
+    let absent = &cluster.names("storage")[1..];
+    absent.iter().for_each(|node| cluster.kill(node));
+    cluster.start_node("keeper-0");
+    let (_node, catalog, _) = connect(&cluster);
+    let ranges = || cluster.runtime.block_on(catalog.refresh_map()).map(|map| map.ranges.len());
+    wait_until("the keeper has refused to move keys", || {
+        assert_ne!(ranges(), Ok(2), "keys have moved, and most storage nodes do not know");
+        cluster.keeper_metric(r#"failures_total{task="reshard"}"#) >= 2.0
+    });
+    override_shard(&cluster, ROOT);
+    cluster.wait_status("the wait is named", |it| has_problem(it, "too few storage nodes answer"));
+
+    cluster.start_node(&absent[0]);
+    wait_until_root_serves(&cluster);
+    wait_until("the keys have moved", || ranges() == Ok(2));
+    cluster.verify();
 }

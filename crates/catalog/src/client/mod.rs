@@ -30,9 +30,10 @@ use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use keelhaul_model::ShardId;
+use futures::future::{BoxFuture, try_join_all};
+use keelhaul_model::chunk::LastMoves;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
+use keelhaul_model::{NodeId, ShardId};
 use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -106,6 +107,20 @@ impl Catalog {
     /// [the audit's fence](Self::raise_audit_fence). Only the first call counts.
     pub fn write_as_gateway(&self, name: &str) {
         self.router.maps.gateway.get_or_init(|| name.to_owned());
+    }
+
+    /// Says how to ask a storage node which moves it knows of. Without that, this process cannot have
+    /// the root serve again after a loss. Only the first call counts.
+    pub fn recall_moves_with(
+        &self,
+        recall: impl Fn(NodeId) -> BoxFuture<'static, Option<LastMoves>> + Send + Sync + 'static,
+    ) {
+        self.router.maps.recall.get_or_init(|| Box::new(recall));
+    }
+
+    /// The map that the root shard has now, even if this process has seen a later one.
+    pub async fn stored_map(&self) -> Result<ClusterMap> {
+        self.router.maps.stored(&mut self.router.retry()).await
     }
 
     /// Makes every range refuse the chunks of attempts that began under a map before `map`, except

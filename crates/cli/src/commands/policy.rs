@@ -61,7 +61,12 @@ pub(crate) enum Command {
     },
     /// After a restore, or when a shard has gone back in time: accept the catalog as it is, and let
     /// the keeper delete, for good, all that it does not know of
-    ResumeCollection,
+    ResumeCollection {
+        /// Accept even a root shard from before the move of a key range, and lose the keys that moved.
+        /// First stop, for good, every shard that was added since
+        #[arg(long)]
+        forget_moves: bool,
+    },
 }
 
 pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> anyhow::Result<()> {
@@ -87,20 +92,23 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
             let tenant = tenant.unwrap_or_else(own_tenant);
             Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms, ..Default::default() })
         }
-        Command::ResumeCollection => return resume_collection(client).await,
+        Command::ResumeCollection { forget_moves } => {
+            return resume_collection(client, forget_moves).await;
+        }
     };
     client.admin_policy(Some(change)).await?;
     Ok(())
 }
 
 /// The second request accepts only what the first has seen, however late it arrives.
-async fn resume_collection(client: &Client) -> anyhow::Result<()> {
+async fn resume_collection(client: &Client, forget_moves: bool) -> anyhow::Result<()> {
     // An ordinary election between the two has it refused too.
     let mut tries_left = 2;
     loop {
         let prepare = Change::PrepareResumption(PrepareResumption {});
         let seen = client.admin_policy(Some(prepare)).await?.resumption;
-        let seen = seen.context("the gateway does not say what would be accepted")?;
+        let mut seen = seen.context("the gateway does not say what would be accepted")?;
+        seen.forget_moves = forget_moves;
         match client.admin_policy(Some(Change::ResumeCollection(seen))).await {
             Err(error) if error.kind() == ErrorKind::ConditionFailed && tries_left > 0 => {
                 tries_left -= 1;

@@ -59,7 +59,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
 /// they would destroy what its real folders could still bring back.
 async fn run_on_catalog(keeper: &Arc<Keeper>) {
     tokio::join!(
-        run(keeper, reshard::Reshard),
+        run(keeper, reshard::Reshard::default()),
         run(keeper, collect::Collect),
         run(keeper, collect::Expire),
         run(keeper, multipart::Multiparts),

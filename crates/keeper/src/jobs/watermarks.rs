@@ -128,7 +128,8 @@ impl Job for Watermarks {
 
         let verdicts = self.verdicts.get_mut();
         verdicts.forget_unwatched(&map);
-        keeper.watermarks.set_trust(verdicts.are_all_current(&map));
+        let has_forgotten = keeper.watermarks.moves().are_forgotten_by(&keeper.map());
+        keeper.watermarks.set_trust(verdicts.are_all_current(&map) && !has_forgotten);
         if !leapt.is_empty() {
             let update = keeper.edit_map(|map| {
                 map.shards.iter_mut().for_each(|it| it.is_new &= !leapt.contains(&it.id));

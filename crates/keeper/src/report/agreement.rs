@@ -4,8 +4,9 @@
 
 use futures::future::join_all;
 use keelhaul_catalog::Progress;
-use keelhaul_model::ShardId;
+use keelhaul_model::chunk::LastMoves;
 use keelhaul_model::cluster::Shard;
+use keelhaul_model::{MoveProblem, ShardId};
 use tokio::time::timeout;
 
 use crate::Keeper;
@@ -45,6 +46,14 @@ pub(super) enum WatermarkProblem {
          gateway has told every other shard; if this lasts, start or remove those that are down"
     )]
     Unannounced,
+    #[error(transparent)]
+    Move(MoveProblem),
+}
+
+impl WatermarkProblem {
+    pub(super) fn holds_collection(&self) -> bool {
+        matches!(self, Self::Behind(_) | Self::Move(MoveProblem::Forgotten))
+    }
 }
 
 pub(super) async fn watermark_problems(
@@ -62,7 +71,23 @@ pub(super) async fn watermark_problems(
     };
     let serves = |id| shards.iter().any(|report| report.shard == id && report.serves);
     let compared = with_keys(&survey.map).filter(|shard| serves(shard.id));
-    join_all(compared.map(compare)).await.into_iter().flatten().collect()
+    let mut problems = Vec::from_iter(join_all(compared.map(compare)).await.into_iter().flatten());
+    let is_held = problems.contains(&WatermarkProblem::Unannounced);
+    problems.extend(move_problem(keeper, survey, is_held).await.map(WatermarkProblem::Move));
+    problems
+}
+
+/// The keeper's own map may be older than the survey, or later than that of a root which has gone back.
+async fn move_problem(keeper: &Keeper, survey: &Survey, is_held: bool) -> Option<MoveProblem> {
+    let moves = keeper.watermarks.moves();
+    if !is_held && moves.epochs.is_empty() {
+        return None;
+    }
+    let map = timeout(ROUND, keeper.catalog.stored_map()).await.ok()?.ok()?;
+    if moves.are_forgotten_by(&map) {
+        return Some(MoveProblem::Forgotten);
+    }
+    LastMoves::check(&map, &survey.last_moves()).err().filter(|_| is_held)
 }
 
 async fn compare_watermark(

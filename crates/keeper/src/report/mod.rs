@@ -78,8 +78,8 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     );
     problems.extend(unserved);
     let watermarks = agreement::watermark_problems(keeper, &survey, &shards).await;
-    let is_behind = |it| matches!(it, &agreement::WatermarkProblem::Behind(_));
-    let collection_held = map.restored.is_some() || watermarks.iter().any(is_behind);
+    let collection_held =
+        map.restored.is_some() || watermarks.iter().any(|it| it.holds_collection());
     problems.extend(watermarks.iter().map(ToString::to_string));
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards, &members));

@@ -176,6 +176,12 @@ impl Service for StorageService {
                 stream.send_head(bytes.clone());
                 return stream.finish(Code::OK, bytes);
             }
+            Ok(Request { operation: Some(Operation::RecallMoves(_)), .. })
+                if caller.role == Role::Gateway =>
+            {
+                let moves = self.store.upkeep().last_moves();
+                return stream.finish(Code::OK, moves.encode_to_vec().into());
+            }
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
                 let (tenant, priority) = (Tenant(tenant), caller.priority());

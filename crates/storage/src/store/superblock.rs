@@ -13,7 +13,7 @@ use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use bytes::{Buf, BufMut};
 use keelhaul_model::checksum::crc32c;
-use keelhaul_model::chunk::Damage;
+use keelhaul_model::chunk::{Damage, LastMoves};
 use keelhaul_model::{Epoch, GroupId};
 use prost::Message;
 
@@ -48,6 +48,9 @@ pub(super) struct Superblock {
     /// Chunks that were known to be damaged when this was last saved.
     #[prost(message, repeated, tag = "7")]
     pub(super) damage: Vec<Damage>,
+    /// The latest moves of key ranges that a keeper has told of.
+    #[prost(message, optional, tag = "8")]
+    pub(super) last_moves: Option<LastMoves>,
 }
 
 impl Superblock {

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_coding::chunk_salt;
-use keelhaul_model::chunk::{Chunk, GroupDigest, Health, Holding, InventoryPage, NodeStatus};
+use keelhaul_model::chunk::{
+    Chunk, GroupDigest, Health, Holding, InventoryPage, LastMoves, NodeStatus,
+};
 use keelhaul_model::column::Column;
 use keelhaul_model::{ColumnId, Epoch, GroupId};
 use parking_lot::MutexGuard;
@@ -54,10 +56,12 @@ impl Upkeep<'_> {
         } else {
             Health::Good
         };
+        let last_moves = Some(self.last_moves());
         NodeStatus {
             disk_id: core.disk_id,
             has_served: core.superblock.lock().has_served,
             watermarks: core.watermarks.lock().clone(),
+            last_moves,
             marks: core.marks.all(),
             map_epoch: core.epochs.map_epoch().unwrap_or_default(),
             capacity_bytes: core.space.limit(),
@@ -182,6 +186,21 @@ impl Upkeep<'_> {
     pub(crate) async fn save_watermarks(self) -> Result<(), Error> {
         let watermarks = self.0.core.watermarks.lock().clone();
         self.0.blocking(|core| core.edit_superblock(|next| next.watermarks = watermarks)).await
+    }
+
+    /// Those that are on the disk.
+    pub(crate) fn last_moves(self) -> LastMoves {
+        self.0.core.superblock.lock().last_moves.clone().unwrap_or_default()
+    }
+
+    /// Returns once `moves`, or later ones, are durable.
+    pub(crate) async fn save_moves(self, moves: LastMoves) -> Result<(), Error> {
+        if self.last_moves().covers(&moves) {
+            return Ok(());
+        }
+        let add =
+            move |next: &mut Superblock| next.last_moves.get_or_insert_default().merge(&moves);
+        self.0.blocking(|core| core.edit_superblock(add)).await
     }
 
     /// Raises a group's minimum epoch and deletes its chunks, for as long as `epoch` is its latest.

@@ -10,13 +10,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once, OnceLock, Weak};
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
-use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Epoch, ShardId};
+use futures::future::{BoxFuture, join_all, try_join_all};
+use keelhaul_model::chunk::LastMoves;
+use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use keelhaul_model::{Epoch, NodeId, ShardId};
 use parking_lot::RwLock;
 use prost::Message;
 use tokio::sync::{Mutex, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use self::delta::Delta;
 pub(crate) use self::edit::{complete, create, entries, update};
@@ -54,12 +55,17 @@ pub(crate) struct History {
     pub(super) era: Option<u64>,
 }
 
+/// Asks a storage node which moves it knows of.
+pub(crate) type Recall = Box<dyn Fn(NodeId) -> BoxFuture<'static, Option<LastMoves>> + Send + Sync>;
+
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
     pub(crate) cluster: Arc<dyn ShardSet>,
     pub(crate) options: Options,
     /// This process's name, if it is a gateway.
     pub(crate) gateway: OnceLock<String>,
+    /// How it reaches storage nodes, if it is a gateway.
+    pub(crate) recall: OnceLock<Recall>,
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,
     /// The same shard, for the map alone: see [`ShardSet::root_for_map`].
@@ -85,6 +91,7 @@ impl Maps {
             cluster,
             options,
             gateway: OnceLock::new(),
+            recall: OnceLock::new(),
             root,
             home,
             lineage,
@@ -193,6 +200,7 @@ impl Maps {
     /// Gives the root's last pardon an era, tells that to every other shard, and then has the root serve
     /// gateways again. Any number of gateways may do so at once, and none needs a keeper for it.
     async fn announce_era(&self, retry: &mut Retry) -> Result<()> {
+        let mut checked_pardon = None;
         loop {
             let [stored] = self.home.values([Lineage::KEY], retry).await?;
             let lineage = Lineage::read(&stored)?;
@@ -201,6 +209,9 @@ impl Maps {
             }
             // From here on each request carries the era, and a shard records that before it answers.
             self.load(retry).await?;
+            if checked_pardon.replace(lineage.last_pardon) != Some(lineage.last_pardon) {
+                self.check_moves(retry).await?;
+            }
             let (routes, attempt) = (self.routes(retry).await?, retry.attempt());
             let era = lineage.own_era(routes.origin);
             // A shard that has no keys by this map may have some by one that the root has lost.
@@ -221,6 +232,23 @@ impl Maps {
                 }
             }
         }
+    }
+
+    /// Fails unless the root's map leads to every shard that a gateway could be writing to.
+    async fn check_moves(&self, retry: &mut Retry) -> Result<()> {
+        let ask = async |node: &StorageNode| {
+            let moves = timeout(SILENT_AFTER / 2, self.recall.get()?(node.id)).await;
+            Some((node.id, moves.ok()??))
+        };
+        let answers = join_all(self.known().storage_nodes.iter().map(ask)).await;
+        let answers = Vec::from_iter(answers.into_iter().flatten());
+        let checked = LastMoves::check(&self.stored(retry).await?, &answers);
+        checked.map_err(|problem| Error::Unavailable(problem.to_string()))
+    }
+
+    /// The map that the root has now, even if this process has seen a later one.
+    pub(crate) async fn stored(&self, retry: &mut Retry) -> Result<ClusterMap> {
+        self.read(MAP, retry).await
     }
 
     /// Whether `known` must make way for the stored map, which does not follow from it. That happens

@@ -9,6 +9,7 @@ mod recovery;
 
 use std::sync::Arc;
 
+use keelhaul_model::Epoch;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
 use self::copy::MovingKeys;
@@ -89,6 +90,14 @@ impl Moves<'_> {
     /// Fails unless every member of the root has this process's map, so that no override can lose it.
     pub async fn check_root(self) -> Result<()> {
         recovery::check_members(&self.0.maps, self.0.maps.latest().await.shards.first()).await
+    }
+
+    /// The epoch of the move in this process's map, unless it is published, or due to be called off.
+    pub async fn ahead(self) -> Result<Option<Epoch>> {
+        let (maps, map) = (&self.0.maps, self.0.maps.latest().await);
+        let Some(plan) = &map.range_move else { return Ok(None) };
+        let mover = Mover::new(maps, &map, plan)?;
+        Ok((!mover.is_published() && !mover.is_unwanted()).then_some(plan.epoch))
     }
 
     /// Takes the next step of the move in this process's map, if there is one.
@@ -322,7 +331,11 @@ impl<'a> Mover<'a> {
     }
 
     async fn finish(&self) -> Result<Step> {
-        map::update(self.maps, ClusterMap { range_move: None, ..self.map.clone() }).await?;
+        let mut next = ClusterMap { range_move: None, ..self.map.clone() };
+        if !self.is_published() {
+            next.called_off_move = self.plan.epoch.0;
+        }
+        map::update(self.maps, next).await?;
         Ok(Step::Finished)
     }
 

@@ -1,4 +1,4 @@
-"""A gateway that is cut off from the root confirms puts on a shard that an old copy of the root lacks."""
+"""A gateway with the map from before a move confirms puts on an old copy of the move's source."""
 
 import asyncio
 
@@ -7,24 +7,23 @@ from scene import code_of, dial, main, need, put, start, until
 
 async def scene(farm):
     start(farm, "copies")
-    (first, second, behind), cut_off = farm.shard(0), farm.nodes["gateway-0"]
-    behind.snapshot()
-    farm.add(farm.shard_plan(2))
-    farm.run("admin", "apply", farm.dir, "--no-wait")
-
-    def has_keys():
-        report = farm.report()
-        return len(report.get("shards", [])) == 3 and not report["changes"]
-
-    need(until(has_keys, 60), "the new shard gets no keys")
+    (first, second, behind), cut_off = farm.shard(1), farm.nodes["gateway-0"]
     link = await dial(farm, cut_off.name)
 
     async def saved_of(names):
         codes = await asyncio.gather(*(code_of(put(link, it)) for it in names))
         return [name for name, code in zip(names, codes, strict=True) if code == "OK"]
 
+    def has_keys():
+        report = farm.report()
+        return len(report.get("shards", [])) == 3 and not report["changes"]
+
     need(len(await saved_of([f"{number}/early" for number in range(32)])) == 32, "a put fails")
+    behind.snapshot()
     farm.cut([cut_off], farm.shard(0))
+    farm.add(farm.shard_plan(2))
+    await asyncio.to_thread(farm.run, "admin", "apply", farm.dir, "--no-wait")
+    need(await asyncio.to_thread(until, has_keys, 60), "the new shard gets no keys")
     for node in (first, second):
         node.kill()
         node.wipe()
@@ -34,16 +33,15 @@ async def scene(farm):
         node.start()
     await asyncio.sleep(3)
     (first.data / "proceed-without-proof").touch()
-
-    def run(*words):
-        return farm.run(*words, "--timeout=3s").returncode
-
-    made = await asyncio.to_thread(until, lambda: run("mb", "kh://later") == 0, 30)
-    need(made, "the root does not serve")
+    await asyncio.sleep(8)
     saved = await saved_of([f"{number}/later" for number in range(32)])
     farm.mend()
     await asyncio.sleep(3)
-    if missing := [it for it in saved if run("stat", f"kh://media/{it}") != 0]:
+
+    def is_missing(name):
+        return farm.run("stat", f"kh://media/{name}", "--timeout=3s").returncode != 0
+
+    if missing := list(filter(is_missing, saved)):
         return f"{len(missing)} puts were confirmed after the override, and cannot be read"
 
 

@@ -1,0 +1,124 @@
+//! Tells whether the root shard is on an old copy from before the move of a key range.
+//!
+//! Such a map does not lead to the shard that took the keys, so that shard cannot be told of the
+//! root's loss, and a gateway with the later map could go on confirming writes to it. Nothing in the
+//! copy shows this. So a move begins only once most storage nodes have saved its epoch.
+
+use crate::chunk::LastMoves;
+use crate::cluster::{ClusterMap, StorageNode};
+use crate::{Epoch, NodeId};
+
+/// A node remembers the last move from before each of so many restores, whose folders may come back.
+const MAX_RECORDS: usize = 32;
+
+/// Why a map cannot be taken to know where all the keys are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MoveProblem {
+    /// A storage node knows of a later move than the map does.
+    #[error(
+        "the root shard is from before the move of a key range, and may not lead to the shard that \
+         has those keys; put its members' latest folders back, or restore a backup"
+    )]
+    Forgotten,
+    /// Those that know of one could be among the rest.
+    #[error(
+        "too few storage nodes answer to tell whether the root shard has forgotten the move of a key \
+         range; start or drain those that are down"
+    )]
+    Unheard,
+}
+
+impl LastMoves {
+    /// Says that the move of this epoch, in `map`, may have taken keys elsewhere.
+    pub fn of(map: &ClusterMap, epoch: Epoch) -> Self {
+        let is_move = epoch.0 > map.origin.max(1);
+        Self { epochs: is_move.then_some((record_of(map), epoch.0)).into_iter().collect() }
+    }
+
+    /// The last move that the ranges of `map` show.
+    pub fn published(map: &ClusterMap) -> Self {
+        Self::of(map, map.ranges.iter().map(|range| range.epoch).max().unwrap_or_default())
+    }
+
+    /// Whether it has the moves of `other`, or later ones.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.epochs.iter().all(|(record, epoch)| self.epochs.get(record) >= Some(epoch))
+    }
+
+    /// Takes in those of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        for (&record, &epoch) in &other.epochs {
+            if self.epochs.len() >= MAX_RECORDS && !self.epochs.contains_key(&record) {
+                self.epochs.pop_first();
+            }
+            let known = self.epochs.entry(record).or_default();
+            *known = epoch.max(*known);
+        }
+    }
+
+    /// Whether `map` lacks one of them. It must have been read after they were.
+    pub fn are_forgotten_by(&self, map: &ClusterMap) -> bool {
+        let ranges = map.ranges.iter().map(|range| range.epoch.0);
+        let planned = map.range_move.iter().map(|plan| plan.epoch.0);
+        let latest = ranges.chain(planned).fold(map.called_off_move, u64::max);
+        self.epochs.get(&record_of(map)).is_some_and(|&epoch| epoch > latest)
+    }
+
+    /// Compares `map` with what its storage nodes have answered.
+    pub fn check(map: &ClusterMap, answers: &[(NodeId, Self)]) -> Result<(), MoveProblem> {
+        if answers.iter().any(|(_, moves)| moves.are_forgotten_by(map)) {
+            return Err(MoveProblem::Forgotten);
+        }
+        let has_answered = |id| answers.iter().any(|(node, _)| *node == id);
+        map.most_storage_nodes(has_answered).then_some(()).ok_or(MoveProblem::Unheard)
+    }
+}
+
+impl ClusterMap {
+    /// Whether `holds` is true of more than half of the storage nodes that are meant to stay.
+    pub fn most_storage_nodes(&self, holds: impl Fn(NodeId) -> bool) -> bool {
+        let stays = |node: &&StorageNode| !(node.draining || node.leaving);
+        let (yes, no): (Vec<_>, Vec<_>) =
+            self.storage_nodes.iter().filter(stays).partition(|node| holds(node.id));
+        yes.len() > no.len() || no.is_empty()
+    }
+
+    /// Begins another record of moves, so that the earlier ones are no longer held against this map.
+    pub fn give_up_moves(&mut self) {
+        let now_us = crate::now_ms().saturating_mul(1000);
+        self.moves_given_up_us = now_us.max(record_of(self).saturating_add(1));
+    }
+}
+
+/// When the record of moves began that `map` belongs to. Epochs compare only within one.
+fn record_of(map: &ClusterMap) -> u64 {
+    map.origin.max(map.moves_given_up_us)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::{KeyRange, RangeMove};
+
+    fn map(origin: u64, range_epoch: u64) -> ClusterMap {
+        let ranges = vec![KeyRange { epoch: Epoch(range_epoch), ..KeyRange::default() }];
+        ClusterMap { origin, ranges, ..ClusterMap::default() }
+    }
+
+    #[test]
+    fn only_a_map_with_no_trace_of_a_move_has_forgotten_it() {
+        let mut moves = LastMoves::published(&map(0, 9));
+        moves.merge(&LastMoves::published(&map(1000, 1005)));
+        let range_move = Some(RangeMove { epoch: Epoch(9), ..RangeMove::default() });
+        let (planned, called_off) = (
+            ClusterMap { range_move, ..map(0, 1) },
+            ClusterMap { called_off_move: 9, ..map(0, 1) },
+        );
+        let mut given_up = map(0, 1);
+        given_up.give_up_moves();
+        for sound in [map(0, 9), map(0, 12), planned, called_off, given_up, map(2000, 2000)] {
+            assert!(!moves.are_forgotten_by(&sound), "{sound:?}");
+        }
+        assert!(moves.are_forgotten_by(&map(0, 1)) && moves.are_forgotten_by(&map(1000, 1000)));
+    }
+}
