@@ -20,3 +20,8 @@ that it is 3,868 again.
 bytes. The limit, and what is measured, are as they were.
 
 **Cost.** One small allocation when a stream ends. The test takes about ten seconds longer.
+
+**It grew again.** [Tying a request to its era](bug-queued-write-crosses-an-era.md) and [the audit's
+fence](bug-commit-outlives-its-gateway.md) took the catalog's attempt to 464 bytes, which the allocator rounds up to 512, and the
+test printed `it takes 4124, and is charged 4096` once more. Three parts that a parked upload seldom needs, or can share, are now
+behind pointers. The attempt takes 384 bytes, and the build fails if it takes more. The test is unchanged.

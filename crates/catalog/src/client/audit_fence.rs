@@ -68,7 +68,7 @@ pub(super) struct Claims {
     was_listed: bool,
     /// The claim for chunks that the catalog has been sent, and is not known to have recorded. A later
     /// roster does not improve it, since the gateway may have been left out of one in between.
-    pending: Mutex<Option<Claim>>,
+    pending: Mutex<Option<Box<Claim>>>,
     met_fence: AtomicU64,
 }
 
@@ -88,7 +88,7 @@ impl Claims {
             (self.was_listed && is_listed(name, &map)).then_some(map.roster_revision);
         let claim = Claim { first_epoch: self.first_epoch, awaited_under, met_fence: None };
         let met_fence = Some(self.met_fence.load(Relaxed));
-        Some(Claim { met_fence, ..*self.pending.lock().get_or_insert(claim) })
+        Some(Claim { met_fence, ..**self.pending.lock().get_or_insert_with(|| Box::new(claim)) })
     }
 
     /// Takes note that the fence of this `epoch` has turned a step back.
@@ -100,7 +100,7 @@ impl Claims {
     /// the client ends the upload, and no audit waits for a client.
     pub(super) fn settle(&self, is_recorded: bool) {
         let unawaited = Claim { first_epoch: self.first_epoch, ..Claim::default() };
-        *self.pending.lock() = (!is_recorded).then_some(unawaited);
+        *self.pending.lock() = (!is_recorded).then(|| Box::new(unawaited));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Making, deleting and finding buckets.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -43,12 +44,12 @@ impl BucketName<'_> {
 #[derive(Default)]
 pub(super) struct Cache(RwLock<HashMap<Bytes, Cached>>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Cached {
     id: BucketId,
     has_feed: bool,
     /// A restore or a loss removes the later buckets, and leaves no closure to show it.
-    history: History,
+    history: Arc<History>,
 }
 
 /// A bucket as it was when this process last looked.
@@ -60,8 +61,9 @@ pub(super) struct Known {
     pub(super) has_feed: bool,
     /// It had been deleted.
     pub(super) is_gone: bool,
-    /// Each [`Retry`] of a call that uses `id` must have it.
-    pub(super) history: History,
+    /// Each [`Retry`] of a call that uses `id` must have it. It is shared because every parked upload
+    /// holds one of these (P5.l).
+    pub(super) history: Arc<History>,
 }
 
 /// The catalog's buckets. Get it from [`Catalog::buckets`](crate::Catalog::buckets).
@@ -203,14 +205,14 @@ impl<'a> Buckets<'a> {
     /// The same, but it also finds a bucket that has been deleted.
     async fn resolve_ever(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
         let (name, history) = (bucket.tuple(), self.history(retry).await?);
-        let cached = self.cache.0.read().get(&name).copied().filter(|it| it.history == history);
-        if let Some(Cached { id, has_feed, .. }) = cached {
-            retry.history = Some(history);
+        let cached = self.cache.0.read().get(&name).filter(|it| *it.history == history).cloned();
+        if let Some(Cached { id, has_feed, history }) = cached {
+            retry.history = Some(*history);
             return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false, history });
         }
         let (history, [current, former]) = self.look_up(&name, retry).await?;
         retry.history = Some(history);
-        let is_gone = current.is_none();
+        let (history, is_gone) = (Arc::new(history), current.is_none());
         let Bucket { id, has_feed, .. } =
             format::decode_value(&current.or(former))?.ok_or(Error::BucketNotFound)?;
         if !is_gone {
@@ -218,7 +220,7 @@ impl<'a> Buckets<'a> {
             if cache.len() >= MAX_CACHED {
                 cache.clear();
             }
-            cache.insert(name.clone(), Cached { id, has_feed, history });
+            cache.insert(name.clone(), Cached { id, has_feed, history: history.clone() });
         }
         Ok(Known { name: name[..].into(), id, has_feed, is_gone, history })
     }
@@ -256,7 +258,7 @@ impl<'a> Buckets<'a> {
         action: impl Fn() -> Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
-        retry.history = Some(bucket.history);
+        retry.history = Some(*bucket.history);
         let mut is_gone = false;
         loop {
             match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await?
@@ -281,7 +283,7 @@ impl<'a> Buckets<'a> {
     ) -> Result<()> {
         let record = self.current_record(known, &mut Retry::new(retry.attempt())).await;
         let record = record.map_err(|error| retry.failure(error))?;
-        let router = self.router.within(known.history);
+        let router = self.router.within(*known.history);
         let buckets = self.through(&router);
         let helped = match record.deleter {
             Some(_) => buckets.finish_delete(&Bytes::copy_from_slice(&known.name), record).await,
@@ -295,7 +297,7 @@ impl<'a> Buckets<'a> {
 
     /// Fails if the bucket is gone. Otherwise, what a reader found beside a closure stands.
     pub(super) async fn current_record(self, known: &Known, retry: &mut Retry) -> Result<Bucket> {
-        retry.history = Some(known.history);
+        retry.history = Some(*known.history);
         let (_, [record, _]) = self.look_up(&known.name, retry).await?;
         format::decode_value(&record)?.ok_or_else(|| {
             self.cache.0.write().remove(&*known.name);

@@ -76,8 +76,9 @@ pub(crate) struct Router {
     handing_over: Arc<Mutex<()>>,
     /// The request that its calls belong to.
     pub(super) context: RequestContext,
-    /// The only one in which its calls may be made, if there is such a limit.
-    history: Option<History>,
+    /// The only one in which its calls may be made, if there is such a limit. It is boxed because
+    /// every parked upload holds a router (P5.l).
+    history: Option<Box<History>>,
 }
 
 impl Router {
@@ -93,7 +94,7 @@ impl Router {
 
     /// A router for work of many calls, all of which rest on what was read in `history`.
     pub(super) fn within(&self, history: History) -> Self {
-        Self { history: Some(history), ..self.clone() }
+        Self { history: Some(Box::new(history)), ..self.clone() }
     }
 
     /// Starts a call's time.
@@ -101,7 +102,7 @@ impl Router {
         let deadline = self.context.step_deadline(self.maps.options.timeout);
         let mut retry =
             Retry::new(AttemptContext { tenant: self.context.tenant, deadline, era: None });
-        retry.history = self.history;
+        retry.history = self.history.as_deref().copied();
         retry
     }
 

@@ -91,6 +91,10 @@ struct Attempt {
     result: OnceLock<Box<Receipt>>,
 }
 
+// Every parked upload holds one, and the allocator's next size would take it too near its 4 KiB (P5.l).
+// An `Arc` adds its two counts.
+const _: () = assert!(size_of::<Attempt>() + 2 * size_of::<usize>() <= 384);
+
 impl Write {
     /// With `part`, the body is to be that part of a multipart upload.
     pub(super) async fn begin(

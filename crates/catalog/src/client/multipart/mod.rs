@@ -203,7 +203,7 @@ impl Multiparts<'_> {
                 let record = format::decode_value::<Multipart>(record)?;
                 let record = record.filter(|record| record.is_open(generation.value));
                 return Ok((
-                    router.within(bucket.history),
+                    router.within(*bucket.history),
                     at,
                     record.ok_or(Error::UploadNotFound)?,
                 ));
