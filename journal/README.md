@@ -240,7 +240,7 @@ than the times.
 | [The code is also read against each promise](reading-against-promises.md) | That found two ways to break one. |
 | [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md) | Three audits that only broke machines had missed twelve faults. |
 | [Three limits were judged against the promises, and stay](three-limits-that-stay.md) | A cursor counts, a deleted bucket leaves rows, and a damaged record keeps its blocks. |
-| [Each place where the documents promised less was judged](where-the-documents-promise-less.md) | Of 29, two are closed, six are narrower, three are open bugs, and two could not be reproduced. |
+| [Each place where the documents promised less was judged](where-the-documents-promise-less.md) | Of 29, two are closed, eleven are narrower, and sixteen break no promise or cannot be otherwise. |
 | [What we inherit from other libraries was listed and tried](inherited-behaviour.md) | Their defaults dropped conditions and skipped XML. |
 | [A test that fails now and then is a bug until its cause is known](flaky-tests.md) | Three of the first such failures were bugs in the system. |
 | [The tests run side by side, apart from the fault suite](test-time.md) | Most of them wait, and the fault suite computes. |
@@ -443,6 +443,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`cluster start` succeeded for a node that then refused its data folder](bug-start-succeeds-for-a-node-that-refuses-its-folder.md)
 - [One failed call on its data folder stopped `keelhaul serve`](bug-one-failed-mkdir-stops-serve.md)
 - [A copy could fail while one gateway was cut off from one shard](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md)
+- [A retry returns to a gateway that lacks a shard, if the others are slow](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md) (open)
 
 ### In the tests
 

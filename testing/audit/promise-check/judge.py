@@ -377,6 +377,7 @@ class Judge:
                     or write.id in placed
                     or write.is_dead
                     or write.code == "ConditionFailed"
+                    or write.start > line["end"]
                 ):
                     state.writer, state.size = (
                         SimpleNamespace(**vars(blind[0]) | {"cond": None, "start": 0}),
