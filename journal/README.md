@@ -271,7 +271,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A bucket that the root had lost passed to another tenant](bug-lost-bucket-passes-to-another-tenant.md)
 - [A gateway that was cut off confirmed puts into a bucket that an override had lost](bug-cut-off-gateway-writes-to-a-lost-bucket.md)
 - [An override forgot a new shard, or the move of a range](bug-cut-off-gateway-writes-to-a-lost-shard.md)
-- [An old copy of a shard forgot the move of a range](bug-old-copy-forgets-a-move.md) (open for shards other than the root)
+- [An old copy of a shard forgot the move of a range](bug-old-copy-forgets-a-move.md)
 - [An override could go without a new era, and the status did not name the root's wait](bug-override-begins-no-new-era.md)
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bug-queued-write-crosses-an-era.md)
 - [A member that was restored with its memory voted with an old log](bug-member-restored-with-its-memory-votes.md)

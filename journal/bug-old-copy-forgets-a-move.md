@@ -1,6 +1,6 @@
 # An old copy of a shard forgot the move of a range
 
-**Status:** fixed for the root, and open for the source of a move if that is another shard. It was what was
+**Status:** fixed, for the root and for [the source of a move](#the-source-of-a-move). It was what was
 left of [a wider bug](bug-cut-off-gateway-writes-to-a-lost-shard.md).
 
 **How it showed.** A member of the root was copied, and a shard was added and given keys. Two of the
@@ -37,14 +37,7 @@ shard that was removed and added again, a move that was called off, an override 
 keeper, full disks, an upgrade of a cluster that had already grown, or `serve`. The old script finds that the
 root does not serve.
 
-**What is left.** If the source of a move is not the root, and is overridden on a copy from before the move,
-it believes that it still has the keys. Gateways with the present map are refused, and the status says that
-the shard does not serve its keys. But one that has been cut off from the root since before the move can confirm
-puts there. To hold such a shard as the root is held would make each override depend on the root, and
-must leave room for the recovery of a move that is under way. That has not been built.
-The script is `testing/known-bugs/promises/old-source-forgets-a-move.py`.
-
-The root's own check rests on the storage nodes' disks. It misses a move if every node that answers has
+**What is left.** The root's own check rests on the storage nodes' disks. It misses a move if every node that answers has
 lost its disk too, or has been put on a copy as old.
 
 **Cost.** A move, an override of the root and `resume-collection` each wait until more than half of the storage nodes
@@ -56,3 +49,33 @@ rewrites the map after a move was called off or given up, the root seems to have
 If two machines of three are lost with their storage nodes, an override alone no longer brings reads back, even
 if no key ever moved. Storage nodes with new names and `admin apply` ended that wait within seconds. Empty ones
 with the old names at new addresses did not, since their disks are awaited.
+
+## The source of a move
+
+**How it showed.** A shard other than the root gave keys to a new one, and was then overridden on a copy from
+before that. Its guard still said that it had them. A gateway that had been cut off from the root since before
+the move confirmed puts there, which could not be read afterwards. If the move was still under way, any gateway could.
+
+**Fix.** A pardon leaves such a shard *unchecked*, and it then refuses gateways. One that is refused reads the
+pardon, then the root's map, and then the shard's guards. In one compare-and-swap it ends the wait, and puts in
+doubt each guard that is older than the map's range. If the map's move has begun to copy a range, that gets the move's
+own departure back, and the move recovers as after any other override. No record is removed. The map is not used
+while the root counts as gone back in time, or may have forgotten a move itself.
+
+To hold the whole shard would be simpler. But the guard that a finished move leaves behind looks just like one
+that has forgotten a move, so a sound shard could be held for good. To put that guard in doubt does no harm.
+
+| Test | Without the fix it printed |
+|---|---|
+| `p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_read` | "a confirmed put cannot be read: Ok(None)" |
+| `p1_h_a_source_on_a_copy_from_before_a_move_that_is_under_way_finishes_it` | "get later/0: object not found" |
+
+The script, `old-source-forgets-a-move.py`, passed unchanged on a debug build, and has been deleted.
+
+**What is left.** The keys that the shard kept of a range that was split stay out of reach, as they did before,
+until its latest folders are back or a backup is restored. The check believes a root that is on old copies too, if
+nobody has noticed that yet. A mover that was paused since an earlier move of the same range could lift the doubt. Neither of those two has been run.
+
+**Cost.** After an override or `resume-collection`, the first requests to such a shard wait for a few reads and a write. They
+fail for as long as no gateway that uses the shard reaches the root, or the destination of a move that the shard
+has no trace of. A gateway of an older program cannot end that wait. The lineage has a new field, and old folders still open.

@@ -16,9 +16,9 @@ use keelhaul_node::{Node, Role};
 
 use crate::mistakes::{change_folders, exchange, set_a_copy_aside};
 
-const BUCKET: BucketName<'static> = BucketName { tenant: "farm", name: "lost" };
+pub(crate) const BUCKET: BucketName<'static> = BucketName { tenant: "farm", name: "lost" };
 
-fn new_key() -> WriteKey {
+pub(crate) fn new_key() -> WriteKey {
     let id = rand::random::<[u8; 16]>().into();
     WriteKey::new(&[], &IdempotencyKey { id, issued_ms: now_ms(), ..Default::default() }).unwrap()
 }
@@ -27,7 +27,7 @@ fn new_upload() -> UploadId {
     UploadId { started_ms: now_ms(), random: rand::random() }
 }
 
-async fn put(catalog: &Catalog, name: &str) -> Result<(), Error> {
+pub(crate) async fn put(catalog: &Catalog, name: &str) -> Result<(), Error> {
     let request = WriteRequest {
         bucket: BUCKET,
         name,

@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use keelhaul_catalog::transport::remote::lineage::Lineage;
 use keelhaul_catalog::transport::{AttemptContext, Query, Remote, ShardSet};
 use keelhaul_catalog::{Catalog, Options, Step};
@@ -12,6 +13,7 @@ use keelhaul_lab::{Cluster, wait_until};
 use keelhaul_model::ShardId;
 use keelhaul_node::{Node, Role};
 
+use crate::eras::{BUCKET, new_key, put};
 use crate::mistakes::{change_folders, exchange, set_a_copy_aside};
 
 const ROOT: [&str; 3] = ["catalog-0-0", "catalog-0-1", "catalog-0-2"];
@@ -273,6 +275,56 @@ fn p1_h_it_is_not_healthy_while_the_root_waits_for_its_loss_to_be_told() {
     cluster.wait_status("the wait has ended", |it| {
         it["shards"][1]["serves"] == true && !has_problem(it, "has told every other shard")
     });
+}
+
+#[test]
+fn p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_read() {
+    let (cluster, _points) = about_to_move(2);
+    // It stands for a gateway that has been cut off from the root, and so has the map from before.
+    let (_node, catalog, gateway) = connect(&cluster);
+    let (timeout, map_poll) = (Duration::from_secs(5), Duration::from_secs(36_000));
+    let options = Options { timeout, map_poll, ..Options::default() };
+    let stale = cluster.runtime.block_on(async { Catalog::new(Arc::new(gateway), options) });
+    cluster.runtime.block_on(async {
+        stale.map().await;
+        stale.buckets().create(BUCKET, new_key()).await.unwrap();
+    });
+    set_a_copy_aside(&cluster, 1);
+    move_until(&cluster, Step::Finished);
+    change_folders(&cluster, 1, exchange);
+    override_shard(&cluster, OTHER);
+
+    let lose_nothing = async |number: u32| {
+        let name = number.to_string();
+        if put(&stale, &name).await.is_ok() {
+            let found = catalog.objects().get(BUCKET, &name).await;
+            assert!(matches!(found, Ok(Some(_))), "a confirmed put cannot be read: {found:?}");
+        }
+    };
+    cluster.runtime.block_on(async {
+        catalog.refresh_map().await.unwrap();
+        join_all((0..40).map(lose_nothing)).await
+    });
+    cluster.start_node("keeper-0");
+    cluster.wait_status("it is named", |it| has_problem(it, "shard 1 does not serve its keys"));
+
+    change_folders(&cluster, 1, exchange);
+    wait_until("the latest folders are accepted", || {
+        cluster.command().args(["admin", "resume-collection"]).output().unwrap().status.success()
+    });
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_a_source_on_a_copy_from_before_a_move_that_is_under_way_finishes_it() {
+    let (cluster, _points) = about_to_move(2);
+    set_a_copy_aside(&cluster, 1);
+    move_until(&cluster, Step::Activated);
+    change_folders(&cluster, 1, exchange);
+    override_shard(&cluster, OTHER);
+    cluster.fill("later", 40);
+    move_until(&cluster, Step::Finished);
+    cluster.verify();
 }
 
 /// Gives a cluster its second shard, and then puts the root on copies from before that. Every node

@@ -13,6 +13,7 @@ use keelhaul_queue::{RequestContext, Tenant};
 use prometheus_client::registry::Registry;
 pub use remote::protocol::{Query, Span};
 pub use remote::{Deposits, Remote, Subscription};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::evaluate::Clock;
@@ -30,6 +31,17 @@ pub trait ShardSet: Send + Sync + 'static {
 
     /// Any shard of the map.
     fn shard(&self, shard: &Shard) -> Arc<dyn ShardClient>;
+
+    /// The same, for comparing it with the map. It answers even while it is
+    /// [unchecked](remote::lineage::Lineage::is_unchecked).
+    fn shard_for_map(&self, shard: &Shard) -> Arc<dyn ShardClient> {
+        self.shard(shard)
+    }
+
+    /// Changes whenever an unchecked shard refuses this process, if any can.
+    fn refusals_as_unchecked(&self) -> Option<watch::Receiver<()>> {
+        None
+    }
 
     /// Tells [`Self::root`] where the latest map says that its members are.
     fn follow_root(&self, root: &Shard);

@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use keelhaul_catalog::transport::Fault;
-use keelhaul_catalog::transport::remote::lineage::{Lineage, Mark};
+use keelhaul_catalog::transport::remote::lineage::{Lineage, Mark, UNCHECKED};
 use keelhaul_catalog::transport::remote::protocol::{Execute, Operation, Query, Read, Request};
 use keelhaul_model::defect::Defect;
 use keelhaul_model::{ShardId, Term};
@@ -47,8 +47,8 @@ impl<E: Engine> Run<E> {
             if told < lineage.era && !request.is_for_map && !asks_for_lineage(request) {
                 return Err(Fault::Unavailable(MISSED_A_LOSS.into()));
             }
-            let is_held = lineage.is_unannounced && self.server.settings.shard == ShardId(0);
-            if is_held && request.era.is_some() && !request.is_for_map {
+            let is_root = self.server.settings.shard == ShardId(0);
+            if is_root && lineage.is_unannounced && request.era.is_some() && !request.is_for_map {
                 return Err(Fault::Unavailable(UNANNOUNCED.into()));
             }
             let last_write = status.applied.last_write;
@@ -63,6 +63,10 @@ impl<E: Engine> Run<E> {
                 None if told > lineage.era && !request.is_for_map => lineage.in_era(told),
                 None if is_write && is_marked && lineage.term < status.term => {
                     lineage.with_reign(status.term, last_write)
+                }
+                // This comes last, so that an unchecked shard still takes in marks and eras.
+                None if lineage.is_unchecked && !is_root && is_for_keys(request) => {
+                    return Err(Fault::Unavailable(UNCHECKED.into()));
                 }
                 None => return Ok(lineage),
             };
@@ -109,6 +113,11 @@ impl<E: Engine> Run<E> {
         };
         tokio::time::timeout(REST, attempt).await == Ok(Some(true))
     }
+}
+
+/// Whether it is a gateway's, and could be on behalf of a client.
+fn is_for_keys(request: &Request) -> bool {
+    request.mark.is_some() && !request.is_for_map && !asks_for_lineage(request)
 }
 
 /// A gateway must be able to learn that a shard is in an era which the root has lost.

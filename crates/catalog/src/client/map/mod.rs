@@ -80,6 +80,7 @@ pub(crate) struct Maps {
     /// Many callers notice a change at once; one of them fetches it.
     fetching: Mutex<()>,
     polling: Once,
+    heeding: Once,
 }
 
 impl Maps {
@@ -100,6 +101,7 @@ impl Maps {
             latest,
             fetching,
             polling: Once::new(),
+            heeding: Once::new(),
         }
     }
 
@@ -114,10 +116,20 @@ impl Maps {
 
     pub(crate) async fn watch(self: &Arc<Self>) -> watch::Receiver<Arc<ClusterMap>> {
         self.polling.call_once(|| drop(tokio::spawn(poll(Arc::downgrade(self)))));
+        self.heed_refusals();
         let mut maps = self.latest.subscribe();
         // `self` holds the sender, so the wait cannot fail.
         let _ = maps.wait_for(|map| map.epoch > Epoch(0)).await;
         maps
+    }
+
+    /// From now on this process checks the shards that refuse it as [unchecked](Lineage::is_unchecked).
+    pub(super) fn heed_refusals(self: &Arc<Self>) {
+        self.heeding.call_once(|| {
+            if let Some(refused) = self.cluster.refusals_as_unchecked() {
+                tokio::spawn(moves::check_on_demand(Arc::downgrade(self), refused));
+            }
+        });
     }
 
     pub(crate) async fn refresh(&self) -> Result<Arc<ClusterMap>> {
@@ -235,7 +247,7 @@ impl Maps {
     }
 
     /// Fails unless the root's map leads to every shard that a gateway could be writing to.
-    async fn check_moves(&self, retry: &mut Retry) -> Result<()> {
+    pub(super) async fn check_moves(&self, retry: &mut Retry) -> Result<()> {
         let ask = async |node: &StorageNode| {
             let moves = timeout(SILENT_AFTER / 2, self.recall.get()?(node.id)).await;
             Some((node.id, moves.ok()??))

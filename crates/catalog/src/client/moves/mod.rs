@@ -3,6 +3,7 @@
 //! `journal/moves-by-files.md` has the alternatives and the measurements.
 
 mod copy;
+mod forgotten;
 mod median;
 mod plan;
 mod recovery;
@@ -13,6 +14,7 @@ use keelhaul_model::Epoch;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
 use self::copy::MovingKeys;
+pub(super) use self::forgotten::check_on_demand;
 pub(super) use self::recovery::recover_root;
 use super::map::{self, Maps};
 use super::retry::Retry;

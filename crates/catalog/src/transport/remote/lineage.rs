@@ -16,11 +16,17 @@ use keelhaul_model::chunk::ShardMark;
 use keelhaul_model::{Epoch, ShardId, Term, now_ms};
 use parking_lot::Mutex;
 use prost::Message;
+use tokio::sync::watch;
 
 use super::Deposits;
 use super::protocol::Request;
 use crate::format::commands::{Action, Command, Entry, Swap};
 use crate::format::{self, keys};
+use crate::transport::Fault;
+
+/// Why an [unchecked](Lineage::is_unchecked) shard refuses. Gateways know it by these words.
+pub const UNCHECKED: &str = "the shard may have lost writes, and waits until a gateway that reaches \
+                             the root shard has checked it against the cluster map";
 
 /// Each request decodes them all. A mark from before the oldest shows nothing.
 const MAX_REIGNS: usize = 64;
@@ -98,6 +104,10 @@ pub struct Lineage {
     /// The highest that `era` was before it last changed, since a keeper may lower it.
     #[prost(uint64, tag = "11")]
     earlier_era: u64,
+    /// Its guards have not been compared with the map since its last pardon, so it may have forgotten
+    /// that it gave a range away. Any shard but the root serves no gateway meanwhile.
+    #[prost(bool, tag = "12")]
+    pub is_unchecked: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -183,6 +193,7 @@ impl Lineage {
             last_pardon: rand::random(),
             needs_era: true,
             is_unannounced: true,
+            is_unchecked: true,
             ..self
         }
     }
@@ -208,6 +219,12 @@ impl Lineage {
     #[must_use]
     pub(crate) fn announced(self, era: u64) -> Self {
         Self { is_unannounced: false, ..self.in_era(era) }
+    }
+
+    /// For a shard none of whose guards admits a map from before a move.
+    #[must_use]
+    pub(crate) fn checked(self) -> Self {
+        Self { is_unchecked: false, ..self }
     }
 
     /// For a shard that is told of another era.
@@ -248,12 +265,24 @@ pub(super) struct Testimony {
     era: Arc<Mutex<Option<u64>>>,
     /// So are these.
     pub(super) deposits: Arc<Deposits>,
+    /// And this, which changes when a shard says that it is [`UNCHECKED`].
+    pub(super) refusals: watch::Sender<()>,
 }
 
 impl Testimony {
     /// For another shard.
     pub(super) fn sibling(&self, shard: ShardId) -> Self {
-        Self { shard, era: self.era.clone(), deposits: self.deposits.clone(), ..Self::default() }
+        let Self { era, deposits, refusals, .. } = self.clone();
+        Self { shard, era, deposits, refusals, ..Self::default() }
+    }
+
+    /// Calls for a check of the shards, if that is what `fault` asks for.
+    pub(super) fn heed(testimony: &Option<Self>, fault: &Fault) {
+        if let (Some(testimony), Fault::Unavailable(reason)) = (testimony, fault)
+            && reason.contains(UNCHECKED)
+        {
+            testimony.refusals.send_replace(());
+        }
     }
 
     pub(super) fn note_era(&self, era: u64) {

@@ -19,6 +19,7 @@ use keelhaul_mux::{Budget, Dialer};
 use keelhaul_queue::{RequestContext, Tenant};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::batcher::{Batcher, Kind, Limits};
@@ -96,6 +97,19 @@ impl Remote {
             testimony,
         }
     }
+
+    fn other(&self, shard: &cluster::Shard) -> Arc<Shard> {
+        let mut others = self.others.lock();
+        if let Some(known) = others.get(&shard.id).filter(|it| it.endpoints == shard.endpoints) {
+            return known.clone();
+        }
+        let members = Members::new(shard.id, &shard.endpoints, self.dialer.clone());
+        let earlier = others.get(&shard.id).and_then(|it| it.testimony.clone());
+        let testimony = earlier.or_else(|| self.testimony.as_ref().map(|it| it.sibling(shard.id)));
+        let client = Shard::new(members, testimony, &self.timings);
+        others.insert(shard.id, client.clone());
+        client
+    }
 }
 
 impl ShardSet for Remote {
@@ -108,16 +122,17 @@ impl ShardSet for Remote {
     }
 
     fn shard(&self, shard: &cluster::Shard) -> Arc<dyn ShardClient> {
-        let mut others = self.others.lock();
-        if let Some(known) = others.get(&shard.id).filter(|it| it.endpoints == shard.endpoints) {
-            return known.clone();
-        }
-        let members = Members::new(shard.id, &shard.endpoints, self.dialer.clone());
-        let earlier = others.get(&shard.id).and_then(|it| it.testimony.clone());
-        let testimony = earlier.or_else(|| self.testimony.as_ref().map(|it| it.sibling(shard.id)));
-        let client = Shard::new(members, testimony, &self.timings);
-        others.insert(shard.id, client.clone());
-        client
+        self.other(shard)
+    }
+
+    fn shard_for_map(&self, shard: &cluster::Shard) -> Arc<dyn ShardClient> {
+        let usual = self.other(shard);
+        let for_map = usual.testimony.as_ref().map(Testimony::for_map);
+        Shard::new(usual.members.clone(), for_map, &self.timings)
+    }
+
+    fn refusals_as_unchecked(&self) -> Option<watch::Receiver<()>> {
+        self.testimony.as_ref().map(|it| it.refusals.subscribe())
     }
 
     fn follow_root(&self, root: &cluster::Shard) {
@@ -390,7 +405,8 @@ impl Kind for Executor {
         let operation = Some(Operation::Execute(Execute { commands }));
         let mut request = Request { operation, ..request };
         self.testimony.iter().for_each(|it| it.show(&mut request));
-        let response = self.members.send(route.member, &request).await?;
+        let response = self.members.send(route.member, &request).await;
+        let response = response.inspect_err(|it| Testimony::heed(&self.testimony, it))?;
         if let (Some(testimony), Some(mark)) = (&self.testimony, response.mark) {
             testimony.note(mark);
         }

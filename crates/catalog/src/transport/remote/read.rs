@@ -37,9 +37,11 @@ impl Kind for Reader {
         mut request: Request,
     ) -> Result<Vec<Found>, Fault> {
         self.testimony.iter().for_each(|it| it.show(&mut request));
+        let heed = |fault: &Fault| Testimony::heed(&self.testimony, fault);
         request.operation = Some(Operation::Read(Read { queries, through_log: false }));
         if !route.is_relay
-            && let Some(found) = self.with_witnesses(route.member, &request).await?
+            && let Some(found) =
+                self.with_witnesses(route.member, &request).await.inspect_err(heed)?
         {
             return Ok(found);
         }
@@ -48,7 +50,7 @@ impl Kind for Reader {
         if let Some(Operation::Read(read)) = &mut request.operation {
             read.through_log = true;
         }
-        Ok(self.members.send(route.member, &request).await?.found)
+        Ok(self.members.send(route.member, &request).await.inspect_err(heed)?.found)
     }
 }
 
