@@ -72,6 +72,10 @@ that has forgotten a move, so a sound shard could be held for good. To put that 
 
 The script, `old-source-forgets-a-move.py`, passed unchanged on a debug build, and has been deleted.
 
+**Attempt to break it.** Nothing ended the doubt if the root was then put on a copy of the same age, and the move was
+given up with `--forget-moves`. The shard's keys stayed out of reach. Now the check that follows ends it, which
+`p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up` shows.
+
 **What is left.** The keys that the shard kept of a range that was split stay out of reach, as they did before,
 until its latest folders are back or a backup is restored. The check believes a root that is on old copies too, if
 nobody has noticed that yet. A mover that was paused since an earlier move of the same range could lift the doubt. Neither of those two has been run.

@@ -327,6 +327,31 @@ fn p1_h_a_source_on_a_copy_from_before_a_move_that_is_under_way_finishes_it() {
     cluster.verify();
 }
 
+#[test]
+fn p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    let succeeds =
+        |words: &[&str]| cluster.command().args(words).output().unwrap().status.success();
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.fill("earlier", 40);
+    (0..2).for_each(|shard| set_a_copy_aside(&cluster, shard));
+    cluster.run(&["cluster", "add", dir, "shard"]);
+    change_folders(&cluster, 1, exchange);
+    wait_until("the old source is accepted", || succeeds(&["admin", "resume-collection"]));
+    wait_until_root_serves(&cluster);
+    assert!(!succeeds(&["ls", "kh://media", "--timeout=3s"]), "the old source serves");
+
+    cluster.kill_all();
+    change_folders(&cluster, 0, exchange);
+    cluster.start_all();
+    cluster.names("catalog").iter().filter(|it| it.contains("-2-")).for_each(|it| cluster.kill(it));
+    let give_up = ["admin", "resume-collection", "--forget-moves"];
+    wait_until("the move is given up", || succeeds(&give_up));
+    cluster.run(&["cluster", "remove", dir, "shard-2"]);
+    wait_until("the source serves", || succeeds(&["ls", "kh://media", "--timeout=3s"]));
+    cluster.verify();
+}
+
 /// Gives a cluster its second shard, and then puts the root on copies from before that. Every node
 /// crashes in between, so only the disks know of the shard.
 fn forget_a_move() -> Harness {

@@ -26,7 +26,7 @@ use crate::transport::Query;
 use crate::transport::remote::lineage::Lineage;
 use crate::{Error, Result, format};
 
-/// Stands for moves of which the shard knows nothing. No move has this epoch, so none ends the doubt.
+/// Stands for moves of which the shard knows nothing. No move has this epoch, so only a later check can end the doubt.
 const FORGOTTEN: Epoch = Epoch(u64::MAX);
 
 /// Checks the shards whenever one has refused this process for want of that.
@@ -71,8 +71,13 @@ async fn check(maps: &Maps, listed: &Listed, retry: &mut Retry) -> Result<()> {
                 _ if guard.epoch < range.epoch && !knows(range.epoch) => {
                     Some(Departure { epoch: FORGOTTEN, ..Departure::default() })
                 }
-                Some(plan) if plan.source == Some(owned) && !knows(plan.epoch) => {
+                Some(plan) if plan.source.as_ref() == Some(&owned) && !knows(plan.epoch) => {
                     lost_departure(maps, &map, plan, &shard, retry).await?
+                }
+                // The root has since given those moves up.
+                _ if owned == *range && knows(FORGOTTEN) => {
+                    swap.writes.push(Entry::new(key, Some(&Guard { departure: None, ..guard })));
+                    continue;
                 }
                 _ => None,
             };
