@@ -74,11 +74,18 @@ The script, `old-source-forgets-a-move.py`, passed unchanged on a debug build, a
 
 **Attempt to break it.** Nothing ended the doubt if the root was then put on a copy of the same age, and the move was
 given up with `--forget-moves`. The shard's keys stayed out of reach. Now the check that follows ends it, which
-`p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up` shows.
+`p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up` shows. Without that mend the
+test had not ended after three minutes, and was stopped.
+
+These held: both shards overridden at once; `resume-collection` after a shard was added, removed and added again, and
+after a restore; an override of a sound source during and after a move, and of one on an old copy during a move, also
+together with its destination. With only gateways of an older program, the shard refused them while the status named no
+problem, until one gateway was upgraded.
 
 **What is left.** The keys that the shard kept of a range that was split stay out of reach, as they did before,
 until its latest folders are back or a backup is restored. The check believes a root that is on old copies too, if
-nobody has noticed that yet. A mover that was paused since an earlier move of the same range could lift the doubt. Neither of those two has been run.
+nobody has noticed that yet. A mover that was paused since an earlier move of the same range could lift the doubt. The
+doubt stays after `--forget-moves` if the map has already planned another move of that range. None of those three has been run.
 
 **Cost.** After an override or `resume-collection`, the first requests to such a shard wait for a few reads and a write. They
 fail for as long as no gateway that uses the shard reaches the root, or the destination of a move that the shard
