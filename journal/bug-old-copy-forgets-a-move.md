@@ -1,6 +1,6 @@
 # An old copy of a shard forgot the move of a range
 
-**Status:** fixed, for the root and for [the source of a move](#the-source-of-a-move). It was what was
+**Status:** fixed, for the root and for [the source of a move](#the-source-of-a-move), but for what is said to be left of each. It was what was
 left of [a wider bug](bug-cut-off-gateway-writes-to-a-lost-shard.md).
 
 **How it showed.** A member of the root was copied, and a shard was added and given keys. Two of the
@@ -38,7 +38,10 @@ keeper, full disks, an upgrade of a cluster that had already grown, or `serve`. 
 root does not serve.
 
 **What is left.** The root's own check rests on the storage nodes' disks. It misses a move if every node that answers has
-lost its disk too, or has been put on a copy as old.
+lost its disk too, or has been put on a copy as old. Confirmed puts are then lost as before:
+`testing/known-bugs/promises/old-root-passes-if-storage-is-as-old.py`. If a cluster's first shard was the source, and
+the other gateways have restarted, all that the root can reach is just as in a cluster that never grew. Only a lease
+could then stop the new shard, and it would stop all writes in every outage of the root. That has not been built.
 
 **Cost.** A move, an override of the root and `resume-collection` each wait until more than half of the storage nodes
 that are not draining answer, on this version. A root from before a move serves no keys at all until the operator
@@ -83,7 +86,8 @@ together with its destination. With only gateways of an older program, the shard
 problem, until one gateway was upgraded.
 
 **What is left.** The keys that the shard kept of a range that was split stay out of reach, as they did before,
-until its latest folders are back or a backup is restored. The check believes a root that is on old copies too, if
+until its latest folders are back or a backup is restored:
+`testing/known-bugs/promises/old-source-does-not-serve-the-keys-that-it-kept.py`. The check believes a root that is on old copies too, if
 nobody has noticed that yet. A mover that was paused since an earlier move of the same range could lift the doubt. The
 doubt stays after `--forget-moves` if the map has already planned another move of that range. None of those three has been run.
 

@@ -88,4 +88,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | `p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others` gives its table a budget | The table now needs one. It is the least that a node takes, which leaves the least room for others, and the check is the same. A second reader agrees, by reading. |
 | `the_reference_configs_name_every_field_and_its_true_default` counts `cache` among the fields whose default the machine decides | Its default [now follows `node.memory`](bug-members-cache-is-outside-its-budget.md), which is in that list already. The field must still be named, and parse. A second reader accepts that, since there is no longer one default to compare with. It is one comparison less: no test holds the figures in that field's comment, which are right by reading. |
 | The harness of the catalog's `behaviour` tests gives no port to two members | `p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on` failed once as it started, with "Address already in use": a member of shard 1 had been given the port of one of shard 0 that was not listening yet. No fault, limit or check changed. A second reader agrees, by reading. |
-| The audit's judge does not take a put for the maker of a version that was seen before that put began, if an unsettled copy could have made it | It was wrong in seed 50221, where the version was in the feed 10 s before the put. With no such copy the judge is as it was. The other seven records of those runs keep their verdicts, and `--doctor` still catches all 14 lies. No second reader has checked it yet. |
+| The audit's judge does not take a put for the maker of a version that was seen before that put began, if an unsettled copy could have made it | It was wrong in seed 50221, where the version was in the feed 10 s before the put. With no such copy the judge is as it was. The other seven records of those runs keep their verdicts, and `--doctor` still catches all 14 lies. A second reader agrees, by reading: a put cannot have made what was seen before it began, and with no such copy it is blamed as before. |
