@@ -351,6 +351,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [What a failed write left on a node that was cut off held up its groups' moves](bug-failed-write-holds-up-a-move.md)
 - [A storage node's disk engine was outside its memory budget](bug-disk-engine-outgrows-the-budget.md)
 - [A storage node's table of open chunks was outside its budget](bug-open-chunks-outgrow-the-budget.md)
+- [A storage node whose budget was full of pages refused the appends that held them](bug-full-budget-refuses-appends.md)
 - [Silent nodes were let go while a gateway could still commit what they held](bug-nodes-go-before-a-late-commit.md)
 
 ### In gateways and the S3 front

@@ -20,8 +20,8 @@ the charge. It fills the table itself.
 over 25 MiB, each table was empty afterwards, and a sample of the objects was right. **But the bound refuses work that
 fitted.** The table stopped at 14,563 chunks, and the other 3,437 uploads ended as `Busy`, most of them only when they
 went on. Meanwhile that tenant's puts of 100 KB and 3 MiB were `Busy` too. Without the fix all of these succeeded,
-also in 25 MiB. By reading, a node whose budget is nearly full also refuses any tenant's append that needs a further
-step of the table.
+also in 25 MiB. A node whose budget was nearly full also refused any tenant's append that needed a further
+step of the table, which [has been fixed since](bug-full-budget-refuses-appends.md).
 
 **Cost.** A node sets aside about 1% of its budget and up to 4 MiB more. One tenant can have about 120,000 chunks open at a
 node of 256 MiB, or 16 to 32 GiB in them, where it had 262,144 of any size. From 600 MiB on it can have more than

@@ -7,8 +7,8 @@
 //! The arithmetic is for the design's gateway: 1 GiB, of which 1% is 10 MiB, with 60 connections and
 //! 7,680 streams. It shows that each band is enough for that load, not that it is the best size.
 
-/// Requests to other nodes, and links that were not paid for in advance. Without them, no page that
-/// is held could be passed on.
+/// Requests to other nodes, links that were not paid for in advance, and the tables of a storage node.
+/// Without them, no page that is held could be passed on.
 pub(super) const ESSENTIAL: u64 = 100;
 
 /// What a request holds while other nodes work for it. It is above all that pages can fill, since a
@@ -64,5 +64,10 @@ pub(super) const CONNECTION_OVERHEAD: u64 = REQUEST_OVERHEAD + 2;
 
 /// Newcomers have what is left, short of the pages that admitted streams need in order to move.
 pub(super) const NEWCOMER_OVERHEAD: u64 = PROGRESS - PROGRESS_BAND - 1;
+
+/// A storage node's tables grow for appends that have their slots already, and those may have taken all
+/// that slots can. The 14% more is enough for the open chunks of any one tenant. It leaves half of the
+/// band for pages, and the slots come back as the appends end.
+pub(super) const TABLE_OVERHEAD: u64 = PROGRESS - PROGRESS_BAND / 2;
 
 const _: () = assert!(CONNECTION_OVERHEAD < NEWCOMER_OVERHEAD);

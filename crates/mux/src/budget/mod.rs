@@ -59,6 +59,8 @@ pub(crate) enum Purpose {
     Newcomer,
     /// A stream's first page, for a tenant that finds the pages taken by others.
     NewcomerPage,
+    /// Room in a table of the process's own, where pages are entered before they are let go.
+    Table,
     /// Whatever only makes things faster.
     Surplus,
 }
@@ -73,6 +75,7 @@ impl Purpose {
         use self::ceilings::*;
         match self {
             Self::Essential => (ESSENTIAL, 100),
+            Self::Table => (ESSENTIAL, TABLE_OVERHEAD),
             Self::Work => (WORK, 100),
             Self::Handshake => (HANDSHAKE, 100),
             Self::Newcomer => (NEWCOMER, NEWCOMER_OVERHEAD),
@@ -242,6 +245,12 @@ impl Budget {
     /// Call it before serving them. `None` if the budget is too small.
     pub fn set_aside(&self, bytes: u64) -> Option<Charge> {
         self.take(Purpose::Connection, bytes)
+    }
+
+    /// Takes memory for a table of the process's own that grows while peers are served, and that
+    /// has a bound of its own. Pages that fill the budget leave room for it, since it frees them.
+    pub fn grow_table(&self, bytes: u64) -> Option<Charge> {
+        self.take(Purpose::Table, bytes)
     }
 
     /// Takes memory that is not pages, if there is surplus.

@@ -33,7 +33,7 @@ impl IndexMemory {
         let mut steps = self.steps.lock();
         steps.truncate(wanted);
         while steps.len() < wanted {
-            let step = self.budget.set_aside(self.step_bytes);
+            let step = self.budget.grow_table(self.step_bytes);
             steps.push(step.ok_or(Error::Busy("there is no memory for the index just now"))?);
         }
         if self.is_full(index_bytes) { Err(Error::IndexFull) } else { Ok(()) }

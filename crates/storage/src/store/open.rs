@@ -96,7 +96,7 @@ impl Memory {
             return Err(Error::Busy("too many chunks are open"));
         }
         while self.further_steps.len() < self.further_steps_for(all) {
-            let step = self.budget.set_aside(self.step_bytes);
+            let step = self.budget.grow_table(self.step_bytes);
             self.further_steps.push(step.ok_or(Error::Busy("there is no memory for open chunks"))?);
         }
         self.bytes = all;

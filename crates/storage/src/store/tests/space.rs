@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use keelhaul_model::chunk::Health;
 
@@ -264,4 +265,23 @@ async fn p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing() {
         "only the write buffers are left"
     );
     samples[0].put(&store, Epoch(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn p5_g_pages_that_fill_the_budget_do_not_stop_the_appends_that_would_free_them() {
+    // The first makes the table of open chunks grow, and the second the index.
+    for (is_sealed, chunks) in [(false, 500), (true, 1000)] {
+        let budget = Budget::new(2 << 20);
+        let options = Options { budget: &budget, ..options(TINY_FILES) };
+        let store = ready(Store::open(Arc::new(SimulatedDisk::new(0)), &options).unwrap());
+        let link = budget.account("gateway");
+        let pages = Vec::from_iter(std::iter::from_fn(|| link.child().lease(1).now_or_never()));
+        for sample in (0..chunks).map(|number| Sample::new(number, 10)) {
+            let outcome = match is_sealed {
+                true => sample.put(&store, Epoch(1)).await,
+                false => sample.append(&store, 0..1).await,
+            };
+            assert!(outcome.is_ok(), "{outcome:?} beside {} pages, in {budget:?}", pages.len());
+        }
+    }
 }
