@@ -26,3 +26,7 @@ fence](bug-commit-outlives-its-gateway.md) took the catalog's attempt to 464 byt
 test printed `it takes 4124, and is charged 4096` once more. Three parts that a parked upload seldom needs, or can share, are now
 behind pointers. The attempt takes 384 bytes, and the build fails if it takes more. The test is unchanged, and six runs gave 3,959 to 4,018.
 A second reader found no change of behaviour.
+
+**More room.** That was only 80 bytes from the limit. A parked upload now keeps its metadata encoded, in one allocation in place of
+four, and decodes it again at the commit. The unchanged test gives about 3,920. It costs a put with metadata one more encoding and
+decoding.

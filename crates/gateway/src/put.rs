@@ -11,7 +11,7 @@ use keelhaul_chunks::{Saved, Upload, Writer};
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::SMALL_BYTES;
-use keelhaul_model::object::{CheckpointWanted, Progress, Put, PutEnd, PutStart, Tag};
+use keelhaul_model::object::{CheckpointWanted, Metadata, Progress, Put, PutEnd, PutStart, Tag};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Block, Charge};
 use keelhaul_node::token::Verb;
@@ -43,7 +43,8 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
     };
     let mut intake =
         Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
-    let metadata = put.metadata.take().map(Box::new);
+    // Encoded, it is one allocation in place of four.
+    let metadata = put.metadata.take().map(|it| it.encode_to_vec().into_boxed_slice());
     drop(put);
     let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
     // A result that was matched on would live across the next wait, and so be in every parked upload.
@@ -57,9 +58,11 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
         let naming = call.gateway.unnamed.begin();
         let stored = async {
             let (work, (sum, tag)) = (work?, end_mark(call, intake.declared)?);
+            let metadata = metadata.as_deref().map(Metadata::decode).transpose();
+            let metadata = metadata.map_err(validate::undecodable)?;
             let (layout, ()) =
                 tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
-            Ok((work, Body { sum, layout: layout?, metadata: metadata.map(|it| *it), tag }))
+            Ok((work, Body { sum, layout: layout?, metadata, tag }))
         };
         let stored = stored.await;
         match stored {
