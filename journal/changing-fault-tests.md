@@ -89,3 +89,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | `the_reference_configs_name_every_field_and_its_true_default` counts `cache` among the fields whose default the machine decides | Its default [now follows `node.memory`](bug-members-cache-is-outside-its-budget.md), which is in that list already. The field must still be named, and parse. A second reader accepts that, since there is no longer one default to compare with. It is one comparison less: no test holds the figures in that field's comment, which are right by reading. |
 | The harness of the catalog's `behaviour` tests gives no port to two members | `p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on` failed once as it started, with "Address already in use": a member of shard 1 had been given the port of one of shard 0 that was not listening yet. No fault, limit or check changed. A second reader agrees, by reading. |
 | The audit's judge does not take a put for the maker of a version that was seen before that put began, if an unsettled copy could have made it | It was wrong in seed 50221, where the version was in the feed 10 s before the put. With no such copy the judge is as it was. The other seven records of those runs keep their verdicts, and `--doctor` still catches all 14 lies. A second reader agrees, by reading: a put cannot have made what was seen before it began, and with no such copy it is blamed as before. |
+| `p1_c_an_upload_goes_on_with_two_copies_when_a_replica_dies` and `p5_f_a_paused_replica_is_left_behind_and_its_queue_is_freed` use their suite's `replica_lag` of 2 s, and not 200 ms | They are about one faulty node of three. At 200 ms, a stall of the machine made a healthy node count as a second: it was left behind, the next chunk began without it, and the planned fault then rightly gave `Unavailable`. The first failed once on a busy machine, and once in 99 runs whose process was stopped for 0.6 s again and again. No check changed, and none has a limit of time: the paused node must still be left behind by its lag, which is over long before its link counts as dead. |

@@ -14,8 +14,7 @@ use crate::relay::State;
 
 /// Uploads 12 MiB, with storage node 0 put into `state` after the first 2.
 async fn upload_through(state: State) -> Cluster {
-    let (cluster, peer) =
-        Cluster::start(Plan { replica_lag: Time::millis(200), ..Plan::default() }).await;
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
     let body = random_bytes(12 * MIB);
     let mut upload = peer.begin(put("a")).await;
     upload.send(&body[..2 * MIB]).await;
