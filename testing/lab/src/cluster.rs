@@ -356,6 +356,21 @@ impl Cluster {
         self.node(name).metric(metric).unwrap_or_else(|| panic!("{name} shows no metrics"))
     }
 
+    /// The storage node that has the block of a coded object which `read` asks for. A slow read is
+    /// decoded from the other nodes too, so it is repeated until only one has been asked.
+    pub async fn holder_of(&self, read: impl AsyncFn()) -> String {
+        let nodes = self.names("storage");
+        let reads = |node: &String| self.metric(node, "keelhaul_storage_reads_total");
+        crate::eventually_some("a read has gone to one node alone", async || {
+            let before = Vec::from_iter(nodes.iter().map(reads));
+            read().await;
+            let mut asked = nodes.iter().zip(before).filter(|(node, before)| reads(node) > *before);
+            let (first, _) = asked.next()?;
+            asked.next().is_none().then(|| first.clone())
+        })
+        .await
+    }
+
     /// A page from a node's monitoring endpoint, if it answers 200.
     pub fn get(&self, name: &str, path: &str) -> Option<String> {
         self.node(name).get(path)

@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 
 use crate::raw::{Raw, Upload};
-use crate::{CELL, nodes, save, storage};
+use crate::{CELL, nodes, save};
 
 const GUEST_LIMIT: usize = 16 * MIB;
 
@@ -113,34 +113,25 @@ fn p5_l_decoded_blocks_that_wait_for_a_slow_link_stay_within_their_tenants_limit
     });
     cluster.wait_healthy();
     cluster.stop_repair();
-    let is_decoded = |start: &usize| {
-        let before = cluster.gateway_metric("decoded_reads_total");
-        let range = Some((*start as u64..*start as u64 + 1).into());
-        let get = client.get(BUCKET, "clip", GetOptions { range, ..GetOptions::default() });
-        cluster.runtime.block_on(async { get.await?.bytes().await }).unwrap();
-        cluster.gateway_metric("decoded_reads_total") > before
+    let read = async || {
+        let options = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
+        client.get(BUCKET, "clip", options).await.unwrap().bytes().await.unwrap();
     };
-    // The first nodes may keep parity, or no piece at all.
-    let cell_of = |node: String| {
-        cluster.kill(&node);
-        let cell = (0..4 * CELL).step_by(CELL).find(is_decoded);
-        if cell.is_none() {
-            cluster.start_node(&node);
-        }
-        cell
-    };
-    let cell = (0..7).map(storage).find_map(cell_of).unwrap();
+    cluster.kill(&cluster.runtime.block_on(cluster.holder_of(read)));
+    cluster.runtime.block_on(read());
 
-    let download = async |_| {
+    // All connect first, since a tenant whose downloads have filled its limit gets no connection.
+    let connect = async |_| {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut config = guest.clone();
         config.gateways = vec![listener.local_addr().unwrap().to_string()];
         tokio::spawn(slow_link(listener, guest.gateways[0].clone()));
-        let raw = Raw::connect_with(&cluster, config).await;
-        join_all((0..RANGES_EACH).map(|_| raw.get("clip", cell..cell + CELL))).await
+        Raw::connect_with(&cluster, config).await
     };
+    let connections = cluster.runtime.block_on(join_all((0..CONNECTIONS).map(connect)));
+    let ranges = connections.iter().flat_map(|raw| [raw; RANGES_EACH]);
     let before = cluster.gateway_metric("decoded_reads_total");
-    let _streams = cluster.runtime.block_on(join_all((0..CONNECTIONS).map(download)));
+    let _streams = cluster.runtime.block_on(join_all(ranges.map(|raw| raw.get("clip", 0..CELL))));
     wait_until("each range has begun", || {
         cluster.gateway_metric("decoded_reads_total") >= before + CONNECTIONS * RANGES_EACH
     });

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use keelhaul_client::Config;
+use keelhaul_client::{Config, GetOptions};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::one_minute::{eventually, eventually_some};
 use keelhaul_lab::{Cluster, MIB};
@@ -353,16 +353,12 @@ async fn p5_g_p5_i_credit_that_is_never_given_back_stops_no_download_that_must_b
         assert!(bytes == stored(LARGE), "it has other bytes");
         Ok(())
     };
-    // The first nodes may keep parity, or no piece at all.
-    for node in cluster.names("storage") {
-        cluster.kill(&node);
-        let before = scene.metric("decoded_reads_total");
-        download().await.unwrap();
-        if scene.metric("decoded_reads_total") > before {
-            break;
-        }
-        cluster.start_node(&node);
-    }
+    let first_byte = async || {
+        let options = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
+        scene.farm.client.get(BUCKET, LARGE, options).await.unwrap().bytes().await.unwrap();
+    };
+    cluster.kill(&cluster.holder_of(first_byte).await);
+    download().await.unwrap();
 
     let _held = scene.keep_every_page().await;
     let (unread, decoded) = (scene.metric("open_requests"), scene.metric("decoded_reads_total"));
