@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::chunk::Chunk;
 use keelhaul_model::object::Put;
-use keelhaul_model::units::{Size, Time};
+use keelhaul_model::units::Size;
 use keelhaul_model::{BLOCK_SIZE, ErrorKind, NodeId};
 
 use crate::cluster::{Cluster, Plan};
