@@ -76,10 +76,13 @@ def at_once(*commands, within=40):
 
 
 def is_running(pid):
+    """The first thread shows as a zombie while the others still hold the ports and the files."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
+        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
     except OSError:
         return False
+    state, threads = fields[0], int(fields[17])
+    return state != "Z" or threads > 1
 
 
 def inline_toml(value):
@@ -132,7 +135,6 @@ class Cluster:
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         assert until(lambda: not any(map(is_running, pids)), 20)
-        time.sleep(0.3)  # The other threads of a killed process may still hold its files.
 
     def start(self, *names, within=10):
         commands = (("cluster", "start", self.dir, name) for name in names)

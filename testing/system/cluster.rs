@@ -121,6 +121,21 @@ fn starting_a_node_that_refuses_its_folder_fails_though_it_could_not_have_served
 }
 
 #[test]
+fn a_node_waits_for_a_port_that_its_predecessor_has_yet_to_let_go() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    cluster.kill("catalog-0-0");
+    let url = cluster.node("catalog-0-0").metrics;
+    // A killed process keeps it for too short a time to be met on purpose.
+    let predecessor = std::net::TcpListener::bind(url.split('/').nth(2).unwrap()).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.start_node("catalog-0-0"));
+        std::thread::sleep(std::time::Duration::from_millis(400));
+        drop(predecessor);
+    });
+    cluster.wait_healthy();
+}
+
+#[test]
 fn bad_wishes_get_a_reason_and_start_nothing() {
     for (wish, reason) in [
         ("--set=keeper.graze=5s", "unknown field `graze`"),

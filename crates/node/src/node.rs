@@ -1,13 +1,16 @@
 //! A running node's identity, memory and monitoring.
 
+use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelhaul_env::net::TcpListener;
 use keelhaul_model::units::Size;
 use keelhaul_mux::{Budget, Dialer, tls};
 use prometheus_client::registry::Registry;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Config, Error, Monitor, Peer, Pem, Role, machine, reload};
@@ -15,6 +18,10 @@ use crate::{Config, Error, Monitor, Peer, Pem, Role, machine, reload};
 /// Deep enough for every client of a dead neighbour to arrive at once. The kernel caps it at
 /// `net.core.somaxconn`.
 const BACKLOG: u32 = 8192;
+
+/// How long a node waits for its killed predecessor to end. Longer would only delay the news that
+/// another program has its port.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A running node's identity, memory and monitoring. Clones share them.
 #[derive(Clone)]
@@ -50,7 +57,7 @@ impl Node {
         let budget = Budget::new(memory.max(Size::mib(1)).0);
         let _trimming = AbortOnDropHandle::new(tokio::spawn(keelhaul_mux::trim_free_pages()));
         let version = env!("CARGO_PKG_VERSION");
-        let monitor = Monitor::start((role, &config.name), config.metrics, &budget)?;
+        let monitor = start_monitor(config, role, &budget).await?;
 
         tracing::info!(%role, name = config.name, listen = %config.listen, %memory, tls_records = ?config.tls_records, version, "starting");
         let config = config.clone();
@@ -145,6 +152,22 @@ fn credentials(
         tracing::warn!(file = %config.key.display(), "every user can read this node's key");
     }
     Ok((trust, identity))
+}
+
+/// The monitor's port is the first thing that a node takes, so this is where it meets a predecessor
+/// that has been killed, and keeps its ports and its locks until its memory has been freed.
+async fn start_monitor(config: &Config, role: Role, budget: &Budget) -> Result<Monitor, Error> {
+    let limit = Instant::now() + PREDECESSOR_PATIENCE;
+    loop {
+        match Monitor::start((role, &config.name), config.metrics, budget) {
+            Err(Error::Listen { cause, .. })
+                if cause.kind() == io::ErrorKind::AddrInUse && Instant::now() < limit =>
+            {
+                sleep(PREDECESSOR_PATIENCE / 40).await;
+            }
+            started => return started,
+        }
+    }
 }
 
 async fn follow_certificates(pem: Pem, config: Config, role: Role, tls: Arc<tls::Rotating>) {

@@ -210,9 +210,11 @@ impl Cluster {
     fn end(&self, name: &str, signal: Signal) {
         let Some(pid) = self.node(name).pid else { return };
         self.send(pid, signal);
-        // One thread is left of a process that nobody has waited for.
-        let threads = || fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
-        wait_until("the node has ended", || threads() <= 1 && self.node(name).pid != Some(pid));
+        // One thread is left of a process that nobody has waited for. A list of its threads would
+        // not do, since that can leave some out while others are ending.
+        let status = || fs::read_to_string(format!("/proc/{pid}/status"));
+        let has_ended = || status().ok().is_none_or(|it| it.contains("\nThreads:\t1\n"));
+        wait_until("the node has ended", || has_ended() && self.node(name).pid != Some(pid));
     }
 
     pub(crate) fn send(&self, pid: i32, signal: Signal) {
