@@ -443,6 +443,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`object_store`'s `BufReader` mixes two versions](bug-object-store-buffered-reader-mixes-two-versions.md) (open)
 - [`cluster start` succeeded for a node that then refused its data folder](bug-start-succeeds-for-a-node-that-refuses-its-folder.md)
 - [One failed call on its data folder stopped `keelhaul serve`](bug-one-failed-mkdir-stops-serve.md)
+- [A change gave up waiting when one request for the status timed out](bug-change-gives-up-on-one-late-status.md)
 - [A node that was started just after its predecessor was killed exited](bug-node-meets-its-killed-predecessor.md)
 - [A copy could fail while one gateway was cut off from one shard](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md)
 - [A retry returns to a gateway that lacks a shard, if the others are slow](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md) (open)

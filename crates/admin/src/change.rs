@@ -35,6 +35,10 @@ impl<'a> Losses<'a> {
 /// The file, beside the roster, with the number of missing chunks that the last change failed for.
 const TOLD: &str = "reported-loss";
 
+/// How many reports in a row may fail to come, each within the client's timeout, before a command
+/// stops waiting. More would only delay the news that the cluster is down.
+const MAX_MISSED_REPORTS: u32 = 10;
+
 /// A roster that the cluster has taken up, and may still be carrying out.
 pub struct Applied {
     revision: u64,
@@ -177,23 +181,37 @@ async fn await_healthy(client: &Client, topology: &Topology) -> anyhow::Result<(
 }
 
 /// Waits until `obstacles` finds none in a report, and meanwhile shows them. Gives that report.
+///
+/// A report that does not come in time is asked for again. The cluster is slowest to report just
+/// when it has most to do.
 async fn await_nothing(
     client: &Client,
     obstacles: impl Fn(&Report) -> Vec<String>,
 ) -> anyhow::Result<Report> {
-    let mut shown = Vec::new();
+    let (mut shown, mut missed) = (Vec::new(), 0);
     loop {
-        let report = report(client).await?;
-        let obstacles = obstacles(&report);
-        if obstacles.is_empty() {
-            return Ok(report);
-        }
+        let report = report(client).await;
+        missed = if report.is_ok() { 0 } else { missed + 1 };
+        let obstacles = match report {
+            Ok(report) => match obstacles(&report) {
+                obstacles if obstacles.is_empty() => return Ok(report),
+                obstacles => obstacles,
+            },
+            Err(error) if may_pass(&error) && missed < MAX_MISSED_REPORTS => {
+                vec![format!("there is no status: {error}")]
+            }
+            Err(error) => return Err(error.context("gave up waiting, since there is no status")),
+        };
         if obstacles != shown {
             eprintln!("waiting: {}", obstacles.join("; "));
             shown = obstacles;
         }
         tokio::time::sleep(REFRESH / 4).await;
     }
+}
+
+fn may_pass(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error: &keelhaul_client::Error| !error.is_lasting())
 }
 
 /// Calls `restart` on all nodes from the one called `from`, some at a time, and waits for health
@@ -207,6 +225,8 @@ pub async fn restart_in_turn(
     let batches = batches(topology);
     let is_first = |batch: &Vec<&Node>| from.is_none_or(|it| batch.iter().any(|n| n.name == it));
     let first = batches.iter().position(is_first).context("there is no such node")?;
+    // A cluster that is out of reach from the start is not waited for.
+    report(client).await?;
     for batch in &batches[first..] {
         await_healthy(client, topology).await?;
         let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();

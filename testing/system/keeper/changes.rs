@@ -1,6 +1,8 @@
 //! No change of the cluster's nodes loses an object, unless the operator says that it may (P1.b).
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use keelhaul_lab::Cluster;
 use keelhaul_lab::harness::Harness;
@@ -191,4 +193,31 @@ fn p1_b_dead_nodes_are_not_let_go_while_a_gateway_may_be_about_to_commit_what_th
     assert!(changes.contains("storage-0 drains") && changes.contains("gateway-1"), "{changes}");
     cluster.resume("gateway-1");
     cluster.wait_status("they have gone", |status| status["changes"] == serde_json::json!([]));
+}
+
+#[test]
+fn a_change_is_waited_for_though_a_request_for_the_status_times_out() {
+    let cluster = Cluster::builder().gateways(1).storage(4).set("keeper.dead_after=1h").start();
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.wait_healthy();
+    // The change cannot end until this node is back.
+    cluster.kill("storage-3");
+    edit_nodes(&cluster, |nodes| {
+        let node = nodes.iter_mut().find(|node| is_among(node, &["storage-3"])).unwrap();
+        node.as_table_mut().unwrap().insert("drain".into(), true.into());
+    });
+    cluster.run(&["generate", &format!("{dir}/topology.toml"), dir]);
+    let mut apply = cluster.command();
+    apply.args(["admin", "apply", dir, "--timeout=10s"]).stderr(Stdio::piped());
+    let mut apply = apply.spawn().unwrap();
+    let mut lines = BufReader::new(apply.stderr.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.starts_with("waiting: ")).expect("it waits");
+
+    cluster.pause("gateway-0");
+    let complaint = lines.find(|line| line.contains("no status") || line.starts_with("keelhaul: "));
+    cluster.resume("gateway-0");
+    cluster.start_node("storage-3");
+    let rest = Vec::from_iter(lines);
+    assert!(apply.wait().unwrap().success(), "{complaint:?}, and then {rest:?}");
+    assert!(complaint.is_some(), "it ended before the status was late");
 }
