@@ -446,7 +446,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A change gave up waiting when one request for the status timed out](bug-change-gives-up-on-one-late-status.md)
 - [A node that was started just after its predecessor was killed exited](bug-node-meets-its-killed-predecessor.md)
 - [A copy could fail while one gateway was cut off from one shard](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md)
-- [A retry returns to a gateway that lacks a shard, if the others are slow](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md) (open)
+- [A retry returned to a gateway that lacked a shard, if the others were slow](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md)
 
 ### In the tests
 

@@ -1,17 +1,29 @@
-# A retry returns to a gateway that lacks a shard, if the others are slow
-
-**Status:** open. It was found by the last check, and no fix has been tried.
+# A retry returned to a gateway that lacked a shard, if the others were slow
 
 **How it showed.** In seed 50201 of [the audit](../docs/testing/audit.md#the-list-of-promises), one gateway
 of three was cut off from one shard, on a machine that was several times overloaded. One copy by the Python
 library ended as unknown after 10.2 s, with a timeout of 10 s, just as the cut ended. This is against
-promises 85 and 86. It gave no wrong answer.
+promises 85 and 86. It gave no wrong answer. The record does not say which gateways that copy tried. A script that let
+the other two run only in short turns printed `197 of 300 copies failed`.
 
-**Cause.** By reading, `Route::delays` in `crates/client/src/pool/route.rs` ranks connections by their status
-first, and only then by whether their gateway turned the last attempt down. A gateway that lacks one
-shard answers pings promptly. If the others do not, the retry goes back to it, and waits another 8 s.
-The record does not say which gateways that copy tried, so that this was its cause is an inference.
+**Cause.** The Rust and Go clients ranked connections by their pings first, and only then by whether their gateway had turned
+the last attempt down. A gateway that lacks one shard answers pings promptly, so the retry went back to it, and waited
+another 8 s. A small operation that did get to a slow gateway was taken from it for being slow, and then forgot which to avoid.
 
-**Test.** `testing/known-bugs/promises/retry-returns-to-a-gateway-that-lacks-a-shard.py` is expected to fail.
-It lets the other two gateways run only in short turns, and printed `197 of 300 copies failed`. None failed
-with those turns and no cut (`--control`), and none of 2,300 with the cut alone. The Go library was not tried.
+**Fix.** In both clients, an operation remembers the last gateway that answered `Unavailable` or `OutcomeUnknown`, until it
+gets further. It ranks that one behind any slow one, and before those that are silent or cut off. An attempt that has chosen a
+slow gateway for that reason stays there until its connection is replaced. If no other gateway can be asked yet, the retry
+waits up to a second for a dial or a ping. It still goes back if no other gateway answers in that second, or grants a slot in half
+of one, or if other calls are queueing for slots, since it must not hold those up.
+
+**Test.** `a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard` printed `20 of 20 calls that were retried have
+failed`, against none with the fix, and Go's
+`TestARetryPrefersASlowGatewayToOneThatLacksWhatItNeeds` printed `timed out: unavailable`. The script, unchanged, exited with 0
+in three runs of three, and has been deleted.
+
+**Attempt to break it.** The Rust test's first form, which allowed no call to fail, failed in one run of six on two busy cores. A
+reading found that a retry which had to wait for a slot forgot which gateway to avoid, and that was mended. Both slow gateways may
+also seem silent there for over a second, so the test now spreads its calls out, and allows half of those that are retried to fail.
+
+**Cost.** While a part of the cluster is down for all, a retry may go to a slow gateway. While the other gateways do not answer
+either, it waits for up to a second, where the Rust client waited for half of one, and the Go client not at all.

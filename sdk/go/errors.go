@@ -72,6 +72,9 @@ const (
 	ErrStorageFull      Code = 0x0250
 )
 
+// codeOutcomeUnknown is a gateway's answer when it has lost touch with a shard in the middle of a write.
+const codeOutcomeUnknown Code = 0x0310
+
 var codeNames = map[Code]string{
 	ErrBusy:             "busy",
 	ErrDraining:         "the gateway is shutting down",

@@ -144,3 +144,30 @@ func TestSmallOperationsPassOverAGatewayThatIsSlowToServeThem(t *testing.T) {
 	isSlow.Store(false)
 	statPairsUntil("it is used again", 5, true)
 }
+
+func TestARetryPrefersASlowGatewayToOneThatLacksWhatItNeeds(t *testing.T) {
+	var hasBegun atomic.Bool
+	s := newStore(t, func(c *keelhaul.Config) {
+		lacking := cluster.Relay(t, c.Gateways[0], func(fromClient bool, f *frame.Frame) bool {
+			if !fromClient && f.Type == frame.Close && hasBegun.Load() {
+				f.A, f.Bytes = uint64(keelhaul.ErrUnavailable), nil
+			}
+			return true
+		})
+		slow := cluster.Relay(t, c.Gateways[1], func(fromClient bool, f *frame.Frame) bool {
+			if !fromClient && (f.Type == frame.Close || f.Type == frame.Pong) && hasBegun.Load() {
+				time.Sleep(120 * time.Millisecond) // it is ejected, and its pool looks at it meanwhile
+			}
+			return true
+		})
+		c.Gateways, c.NoDiscovery, c.Connections = []string{lacking, slow}, true, 2
+	})
+	s.put("a", nil)
+	s.workUntil("both gateways are used", spread)
+	hasBegun.Store(true)
+	for range 20 {
+		if _, err := s.Stat(t.Context(), s.bucket, "a", nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

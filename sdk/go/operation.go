@@ -41,6 +41,7 @@ type operation struct {
 
 	stream       *mux.Stream  // the present attempt's
 	gateway      *gateway     // the last attempt's
+	lacking      *gateway     // the last that could not reach what this needs, since the last progress
 	load         *health.Load // of its connection, while it is small and has no answer
 	failures     int          // since the last progress
 	failingSince time.Time
@@ -75,9 +76,9 @@ func (o *operation) waiting(field *uint32, wait time.Duration) *operation {
 // connection while another has room.
 func (o *operation) open(opening mux.Opening) error {
 	opening.Small = opening.Small && !time.Now().Before(o.waitsUntil)
-	var avoid *gateway
+	var avoid avoidance
 	if o.failures > 0 {
-		avoid = o.gateway
+		avoid = avoidance{o.gateway, o.lacking}
 	}
 	conn, err := o.enqueue(opening, avoid)
 	timeout := o.client.config.Timeout
@@ -94,7 +95,7 @@ func (o *operation) open(opening mux.Opening) error {
 }
 
 // enqueue makes the attempt's stream, in the best connection.
-func (o *operation) enqueue(opening mux.Opening, avoid *gateway) (*connection, error) {
+func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, error) {
 	opening.Timeout = o.client.config.Timeout
 	since := time.Now()
 	if o.failures > 0 {
@@ -126,6 +127,7 @@ func (o *operation) enqueue(opening mux.Opening, avoid *gateway) (*connection, e
 	if len(opening.Request) > frame.MaxMessage {
 		return nil, impossible{fmt.Errorf("%w: its names and metadata are too long", ErrInvalid)}
 	}
+	opening.SettledForLess = avoid.lacking != nil && o.client.pool.isSlow(conn)
 	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
 	if o.key != nil {
 		o.doubt.attempts++
@@ -216,7 +218,10 @@ func (o *operation) recover(err error) error {
 		o.opened = time.Now()
 	}
 	if o.failures == 0 {
-		o.failingSince = time.Now()
+		o.failingSince, o.lacking = time.Now(), nil
+	}
+	if code == ErrUnavailable || code == codeOutcomeUnknown {
+		o.lacking = o.gateway
 	}
 	// Work that loses its connection is not extra load, and the pool paces the redial.
 	isPaid := (lost && o.failures == 0) || o.client.retries.trySpend()

@@ -24,6 +24,8 @@ const (
 	dialTimeout = 20 * answerTime
 	// slowDial is when a dial stops counting as a connection to be, so that another gateway is tried.
 	slowDial = 3 * pollPeriod
+	// patience is how long a retry waits for another gateway than one that lacks what it needs.
+	patience = 2 * answerTime
 	// Dials in search of a gateway that is not cut off are one to two pauses apart, and the pause
 	// doubles. So an outage of the catalog costs each client a handshake every few seconds.
 	firstSearchPause = answerTime / 4
@@ -90,18 +92,30 @@ func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
 	return p
 }
 
-// get returns the best connection for a new stream, on another gateway than avoid if it can.
-func (p *pool) get(ctx context.Context, avoid *gateway, small bool, deadline time.Time) (*connection, error) {
-	for waited := false; ; waited = true {
+// avoidance names the gateways that a retry would rather not go to. Either may be nil.
+type avoidance struct {
+	last    *gateway // that of the last attempt
+	lacking *gateway // the last that could not reach what the operation needs
+}
+
+// most is the one that a new connection should not lead to.
+func (a avoidance) most() *gateway { return cmp.Or(a.lacking, a.last) }
+
+// get returns the best connection for a new stream, on a gateway that is not to be avoided if it can.
+func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline time.Time) (*connection, error) {
+	for began, waited := time.Now(), false; ; waited = true {
 		if p.life.Err() != nil {
 			return nil, ErrClosed
 		}
 		p.mu.Lock()
 		best, ideal := p.choose(avoid, small)
 		if !ideal {
-			p.grow(avoid)
+			p.grow(avoid.most())
 		}
 		usable := best != nil && (waited || best.status < silent)
+		if usable && best.gateway == avoid.lacking && time.Since(began) < patience && time.Now().Before(deadline) {
+			usable = !p.expectsOtherThan(avoid.lacking)
+		}
 		dialled := p.dialled
 		cause, permanent := p.dialFailure()
 		p.mu.Unlock()
@@ -111,7 +125,7 @@ func (p *pool) get(ctx context.Context, avoid *gateway, small bool, deadline tim
 			return best, nil
 		case best == nil && permanent && waited:
 			return nil, cause
-		case waited && time.Now().After(deadline):
+		case waited && best == nil && time.Now().After(deadline):
 			return nil, fmt.Errorf("%w: no gateway can be reached: %w", ErrTimeout, cause)
 		}
 		select {
@@ -123,8 +137,21 @@ func (p *pool) get(ctx context.Context, avoid *gateway, small bool, deadline tim
 	}
 }
 
+// expectsOtherThan reports whether another gateway is being dialled, or has a ping to answer.
+func (p *pool) expectsOtherThan(g *gateway) bool {
+	return slices.ContainsFunc(p.gateways, func(it *gateway) bool { return it != g && !it.dialSince.IsZero() }) ||
+		slices.ContainsFunc(p.open, func(c *connection) bool { return c.gateway != g && c.status == silent && c.State().Usable })
+}
+
+// isSlow reports whether c is late, and nothing worse.
+func (p *pool) isSlow(c *connection) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return c.status == ejected || c.status == slow
+}
+
 // choose returns the best connection, if any, and whether a new one could be no better.
-func (p *pool) choose(avoid *gateway, small bool) (best *connection, ideal bool) {
+func (p *pool) choose(avoid avoidance, small bool) (best *connection, ideal bool) {
 	type candidate struct {
 		*connection
 		standing, streams int // less is better
@@ -133,12 +160,15 @@ func (p *pool) choose(avoid *gateway, small bool) (best *connection, ideal bool)
 	now, candidates := time.Now(), make([]candidate, 0, 8)
 	for _, c := range p.open {
 		if state := c.State(); state.Usable {
-			standing := 2 * int(c.status)
-			if c.gateway == avoid {
+			standing := 4 * int(c.status)
+			if c.gateway == avoid.last {
 				standing++
 			}
+			if c.gateway == avoid.lacking { // it holds a request for longer than a slow one would take
+				standing = max(standing, 4*int(slow)+2)
+			}
 			if isFull(state, small) { // stalled streams may keep its slots for ever
-				standing = max(standing, 2*int(slow)+1)
+				standing = max(standing, 4*int(slow)+3)
 			}
 			candidates = append(candidates, candidate{c, standing, state.Streams, c.load.Cost(now)})
 		}
@@ -158,12 +188,12 @@ func isFull(state mux.State, small bool) bool { return state.Full && !(small && 
 
 // hasRoomBeside reports whether a stream that waits for a slot in own would do better elsewhere. If
 // not, it may dial, so that the next answer is another.
-func (p *pool) hasRoomBeside(own *connection, avoid *gateway, small bool) bool {
+func (p *pool) hasRoomBeside(own *connection, avoid avoidance, small bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	best, ideal := p.choose(avoid, small)
 	if !ideal {
-		p.grow(avoid)
+		p.grow(avoid.most())
 	}
 	return best != nil && best.status <= slow && isFull(own.State(), small) && !isFull(best.State(), small)
 }

@@ -29,6 +29,8 @@ pub(crate) struct Operation {
     is_put: bool,
     /// The gateway that turned the last attempt down.
     avoid: Option<Arc<str>>,
+    /// The gateway that has last been unable to reach what this needs, unless it has got further since.
+    lacking: Option<Arc<str>>,
 }
 
 enum Effect {
@@ -119,6 +121,7 @@ impl Operation {
             doubt: Doubt::default(),
             is_put: false,
             avoid: None,
+            lacking: None,
         }
     }
 
@@ -134,6 +137,7 @@ impl Operation {
         let route = Route {
             subchannel: self.client.subchannel,
             avoid: self.avoid.as_deref(),
+            lacking: self.lacking.as_deref(),
             is_small: opening.is_small,
         };
         let (stream, link) = match self.client.pool().try_open(route, |link| frame.on(link)) {
@@ -155,9 +159,11 @@ impl Operation {
         }
 
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
-        if opening.is_small {
+        // A retry that has chosen a slow gateway must not be taken from it for being slow.
+        let has_settled_for_less = self.lacking.is_some() && link.is_slow();
+        if opening.is_small && !has_settled_for_less {
             stream.set_repeatable(Repeatable::Small);
-        } else if opening.expects_body {
+        } else if opening.is_small || opening.expects_body {
             stream.set_repeatable(Repeatable::Download);
         }
         let key = self.key_for(&link, started);
@@ -264,15 +270,21 @@ impl Operation {
             *key = key.clone().bound_to(generation);
             return Ok(());
         }
-        if let Fault::Answered(error) = &fault
-            && matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
-        {
+        let is_lost = matches!(fault, Fault::Lost(_));
+        let lacks = matches!(fault, Fault::Answered(_))
+            && matches!(fault.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
+        if lacks {
+            self.lacking = Some(gateway.clone());
+        } else if !self.retry.is_failing() {
+            self.lacking = None;
+        }
+        if let Some(lacking) = self.lacking.as_ref().filter(|_| lacks || is_lost) {
             // Boxed, so that the many streams that never fail do not carry room for it.
-            _ = Box::pin(timeout_at(self.retry.limit(), self.client.pool().look_beyond(&gateway)))
+            _ = Box::pin(timeout_at(self.retry.limit(), self.client.pool().look_beyond(lacking)))
                 .await;
         }
         // A lost connection is replaced by the pool, which knows better where to go.
-        self.avoid = (!matches!(fault, Fault::Lost(_))).then_some(gateway);
+        self.avoid = (!is_lost).then_some(gateway);
         let waited = self.retry.wait(fault, &self.client.shared.retry_budget).await;
         waited.map_err(|fault| self.give_up(fault))
     }

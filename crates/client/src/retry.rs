@@ -122,6 +122,11 @@ impl Retry {
         self.limits.deadline
     }
 
+    /// Whether an attempt has failed since the operation last got further.
+    pub(crate) fn is_failing(&self) -> bool {
+        self.failures > 0
+    }
+
     /// The application has come back for more, so the time until now was its own.
     pub(crate) fn restart_clock(&mut self) {
         (self.progress_at, self.resending) = (Instant::now(), Duration::ZERO);

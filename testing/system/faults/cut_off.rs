@@ -16,6 +16,7 @@ use keelhaul_lab::faults::{Plan, Suite};
 use keelhaul_lab::{Cluster, Lab, keelhaul, wait_until};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
@@ -314,6 +315,73 @@ fn a_copy_waits_only_once_for_a_shard_that_its_gateway_has_lost() {
             runtime.block_on(put).expect("a source");
         }
         without_a_shard(lab, &tried, || _ = runtime.block_on(join_all((0..16).map(copy))));
+    });
+}
+
+/// Stands in front of `gateway`, and holds up all that it sends. Returns its own address.
+async fn slow_proxy(gateway: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port");
+    let address = listener.local_addr().expect("an address").to_string();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let server = TcpStream::connect(&gateway).await.expect("a gateway");
+            let [(mut from_client, mut to_client), (mut from_server, mut to_server)] =
+                [client, server].map(TcpStream::into_split);
+            tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 1 << 20];
+                while let Ok(size @ 1..) = from_server.read(&mut buffer).await {
+                    // Long enough for it to be ejected, and too short for it to seem silent.
+                    tokio::time::sleep(Duration::from_millis(150)).await;
+                    to_client.write_all(&buffer[..size]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard() {
+    Lab::run(Cluster::builder().gateways(3).storage(3).catalog_shards(2), |lab| {
+        lab.run(&["mb", "kh://calls"]);
+        let runtime = Runtime::new().expect("a runtime");
+        let slow = |name| runtime.block_on(slow_proxy(lab.node(name).address));
+        let gateways = vec![lab.node("gateway-0").address, slow("gateway-1"), slow("gateway-2")];
+        let usual = Config::load(lab.client_config()).expect("a config");
+        let config = Config { gateways, discover: false, connections: 3, ..usual };
+        let client = runtime.block_on(async { Client::new(config) }).expect("a client");
+        runtime.block_on(client.ready()).expect("three connections");
+        let put = async |number: usize| {
+            let (client, body) = (client.on_connection(number % 3), Bytes::from(vec![7; 1 << 20]));
+            client.put("calls", &number.to_string(), body, Default::default()).await.expect("a put")
+        };
+        runtime.block_on(join_all((0..16).map(put)));
+
+        // There is time for one wait of 8 s, but not for two.
+        let hasty = client.with_timeout(Duration::from_secs(15));
+        let call = async |is_copy: bool, number: u64| {
+            tokio::time::sleep(Duration::from_millis(600 * number)).await;
+            let (source, name) = (number.to_string(), format!("copy-{number}"));
+            let tried = Arc::<Gateways>::default();
+            let client = hasty.with_observer(tried.clone());
+            let has_failed = match is_copy {
+                true => {
+                    client.copy("calls", &source, "calls", &name, <_>::default()).await.is_err()
+                }
+                false => client.head("calls", &source, None).await.is_err(),
+            };
+            (has_failed || tried.0.lock().len() > 1).then_some(has_failed)
+        };
+        cut_off_from_a_shard(lab, "gateway-0");
+        let calls = |is_copy| join_all((0..16).map(move |number| call(is_copy, number)));
+        let (heads, copies) = runtime.block_on(futures::future::join(calls(false), calls(true)));
+        // A retry rightly goes back if a busy machine makes both of the others seem silent just then.
+        let retried = Vec::from_iter(heads.into_iter().chain(copies).flatten());
+        let failed = retried.iter().filter(|has_failed| **has_failed).count();
+        println!("{failed} of {} calls that were retried have failed", retried.len());
+        assert!(2 * failed <= retried.len());
     });
 }
 

@@ -5,14 +5,20 @@
 //! that moved could not resume.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::monitor::Status;
 use super::{Link, Pool};
 use crate::retry::at_least;
 use crate::timing::{ANSWER_TIME, SETTLE_TIME};
+
+/// How long a retry waits for another gateway: a slow one's handshake and its welcome. Longer would
+/// delay every retry while the others are down.
+const PATIENCE: Duration = ANSWER_TIME.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Detour {
@@ -29,15 +35,25 @@ impl Detour {
 
 impl Pool {
     /// `gateway` could not reach what an attempt needed. Unless its retry has another gateway to go
-    /// to, this asks for a connection to one, and gives that a moment to come.
+    /// to, this waits a moment for one to be heard from, and asks for a connection if there is none.
     pub(crate) async fn look_beyond(&self, gateway: &str) {
-        let changed = self.changed.notified();
-        let mut links = self.links().chain(self.detour.link()).peekable();
-        let Some(own) = links.peek().cloned() else { return };
-        let has_no_other = links.all(|link| *link.gateway == *gateway);
-        if has_no_other && self.directory.gateways.lock().any_but(&own.address).is_some() {
-            self.detour.wanted.send_replace(own.subchannel);
-            _ = timeout(ANSWER_TIME, changed).await;
+        let limit = Instant::now() + PATIENCE;
+        loop {
+            let changed = self.changed.notified();
+            let links = self.links().chain(self.detour.link());
+            let (own, others): (Vec<_>, Vec<_>) = links.partition(|it| *it.gateway == *gateway);
+            let Some(own) = own.first() else { return };
+            if others.iter().any(|link| link.status() != Status::Silent)
+                || self.directory.gateways.lock().any_but(&own.address).is_none()
+            {
+                return;
+            }
+            if others.is_empty() {
+                self.detour.wanted.send_replace(own.subchannel);
+            }
+            if timeout_at(limit, changed).await.is_err() {
+                return;
+            }
         }
     }
 }

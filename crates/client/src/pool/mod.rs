@@ -98,6 +98,11 @@ impl Link {
         *self.status.borrow()
     }
 
+    /// Whether it is late, and nothing worse.
+    pub(crate) fn is_slow(&self) -> bool {
+        matches!(self.status(), Status::Ejected | Status::Slow)
+    }
+
     fn is_good(&self) -> bool {
         self.status() == Status::Good
     }
@@ -213,9 +218,11 @@ impl Pool {
         open: impl Fn(&Link) -> Open + Send + Sync + 'static,
         limit: Instant,
     ) -> Result<(ClientStream, Arc<Link>)> {
-        let (Route { subchannel, is_small, .. }, avoid) = (route, route.avoid.map(Box::from));
+        let Route { subchannel, is_small, .. } = route;
+        let [avoid, lacking] = [route.avoid, route.lacking].map(|it| it.map(Box::<str>::from));
         let mut waiting = Box::pin(async move {
-            let route = Route { subchannel, is_small, avoid: avoid.as_deref() };
+            let (avoid, lacking) = (avoid.as_deref(), lacking.as_deref());
+            let route = Route { subchannel, is_small, avoid, lacking };
             let opened = timeout_at(limit, self.wait_and_open(route, open)).await;
             opened.unwrap_or_else(|_| Err(self.why_no_slot(subchannel)))
         });
@@ -247,16 +254,19 @@ impl Pool {
     fn links_for(&self, route: Route<'_>) -> impl Iterator<Item = (Arc<Link>, Duration)> {
         let now = Instant::now();
         let describe = |link: Arc<Link>| {
+            let is_lacking = route.lacking == Some(&link.gateway);
             let candidate = Candidate {
                 status: link.status(),
-                is_avoided: route.avoid == Some(&link.gateway),
+                is_avoided: is_lacking || route.avoid == Some(&link.gateway),
+                is_lacking,
                 is_own: route.subchannel == Some(link.subchannel),
                 cost: link.load.cost(now),
             };
             (link, candidate)
         };
-        let links = self.links().chain(route.avoid.and_then(|_| self.detour.link()));
-        let (links, candidates): (Vec<_>, Vec<_>) = links.map(describe).unzip();
+        let detour = route.avoid.or(route.lacking).and_then(|_| self.detour.link());
+        let (links, candidates): (Vec<_>, Vec<_>) =
+            self.links().chain(detour).map(describe).unzip();
         let delay = route.delays(&candidates);
         links.into_iter().zip(candidates).filter_map(move |(link, it)| Some((link, delay(it)?)))
     }
@@ -271,11 +281,14 @@ impl Pool {
         open: impl Fn(&Link) -> Open,
     ) -> Result<(ClientStream, Arc<Link>)> {
         let (subchannel, queue, began) = (route.subchannel, self.queue(route), Instant::now());
-        // An attempt that has a connection of its own waits in that connection's queue.
-        let _waiting = subchannel.is_none().then(|| Waiting::join(&queue.waiting));
-        let _head = if subchannel.is_none() { Some(queue.head.lock().await) } else { None };
+        // An attempt that has a connection of its own waits in that connection's queue. So does one
+        // that would rather wait than go back to a gateway, if it passes nobody by that.
+        let waits_apart =
+            subchannel.is_some() || (route.lacking.is_some() && queue.waiting.load(Relaxed) == 0);
+        let _waiting = (!waits_apart).then(|| Waiting::join(&queue.waiting));
+        let _head = if waits_apart { None } else { Some(queue.head.lock().await) };
         // The queue's first attempt does not hold up the rest for a reason that they do not share.
-        let route = Route { avoid: subchannel.and(route.avoid), ..route };
+        let route = if waits_apart { route } else { Route { avoid: None, lacking: None, ..route } };
         loop {
             let changed = self.changed.notified();
             // Time spent with no connection does not count, or after an outage the transfers of all

@@ -20,6 +20,8 @@ pub(crate) struct Route<'a> {
     pub(crate) subchannel: Option<usize>,
     /// The gateway that turned the last attempt down.
     pub(crate) avoid: Option<&'a str>,
+    /// The gateway that has last been unable to reach what the operation needs.
+    pub(crate) lacking: Option<&'a str>,
     /// It goes where answers are quick, and into a reserved slot if there is no other.
     pub(crate) is_small: bool,
 }
@@ -29,9 +31,19 @@ pub(crate) struct Route<'a> {
 pub(super) struct Candidate {
     pub(super) status: Status,
     pub(super) is_avoided: bool,
+    /// It is avoided for lack of what the operation needs.
+    pub(super) is_lacking: bool,
     pub(super) is_own: bool,
     /// Its [load](super::load)'s.
     pub(super) cost: Duration,
+}
+
+impl Candidate {
+    /// A gateway that lacks a shard answers pings promptly, and holds a request for longer than a
+    /// slow one would take over it.
+    fn standing(self) -> Status {
+        if self.is_lacking { self.status.max(Status::Slow) } else { self.status }
+    }
 }
 
 impl Route<'_> {
@@ -41,7 +53,7 @@ impl Route<'_> {
         all: &[Candidate],
     ) -> impl Fn(Candidate) -> Option<Duration> + use<> {
         let Self { is_small, subchannel, .. } = self;
-        let best = all.iter().map(|it| (it.status, it.is_avoided, it.cost)).min();
+        let best = all.iter().map(|it| (it.standing(), it.is_avoided, it.cost)).min();
         let (best_status, must_return, least_cost) = best.unwrap_or_default();
         // A transfer keeps its slot for long. If those of one connection all moved at its first
         // trouble, they would fill the others. The pool replaces that connection instead.
@@ -53,7 +65,7 @@ impl Route<'_> {
                 Some(Duration::ZERO)
             } else if it.status > worst_status || (stays && own.is_none()) {
                 None
-            } else if stays || it.status > best_status || (it.is_avoided && !must_return) {
+            } else if stays || it.standing() > best_status || (it.is_avoided && !must_return) {
                 // Slots follow demand, so a better connection may only have to ask for more.
                 Some(ANSWER_TIME)
             } else if is_small && it.cost > COST_RATIO * least_cost + COST_SLACK {
@@ -69,7 +81,7 @@ impl Route<'_> {
 mod tests {
     use super::*;
 
-    const SMALL: Route = Route { subchannel: Some(0), avoid: None, is_small: true };
+    const SMALL: Route = Route { subchannel: Some(0), avoid: None, lacking: None, is_small: true };
     const LARGE: Route = Route { is_small: false, ..SMALL };
 
     fn costing(millis: u64) -> Candidate {
@@ -107,6 +119,19 @@ mod tests {
         for route in [SMALL, LARGE] {
             assert_eq!(delays_ms(route, [avoided, costing(90)]), [Some(500), Some(0)]);
             assert_eq!(delays_ms(route, [avoided, with(Status::CutOff)]), [Some(0), None]);
+        }
+    }
+
+    #[test]
+    fn a_retry_prefers_a_slow_gateway_to_one_that_lacks_what_it_needs() {
+        let lacking = own(Candidate { is_avoided: true, is_lacking: true, ..costing(1) });
+        for route in [SMALL, LARGE] {
+            for slow in [Status::Ejected, Status::Slow] {
+                assert_eq!(delays_ms(route, [lacking, with(slow)]), [Some(500), Some(0)]);
+            }
+            for useless in [Status::CutOff, Status::Silent] {
+                assert_eq!(delays_ms(route, [lacking, with(useless)]), [Some(0), None]);
+            }
         }
     }
 }

@@ -187,7 +187,7 @@ func (c *Conn) GiveUp(downloads bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range slices.AppendSeq(slices.Clone(c.unopened), maps.Values(c.streams)) {
-		if s.small || (downloads && s.window > 0) {
+		if (s.small && !s.settledForLess) || (downloads && (s.small || s.window > 0)) {
 			s.cancel(&Lost{errGivenUp}, codeCancelled)
 		}
 	}

@@ -48,6 +48,9 @@ type Opening struct {
 	// Small means that the stream is expected to end soon whatever the application does, so it may
 	// take a reserved slot (O-57).
 	Small bool
+	// SettledForLess means that the connection was chosen though it is slow. The stream is then
+	// given up only with the downloads.
+	SettledForLess bool
 	// Timeout bounds each wait for the gateway. Any sign of life on the stream starts it anew.
 	Timeout time.Duration
 	// Wait is how long the gateway may be waiting for a write. Until HEAD, it is added to Timeout.
@@ -63,6 +66,8 @@ type Stream struct {
 	unwatch func() bool
 	changed chan struct{}
 	done    chan struct{}
+
+	settledForLess bool
 
 	// The rest is guarded by conn.mu.
 	id            uint32 // 0 until OPEN is written
@@ -102,7 +107,7 @@ type Stream struct {
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
 		conn: c, request: o.Request, timeout: o.Timeout, wait: o.Wait, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
-		small: o.Small, changed: make(chan struct{}, 1), done: make(chan struct{}),
+		small: o.Small, settledForLess: o.SettledForLess, changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
