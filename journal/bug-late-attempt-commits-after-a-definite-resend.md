@@ -49,7 +49,7 @@ so the first's does too. Each way out therefore gives up one of the three, or cl
 | Call a missing bucket unknown | It was built, and the script passed. It was undone for the exit code. |
 | Record the refusal as the key's result, in the root shard | It would close all of this. But whoever forgot to make a bucket would be told for all of `retention` that it is missing, after making it. That breaks P3.d, with no fault at all. Not built. |
 | Have the first request carry a generation, or a time, that the client has heard | A client that has been idle has heard the same in both runs. If it asks first, that question is the request that waits, which is today's design. |
-| Refuse to bind a call that is older than its bucket | It takes two machines' clocks. With a small error, a put just after `mb` is told that its bucket is missing. With a margin, the calls inside it still pass, unless every refusal first waits that long. Even then it would rest on clocks, and miss a delayed S3 request. Not built. |
+| Refuse to bind a call that is older than its bucket | It takes two machines' clocks. With a small error, a put just after `mb` is told that its bucket is missing. With a margin, the calls inside it still pass, unless every refusal first waits that long. Even then it would rest on clocks, and miss a delayed S3 request. It was built later, and thrown away: see below. |
 | Refuse only once every gateway has ended the calls that it holds | The script would pass, since its gateway is paused. But a request that is still in the network would commit as now, and one dead gateway would make every missing bucket unknown. Not built. |
 
 **A second reading** accepts the two runs, and asked where the three requirements come from. The first and the third
@@ -59,6 +59,23 @@ recording the refusal is a whole fix, for whoever will read P3.d that way. It wa
 work, and the cure is worse. It would stop a job with a fixed key for a day after one forgotten `mb`, with no fault at all.
 The bug needs two calls with one key at once, a stall, and a bucket that is made during the stall. It then applies the
 write once, and a call that binds is told so.
+
+**An attempt at a fence.** The idea was to bar only the calls that began before their bucket was made, so that the key stays
+free for later ones. It was built for the Rust client, and so for the commands and the S3 front. A call that had been told a
+generation read the bucket's `created_ms`, and ended with `BucketNotFound` if it had begun earlier by its gateway's clock.
+
+| With real nodes | Without the fence | With it |
+|---|---|---|
+| A `cp` waits in a paused gateway, its resend exits with 3, and the bucket is made | It commits | It exits with 3, and has no effect |
+| An S3 put gets 404, the bucket is made, and the same bytes arrive, as an earlier request's would if the network had held them | 200 | **200** |
+| `mb`, and then `cp` with a key, 30 times, with right clocks | All succeed | All succeed |
+| The same, with the gateway's clock one second behind | All succeed | **All 30 are told that there is no bucket** |
+
+So it closed the scene of the script, left the bug open, and let a wrong clock give a wrong answer with no second call at all. It also
+failed `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result`, the only one of the ten tests in `client/doubt.rs` to fail.
+Better clocks would mend only the last row. The second row needs none: the delayed request and the new one are the same bytes
+at the same moment, sent by a client that is not ours. No fence, by time, by the bucket's identity or by a recorded refusal, can
+refuse the one and take the other. Only blocking the key closes that.
 
 **Test.** Without the binding, `p2_e_no_earlier_call_takes_effect_after_its_bucket_was_not_found` printed
 `left: [Err(OutcomeUnknown), Ok(Written { version: 1, ...`;
