@@ -15,7 +15,7 @@ an S3 front: they stop with the same clear error as before.
 
 **Test.** `a_node_waits_for_a_port_that_its_predecessor_has_yet_to_let_go` printed `cannot listen on 127.0.0.1:22961: Address
 already in use`. The script, unchanged, exited with 0 in three runs of three. So it did without the fix, since that machine was busy, and
-the race needs idle cores.
+the race needs idle cores. With no wait at all between the kill and the start, 8 nodes of 40 exited without the fix, and none with it.
 
 **Cost.** A node whose port for metrics belongs to another program says so two seconds later. If that program answers `/healthz`
 and `/readyz`, `cluster start` takes it for the node. An attempt to break the fix saw that every time, and in two runs of three before it.
