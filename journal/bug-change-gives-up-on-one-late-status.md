@@ -13,3 +13,5 @@ reach its cluster at all still fails within its timeout.
 **Test.** `a_change_is_waited_for_though_a_request_for_the_status_times_out` printed `keelhaul: timed out: waiting for an answer`.
 
 **Cost.** If the cluster goes down for good during the wait, the command ends after ten timeouts, which is five minutes by default.
+
+**Attempt to break it.** Its test passed five times in five on two busy cores. By reading, a missed report can never end the wait as a success.

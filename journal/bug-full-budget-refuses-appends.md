@@ -18,3 +18,8 @@ overhead is 14% above that of slots. Their own bounds are unchanged. Nothing els
 unchanged, and passed 500 times in 500 with 32 threads and four copies at once.
 
 **Cost.** While the tables and slots together hold over 78% of the budget, a new link is refused as busy.
+
+**Attempt to break it.** Nothing broke. The test that first failed passed 400 more times, 100 of them on one busy core. The rest was
+read, and not run. That test's table needs under 9% of its budget, and no other `Busy` is within its reach. Tables at 86% still leave 3% for
+pages, and a stream needs only one. No other memory that was newly charged to a budget is taken while its process serves.
+An append can still be refused for a moment if slots are at their ceiling and the index and the table together then grow by over 14%.

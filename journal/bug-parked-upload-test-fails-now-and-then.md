@@ -30,3 +30,6 @@ A second reader found no change of behaviour.
 **More room.** That was only 80 bytes from the limit. A parked upload now keeps its metadata encoded, in one allocation in place of
 four, and decodes it again at the commit. The unchanged test gives about 3,920. It costs a put with metadata one more encoding and
 decoding.
+
+**Attempt to break it.** Six kinds of metadata, among them none, empty values and 60 attributes, were each put with three sizes of body on a real
+cluster. All came back the same, and every resend got its first result.

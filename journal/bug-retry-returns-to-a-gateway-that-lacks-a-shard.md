@@ -24,6 +24,8 @@ in three runs of three, and has been deleted.
 **Attempt to break it.** The Rust test's first form, which allowed no call to fail, failed in one run of six on two busy cores. A
 reading found that a retry which had to wait for a slot forgot which gateway to avoid, and that was mended. Both slow gateways may
 also seem silent there for over a second, so the test now spreads its calls out, and allows half of those that are retried to fail.
+In that form it passed 14 times in 14 on two busy cores, with no call failing, and Go's test 40 times in 40. By reading, a small call that
+has settled on a slow gateway, which is then paused, now waits until that connection is replaced or given up.
 
 **Cost.** While a part of the cluster is down for all, a retry may go to a slow gateway. While the other gateways do not answer
 either, it waits for up to a second, where the Rust client waited for half of one, and the Go client not at all.

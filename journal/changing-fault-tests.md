@@ -89,7 +89,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | `the_reference_configs_name_every_field_and_its_true_default` counts `cache` among the fields whose default the machine decides | Its default [now follows `node.memory`](bug-members-cache-is-outside-its-budget.md), which is in that list already. The field must still be named, and parse. A second reader accepts that, since there is no longer one default to compare with. It is one comparison less: no test holds the figures in that field's comment, which are right by reading. |
 | The harness of the catalog's `behaviour` tests gives no port to two members | `p4_a_a_shard_without_a_quorum_gives_errors_and_the_other_carries_on` failed once as it started, with "Address already in use": a member of shard 1 had been given the port of one of shard 0 that was not listening yet. No fault, limit or check changed. A second reader agrees, by reading. |
 | The audit's judge does not take a put for the maker of a version that was seen before that put began, if an unsettled copy could have made it | It was wrong in seed 50221, where the version was in the feed 10 s before the put. With no such copy the judge is as it was. The other seven records of those runs keep their verdicts, and `--doctor` still catches all 14 lies. A second reader agrees, by reading: a put cannot have made what was seen before it began, and with no such copy it is blamed as before. |
-| `p1_c_an_upload_goes_on_with_two_copies_when_a_replica_dies` and `p5_f_a_paused_replica_is_left_behind_and_its_queue_is_freed` use their suite's `replica_lag` of 2 s, and not 200 ms | They are about one faulty node of three. At 200 ms, a stall of the machine made a healthy node count as a second: it was left behind, the next chunk began without it, and the planned fault then rightly gave `Unavailable`. The first failed once on a busy machine, and once in 99 runs whose process was stopped for 0.6 s again and again. No check changed, and none has a limit of time: the paused node must still be left behind by its lag, which is over long before its link counts as dead. |
-| `p5_l_decoded_blocks_that_wait_for_a_slow_link_stay_within_their_tenants_limit` makes all its connections before it begins a download | It failed in 4 runs of about 165 on a busy machine: the first connections' downloads had filled the tenant's limit, so a later one was [rightly refused as busy](../docs/design/credit.md). The 160 ranges now begin together, which is harsher, and the limit is the same. |
-| That test, and `p5_g_p5_i_credit_that_is_never_given_back_stops_no_download_that_must_be_decoded`, kill the node that is seen to serve the first block | They killed nodes in turn until a read was decoded. But a slow read is decoded too, so they could settle on a node that had no part of it. The first then printed "gave up waiting until each range has begun". Now the block's own node is always dead, and no check changed. |
+| `p1_c_an_upload_goes_on_with_two_copies_when_a_replica_dies` and `p5_f_a_paused_replica_is_left_behind_and_its_queue_is_freed` use their suite's `replica_lag` of 2 s, and not 200 ms | They are about one faulty node of three. At 200 ms, a stall of the machine made a healthy node count as a second: it was left behind, the next chunk began without it, and the planned fault then rightly gave `Unavailable`. The first failed once on a busy machine, and once in 99 runs whose process was stopped for 0.6 s again and again. No check changed, and none has a limit of time: the paused node must still be left behind by its lag, which is over long before its link counts as dead. A second reader agrees: only the lag raises the count of replicas left behind, so a dead link cannot pass for it. Both passed 180 times in 180, 120 of them on one or two busy cores. |
+| `p5_l_decoded_blocks_that_wait_for_a_slow_link_stay_within_their_tenants_limit` makes all its connections before it begins a download | It failed in 4 runs of about 165 on a busy machine: the first connections' downloads had filled the tenant's limit, so a later one was [rightly refused as busy](../docs/design/credit.md). The 160 ranges now begin together, which is harsher, and the limit is the same. A second reader agrees. It passed 65 times in 65, 29 of them on two busy cores. |
+| That test, and `p5_g_p5_i_credit_that_is_never_given_back_stops_no_download_that_must_be_decoded`, kill the node that is seen to serve the first block | They killed nodes in turn until a read was decoded. But a slow read is decoded too, so they could settle on a node that had no part of it. The first then printed "gave up waiting until each range has begun". Now the block's own node is always dead, and no check changed. A second reader agrees: both still require that reads are decoded. The second passed 26 times in 26 on two busy cores. |
 | [The lab and the audit wait for a killed node by the kernel's count of its threads](bug-node-meets-its-killed-predecessor.md) | The lab listed the threads, which can miss one. The audit looked only at the first, and then slept for 0.3 s. No check or limit has changed. A second reader agrees, by reading. |
