@@ -17,5 +17,5 @@ an S3 front: they stop with the same clear error as before.
 already in use`. The script, unchanged, exited with 0 in three runs of three. So it did without the fix, since that machine was busy, and
 the race needs idle cores. With no wait at all between the kill and the start, 8 nodes of 40 exited without the fix, and none with it.
 
-**Cost.** A node whose port for metrics belongs to another program says so two seconds later. If that program answers `/healthz`
-and `/readyz`, `cluster start` takes it for the node. An attempt to break the fix saw that every time, and in two runs of three before it.
+**Cost.** A node whose port for metrics belongs to another program says so two seconds later. If that program answered `/healthz`
+and `/readyz`, `cluster start` took it for the node, which [has been fixed too](bug-start-takes-a-stranger-for-the-node.md).

@@ -1,6 +1,7 @@
 //! `keelhaul cluster`, `serve` and `generate`, as scripts use them.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -133,6 +134,21 @@ fn a_node_waits_for_a_port_that_its_predecessor_has_yet_to_let_go() {
         drop(predecessor);
     });
     cluster.wait_healthy();
+}
+
+#[test]
+fn starting_a_node_fails_if_another_program_answers_for_it() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    cluster.kill("gateway-0");
+    let url = cluster.node("gateway-0").metrics;
+    let stranger = std::net::TcpListener::bind(url.split('/').nth(2).unwrap()).unwrap();
+    std::thread::spawn(move || {
+        for mut peer in stranger.incoming().flatten() {
+            let _ = peer.read(&mut [0; 4096]);
+            let _ = peer.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n");
+        }
+    });
+    assert!(!cluster.try_start_node("gateway-0"), "the stranger was taken for the node");
 }
 
 #[test]

@@ -229,9 +229,15 @@ impl Unit {
 
     /// Whether it runs, and may yet refuse its data folder. It listens once it has accepted that.
     pub(super) fn is_opening_its_folder(&self) -> bool {
-        let port = self.address.rsplit(':').next().and_then(|port| port.parse().ok());
-        let (State::Running(pid), Some(port)) = (self.pid.state(), port) else { return false };
-        matches!(self.role, Role::Storage | Role::Catalog) && !listens(pid, port)
+        matches!(self.role, Role::Storage | Role::Catalog)
+            && self.listens_at(&self.address) == Some(false)
+    }
+
+    /// `None` if it does not run.
+    fn listens_at(&self, address: &str) -> Option<bool> {
+        let port = address.rsplit(':').next()?.parse().ok()?;
+        let State::Running(pid) = self.pid.state() else { return None };
+        Some(listens(pid, port))
     }
 
     pub(super) fn expect_running(&self) -> anyhow::Result<()> {
@@ -242,8 +248,10 @@ impl Unit {
         self.answers("/readyz")
     }
 
+    /// The answer of another program that has the port does not count.
     fn answers(&self, path: &str) -> bool {
         keelhaul_node::http::get(&self.metrics, path, REFRESH).is_ok()
+            && self.listens_at(&self.metrics) == Some(true)
     }
 
     /// An error that shows the end of the node's log, where the reason is.

@@ -1,0 +1,14 @@
+# `cluster start` took another program's answer for the node's
+
+**How it showed.** In an attempt to break [a node's wait for its port](bug-node-meets-its-killed-predecessor.md), another
+program had a node's port for metrics, and answered there. The node could not start, and `cluster start` exited with 0:
+in two runs of three before that fix, and every time with it.
+
+**Cause.** The command believed whoever answered `/healthz` and `/readyz`. Only for the node's own address did it
+[look whose socket that was](bug-start-succeeds-for-a-node-that-refuses-its-folder.md).
+
+**Fix.** An answer counts only if the node's own process listens on that port. This holds for every command that waits for a local node.
+
+**Test.** `starting_a_node_fails_if_another_program_answers_for_it` printed `the stranger was taken for the node`.
+
+**Cost.** A look at the process's sockets for each answer.
