@@ -266,12 +266,14 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [One failed read made a member cut off its log](bug-one-failed-read-cuts-the-log.md)
 - [A shard that had gone back in time could go unnoticed](bug-old-shard-goes-unnoticed.md)
-- [An old shard passed for sound once its witnesses had restarted](bug-old-shard-passes-once-its-witnesses-restart.md) (open if no storage node has a mark)
+- [An old shard passed for sound once its witnesses had restarted](bug-old-shard-passes-once-its-witnesses-restart.md) (open if no storage node has kept a mark)
+- [A write was confirmed though no storage node had its mark](bug-old-shard-passes-if-no-storage-node-has-its-marks.md)
 - [`resume-collection` could cover a later loss](bug-resume-collection-pardons-a-later-loss.md)
 - [A bucket that the root had lost passed to another tenant](bug-lost-bucket-passes-to-another-tenant.md)
 - [A gateway that was cut off confirmed puts into a bucket that an override had lost](bug-cut-off-gateway-writes-to-a-lost-bucket.md)
 - [An override forgot a new shard, or the move of a range](bug-cut-off-gateway-writes-to-a-lost-shard.md)
 - [An old copy of a shard forgot the move of a range](bug-old-copy-forgets-a-move.md)
+- [A gateway went on writing to a shard that the root and the storage nodes had forgotten](bug-old-root-passes-if-storage-is-as-old.md) (open if a storage node is cut off with it)
 - [An override could go without a new era, and the status did not name the root's wait](bug-override-begins-no-new-era.md)
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bug-queued-write-crosses-an-era.md)
 - [A member that was restored with its memory voted with an old log](bug-member-restored-with-its-memory-votes.md)

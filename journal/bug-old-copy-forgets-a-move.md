@@ -38,10 +38,8 @@ keeper, full disks, an upgrade of a cluster that had already grown, or `serve`. 
 root does not serve.
 
 **What is left.** The root's own check rests on the storage nodes' disks. It misses a move if every node that answers has
-lost its disk too, or has been put on a copy as old. Confirmed puts are then lost as before:
-`testing/known-bugs/promises/old-root-passes-if-storage-is-as-old.py`. If a cluster's first shard was the source, and
-the other gateways have restarted, all that the root can reach is just as in a cluster that never grew. Only a lease
-could then stop the new shard, and it would stop all writes in every outage of the root. That has not been built.
+lost its disk too, or has been put on a copy as old. The root then serves without the new shard, but
+[the storage nodes stop a gateway that still writes there](bug-old-root-passes-if-storage-is-as-old.md).
 
 **Cost.** A move, an override of the root and `resume-collection` each wait until more than half of the storage nodes
 that are not draining answer, on this version. A root from before a move serves no keys at all until the operator
@@ -90,6 +88,10 @@ until its latest folders are back or a backup is restored:
 `testing/known-bugs/promises/old-source-does-not-serve-the-keys-that-it-kept.py`. The check believes a root that is on old copies too, if
 nobody has noticed that yet. A mover that was paused since an earlier move of the same range could lift the doubt. The
 doubt stays after `--forget-moves` if the map has already planned another move of that range. None of those three has been run.
+
+No fix has been built for the keys that stay out of reach. The check could give the guard the map's epoch, but the copy still has the
+rows of the part that moved. If they were removed, `--forget-moves` could no longer bring them back. If they stayed,
+a range that later moved to this shard could land among them.
 
 **Cost.** After an override or `resume-collection`, the first requests to such a shard wait for a few reads and a write. They
 fail for as long as no gateway that uses the shard reaches the root, or the destination of a move that the shard

@@ -42,27 +42,27 @@ node with later marks was down. When that node returned, the shard stopped again
 ended that, and every object saved since the first was still listed. If the copy had lost no acceptance, one was enough.
 
 **Cost.** Each write waits for one more round trip and one more sync, and up to three storage nodes
-sync. Small puts are [13 to 25% fewer](cost-of-the-fixes.md#marks-on-storage-nodes). When every storage node falls silent, the writes of that moment wait for a second. An old copy
+sync. Small puts are [13 to 25% fewer](cost-of-the-fixes.md#marks-on-storage-nodes). An old copy
 that has confirmed writes must now always be followed by `resume-collection` if the latest folders
 are put back, since those writes are lost. Old folders still open, and old programs ignore the new
 files. Storage nodes, shards and the keeper must all be upgraded before marks are compared.
+
+At first a write was confirmed without its mark if no storage node took that within a second.
+[That has ended](bug-old-shard-passes-if-no-storage-node-has-its-marks.md).
 
 ## What is left
 
 One mark of any lost write is enough. A loss is still missed if there is none, no gateway that
 confirmed one of the writes still runs, and no watermark shows it. There is none in these cases:
 
-- No storage node took the mark within a second, and the gateway ended before one did. We let such
-  writes through, because tokens must be revoked and storage nodes replaced while all of those are
-  down, and objects deleted while all are full. Existing tests
-  hold the gateway to that, such as those in which a put overtakes a copy while all storage is paused.
-- The answer had no mark: its leader was deposed as it answered, or a resend was answered from the
-  receipt of an attempt whose gateway had died.
-- Every disk that had the mark was lost too, or the old copy confirmed writes under eight leaders
-  before a keeper looked.
+- Every disk that had the mark was lost too, or put on a copy as old. More copies of the mark would narrow that, but
+  nothing closes it: if every disk is put back to one instant, the nodes start on exactly what a power cut at that
+  instant would have left, and after a power cut they must become healthy.
+- The old copy confirmed writes under eight leaders before a keeper looked, and all five of
+  [the gateways' comparisons](bug-old-shard-passes-if-no-storage-node-has-its-marks.md#marks-that-were-crowded-out) failed, as when a gateway dies at that moment.
 
 The loss is also noticed late if the nodes that have the mark are all down. The cluster is unhealthy
 meanwhile, but the old copy serves, and the keeper may collect by it. So too, it serves until a keeper runs.
 
 This is [a known issue](../README.md#known-issues). Its test is expected to fail:
-`testing/known-bugs/promises/old-shard-passes-if-no-storage-node-has-its-marks.py`.
+`testing/known-bugs/promises/old-shard-passes-if-storage-is-as-old.py`.

@@ -84,6 +84,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | `p4_f_a_member_with_an_unreadable_sector_is_refilled` shares its scene with [the test of a stalled scrub](bug-stall-stops-a-members-scrub.md) | Its lines only moved into a function. The fault, the limits and the checks are the same. A second reader agrees, by reading. |
 | The script of [the lost shard](bug-cut-off-gateway-writes-to-a-lost-shard.md) gives way to `p1_h_no_keys_move_to_a_shard_that_an_override_could_forget` | The script needs keys to move while a member of the root is down, and that is now refused. The test sets the same scene, lets the keys move or not, and requires that every object can be read after the override. The script lives on with the member on an old copy, as `old-copy-forgets-a-move.py`. A second reader agrees. The test has no gateway that is cut off, but fails if the new shard gets keys that the root forgets, without which that gateway can lose nothing. The old script, with only its demand for a finished move left out, passes. |
 | That script of [the old copy](bug-old-copy-forgets-a-move.md) gives way to `p1_h_a_root_from_before_a_move_stays_held_until_its_latest_folders_are_back` | The script needs the old root to serve after the override, and that is now refused. The test requires that it does not, and that every object can be read once the latest folders are back. The script lived on with the move's source in place of the root, until that was fixed too. A second reader agrees. The test has no gateway that is cut off, but the root never serves, so the override is never done. The old script, run unchanged, stops at that same point, and the new one showed its bug. |
+| The script of [the write without a mark](bug-old-shard-passes-if-no-storage-node-has-its-marks.md) gives way to `p1_h_a_delete_is_unknown_until_a_storage_node_has_its_mark` | The script needs deletes to be confirmed while every storage node is down, and that is now refused. The test sets the same scene, requires that the delete is not confirmed, and that its loss is noticed once it has been. A second reader agrees, by reading. |
 | `p5_l_the_index_stays_within_the_budget_and_a_full_one_loses_nothing` leaves out of its two figures what [an empty table of open chunks](bug-open-chunks-outgrow-the-budget.md) sets aside | As strict: both are still exact. A second reader agrees, by reading: what is left out is measured on a table of its own, so a charge that leaked would still show. |
 | `p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others` gives its table a budget | The table now needs one. It is the least that a node takes, which leaves the least room for others, and the check is the same. A second reader agrees, by reading. |
 | `the_reference_configs_name_every_field_and_its_true_default` counts `cache` among the fields whose default the machine decides | Its default [now follows `node.memory`](bug-members-cache-is-outside-its-budget.md), which is in that list already. The field must still be named, and parse. A second reader accepts that, since there is no longer one default to compare with. It is one comparison less: no test holds the figures in that field's comment, which are right by reading. |

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{KeepMarks, LastMoves, RecallMoves, ShardMark};
+use keelhaul_model::chunk::{KeepMarks, RecallMoves, Recollection, ShardMark};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::proto::Message;
 use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
@@ -191,21 +191,30 @@ impl StorageClient {
     }
 
     /// Succeeds once the node with this id has `marks` on its disk.
-    pub async fn keep_marks(&self, node: NodeId, marks: &[ShardMark]) -> Result<(), Error> {
-        let node = self.topology().node(node)?;
+    pub async fn keep_marks(
+        &self,
+        node: NodeId,
+        marks: &[ShardMark],
+    ) -> Result<Recollection, Error> {
+        let mut all = Recollection::default();
         for marks in marks.chunks(MARKS_IN_A_REQUEST) {
             let operation = Operation::KeepMarks(KeepMarks { marks: marks.to_vec() });
-            node.call(&self.scope, operation, Vec::new()).await?;
+            let Recollection { era, fading, .. } = self.recollect(node, operation).await?;
+            all.era = era;
+            all.fading.extend(fading);
         }
-        Ok(())
+        Ok(all)
     }
 
-    /// The last moves of key ranges that the node with this id has on its disk.
-    pub async fn recall_moves(&self, node: NodeId) -> Result<LastMoves, Error> {
-        let (node, operation) =
-            (self.topology().node(node)?, Operation::RecallMoves(RecallMoves {}));
+    /// The last moves of key ranges that the node with this id has on its disk, and the root's era.
+    pub async fn recall_moves(&self, node: NodeId) -> Result<Recollection, Error> {
+        self.recollect(node, Operation::RecallMoves(RecallMoves {})).await
+    }
+
+    async fn recollect(&self, node: NodeId, operation: Operation) -> Result<Recollection, Error> {
+        let node = self.topology().node(node)?;
         let answer = node.call(&self.scope, operation, Vec::new()).await?;
-        LastMoves::decode(answer).map_err(|it| Error::new(ErrorKind::Invalid, it.to_string()))
+        Recollection::decode(answer).map_err(|it| Error::new(ErrorKind::Invalid, it.to_string()))
     }
 
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.

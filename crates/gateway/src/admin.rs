@@ -128,6 +128,13 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         if let Some(entry) = revocation {
             revoking::tell_every_gateway(call, entry).await?;
         }
+        // This comes last, so that a token is refused everywhere even if no storage node is up.
+        if !matches!(
+            change,
+            None | Some(Change::PrepareResumption(_) | Change::ResumeCollection(_))
+        ) {
+            catalog.deposit_mark_of_map().await?;
+        }
         Ok(policy.encode_to_vec())
     })
     .await;

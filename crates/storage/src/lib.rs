@@ -92,6 +92,8 @@ pub struct Storage {
     listener: TcpListener,
     address: SocketAddr,
     store: Arc<Store>,
+    /// Where its maps come from, unless its caller brings them.
+    catalog: Option<Catalog>,
     /// Last, so that it outlives the store.
     lock: Option<FolderLock>,
 }
@@ -125,7 +127,15 @@ impl Storage {
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);
-        Ok(Self { config, node, listener, address, store: Arc::new(store), lock: None })
+        Ok(Self {
+            config,
+            node,
+            listener,
+            address,
+            store: Arc::new(store),
+            catalog: None,
+            lock: None,
+        })
     }
 
     /// Where it listens.
@@ -142,9 +152,10 @@ impl Storage {
         maps: impl Future<Output = watch::Receiver<Arc<ClusterMap>>>,
         shutdown: Shutdown,
     ) {
-        let Self { config, node, listener, store, lock, .. } = self;
+        let Self { config, node, listener, store, catalog, lock, .. } = self;
         let stop_threads = Shutdown::new();
-        let service = Arc::new(StorageService::new(&node, Arc::clone(&store), &stop_threads));
+        let service =
+            Arc::new(StorageService::new(&node, Arc::clone(&store), catalog, &stop_threads));
         let _stop_threads = stop_threads.drop_guard();
         let server = Server {
             tls: node.server_tls(),
@@ -194,10 +205,11 @@ impl Storage {
     /// Files that have been removed can still be written and synced, so a node that has lost its
     /// folder, or part of it, would go on passing for a copy.
     async fn serve_while_disk_lasts(
-        self,
+        mut self,
         catalog: &Catalog,
         shutdown: Shutdown,
     ) -> Result<(), Error> {
+        self.catalog = Some(catalog.clone());
         let path = self.config.data_dir.to_path_buf();
         let gone = self.lock.as_ref().map(|lock| lock.until_gone(&path, store::SUPERBLOCK));
         let (store, stop) = (Arc::clone(&self.store), shutdown.child_token());

@@ -48,7 +48,7 @@ fn p1_h_an_attempt_without_checkpoints_does_not_commit_a_chunk_that_was_lost_bef
     cluster.verify();
 }
 
-fn client_at(cluster: &Cluster, gateway: &str) -> Client {
+pub(crate) fn client_at(cluster: &Cluster, gateway: &str) -> Client {
     let address = cluster.node(gateway).address;
     connect(cluster, |it: &mut Config| (it.gateways, it.discover) = (vec![address], false)).0
 }

@@ -9,6 +9,7 @@ mod eras;
 mod founding;
 mod late_commits;
 mod losses;
+mod marks;
 mod mistakes;
 mod overrides;
 mod repair;

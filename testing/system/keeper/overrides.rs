@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_catalog::transport::remote::lineage::Lineage;
 use keelhaul_catalog::transport::{AttemptContext, Query, Remote, ShardSet};
@@ -14,6 +15,8 @@ use keelhaul_model::ShardId;
 use keelhaul_node::{Node, Role};
 
 use crate::eras::{BUCKET, new_key, put};
+use crate::late_commits::client_at;
+use crate::losses::{copy_disk, put_back};
 use crate::mistakes::{change_folders, exchange, set_a_copy_aside};
 
 const ROOT: [&str; 3] = ["catalog-0-0", "catalog-0-1", "catalog-0-2"];
@@ -431,4 +434,39 @@ fn p1_h_a_move_and_an_override_of_the_root_wait_for_most_storage_nodes() {
     wait_until_root_serves(&cluster);
     wait_until("the keys have moved", || ranges() == Ok(2));
     cluster.verify();
+}
+
+#[test]
+fn p1_h_no_put_is_confirmed_on_a_shard_that_the_root_and_the_storage_nodes_have_forgotten() {
+    let cluster = Harness::on(Cluster::builder().gateways(2).storage(3).catalog_shards(1).start());
+    let storage = cluster.names("storage");
+    let disks = Vec::from_iter(storage.iter().map(|node| copy_disk(&cluster, node)));
+    set_a_copy_aside(&cluster, 0);
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "shard"]);
+    let _inside = cluster.runtime.enter();
+    let confirmed = |seconds| {
+        let client = client_at(&cluster, "gateway-1").with_timeout(Duration::from_secs(seconds));
+        let put = async |number: u32| {
+            client.put("media", &number.to_string(), Bytes::new(), Default::default()).await
+        };
+        cluster.runtime.block_on(join_all((0..32).map(put))).iter().flatten().count()
+    };
+    assert_eq!(confirmed(60), 32);
+
+    // It sleeps through the override, and wakes when the root is out of its reach.
+    cluster.pause("gateway-1");
+    cluster.kill("gateway-0");
+    kill_keepers(&cluster);
+    storage.iter().zip(disks).for_each(|(node, disk)| put_back(&cluster, node, disk));
+    change_folders(&cluster, 0, exchange);
+    override_shard(&cluster, ROOT);
+    storage[1..].iter().for_each(|node| cluster.start_node(node));
+    cluster.start_node("gateway-0");
+    wait_until_root_serves(&cluster);
+    ROOT.iter().for_each(|member| cluster.kill(member));
+    cluster.resume("gateway-1");
+    assert_eq!(confirmed(8), 0, "puts are confirmed on a shard that the root has forgotten");
+
+    ROOT.iter().for_each(|member| cluster.start_node(member));
+    assert_eq!(confirmed(60), 32);
 }

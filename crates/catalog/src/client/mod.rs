@@ -28,10 +28,11 @@ pub(crate) mod write;
 
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
-use keelhaul_model::chunk::LastMoves;
+use keelhaul_model::chunk::Recollection;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
 use keelhaul_model::{NodeId, ShardId};
 use keelhaul_queue::RequestContext;
@@ -113,9 +114,15 @@ impl Catalog {
     /// the root serve again after a loss. Only the first call counts.
     pub fn recall_moves_with(
         &self,
-        recall: impl Fn(NodeId) -> BoxFuture<'static, Option<LastMoves>> + Send + Sync + 'static,
+        recall: impl Fn(NodeId) -> BoxFuture<'static, Option<Recollection>> + Send + Sync + 'static,
     ) {
         self.router.maps.recall.get_or_init(|| Box::new(recall));
+    }
+
+    /// The era that the root's last accepted loss began, as of this process's latest look at the map.
+    /// It is 0 if there was none.
+    pub fn era_of_last_loss(&self) -> u64 {
+        self.router.maps.era_of_last_loss.load(Ordering::Relaxed)
     }
 
     /// The map that the root shard has now, even if this process has seen a later one.
@@ -260,6 +267,12 @@ impl Catalog {
     /// [`Error::Conflict`](crate::Error::Conflict) if that is no longer the map in force.
     pub async fn update_map(&self, next: ClusterMap) -> Result<Arc<ClusterMap>> {
         map::update(&self.router.maps, next).await
+    }
+
+    /// Waits until a loss of the map in force would be noticed, even after this gateway has ended.
+    /// Other writes wait for that by themselves, and [`Self::update_map`] does not.
+    pub async fn deposit_mark_of_map(&self) -> Result<()> {
+        map::deposit_mark(&self.router.maps, &mut self.router.retry()).await
     }
 
     /// Reads from each range that the map gives `shard`, as a request would, for at most `timeout`.

@@ -80,11 +80,12 @@ impl<E: Engine> Run<E> {
         self.overrides.unpardoned().into_iter().find(|id| !lineage.overrides.contains(id))
     }
 
-    /// For writes that have been committed since `lineage` was read, unless its reign has ended.
-    pub(super) fn mark(&self, lineage: &Lineage) -> Option<Mark> {
+    /// For writes that have been committed since `lineage` was read. Once its reign has ended there is
+    /// no mark for them, so the gateway must not confirm them until it has asked the next leader.
+    pub(super) fn mark(&self, lineage: &Lineage) -> Result<Option<Mark>, CallError> {
         let status = *self.status.read();
         let mark = lineage.mark(self.creation.digest(), status.applied.last_write);
-        mark.filter(|_| status.term == lineage.term)
+        if status.term == lineage.term { Ok(mark) } else { Err(CallError::Unknown) }
     }
 
     /// For a member that knows that an operator has agreed to lose writes. It sees to the pardon even if no

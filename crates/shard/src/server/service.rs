@@ -181,7 +181,7 @@ impl<E: Engine> Run<E> {
             Some(Operation::Read(read)) => self.read(read, deadline).await,
             Some(Operation::Execute(execute)) => {
                 let answers = self.execute(execute.commands, deadline).await?;
-                let mark = request.mark.and_then(|_| self.mark(&lineage));
+                let mark = request.mark.map(|_| self.mark(&lineage)).transpose()?.flatten();
                 Ok(Response { answers, mark, ..self.response(&self.status.read()) })
             }
             _ => Ok(self.response(&self.status.read())),

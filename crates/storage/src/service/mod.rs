@@ -12,8 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_catalog::Catalog;
+use keelhaul_model::Epoch;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, Request};
+use keelhaul_model::chunk::{Recollection, ShardMark};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority, time_left};
@@ -72,6 +75,8 @@ pub(crate) struct StorageService {
     incarnation: u64,
     /// For finding the nodes to fetch from.
     map: Mutex<Arc<ClusterMap>>,
+    /// For telling gateways the root's era.
+    catalog: Option<Catalog>,
     dialer: Dialer,
     /// The nodes that did not answer when they were last fetched from.
     silent_sources: Mutex<HashSet<NodeId>>,
@@ -82,7 +87,12 @@ pub(crate) struct StorageService {
 
 impl StorageService {
     /// Its threads end at `stop`.
-    pub(crate) fn new(node: &Node, store: Arc<Store>, stop: &Shutdown) -> Self {
+    pub(crate) fn new(
+        node: &Node,
+        store: Arc<Store>,
+        catalog: Option<Catalog>,
+        stop: &Shutdown,
+    ) -> Self {
         Self {
             small_threads: LinkThreads::new("small", stop.clone()),
             bulk_threads: LinkThreads::new("bulk", stop.clone()),
@@ -90,6 +100,7 @@ impl StorageService {
             store,
             incarnation: rand::random(),
             map: Mutex::default(),
+            catalog,
             dialer: node.dialer(link_config()),
             silent_sources: Mutex::default(),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
@@ -100,6 +111,20 @@ impl StorageService {
     pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
         self.store.learn(&map);
         *self.map.lock() = map;
+    }
+
+    fn era(&self) -> u64 {
+        self.catalog.as_ref().map_or(0, Catalog::era_of_last_loss)
+    }
+
+    /// The answer lets a gateway confirm writes, unless its era is later than theirs. A node that has
+    /// not read the root since it started has forgotten the era, and so must not answer.
+    async fn keep_marks(&self, marks: Vec<ShardMark>) -> Result<Bytes, Error> {
+        if self.map.lock().epoch == Epoch(0) {
+            return Err(Error::new(ErrorKind::Unavailable, "this node has yet to read the map"));
+        }
+        let fading = self.store.unless_hung(self.store.keep_marks(marks)).await??;
+        Ok(Recollection { moves: None, era: self.era(), fading }.encode_to_vec().into())
     }
 
     /// Opens a bulk link to another storage node.
@@ -118,8 +143,8 @@ impl StorageService {
         operation: Operation,
         context: &RequestContext,
         stream: &ServerStream,
-    ) -> Result<(), Error> {
-        match operation {
+    ) -> Result<Bytes, Error> {
+        let done = match operation {
             Operation::Append(append) => self.append(append, context, stream).await,
             Operation::Read(read) => self.read(read, context, stream).await,
             Operation::Abandon(abandon) => {
@@ -127,7 +152,7 @@ impl StorageService {
                 Ok(())
             }
             Operation::KeepMarks(request) if caller.role == Role::Gateway => {
-                Ok(Box::pin(self.store.unless_hung(self.store.keep_marks(request.marks))).await??)
+                return Box::pin(self.keep_marks(request.marks)).await;
             }
             // Boxed, so that appends and reads do not carry these larger futures.
             operation if caller.role == Role::Keeper => {
@@ -135,7 +160,8 @@ impl StorageService {
             }
 
             _ => Err(Error::new(ErrorKind::Forbidden, "only the keeper may ask for that")),
-        }
+        };
+        done.map(|()| Bytes::new())
     }
 }
 
@@ -179,8 +205,9 @@ impl Service for StorageService {
             Ok(Request { operation: Some(Operation::RecallMoves(_)), .. })
                 if caller.role == Role::Gateway =>
             {
-                let moves = self.store.upkeep().last_moves();
-                return stream.finish(Code::OK, moves.encode_to_vec().into());
+                let moves = Some(self.store.upkeep().last_moves());
+                let answer = Recollection { moves, era: self.era(), fading: Vec::new() };
+                return stream.finish(Code::OK, answer.encode_to_vec().into());
             }
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
@@ -198,9 +225,9 @@ impl Service for StorageService {
             Err(error) => (Span::none(), Err(Error::new(ErrorKind::Invalid, error.to_string()))),
         };
         match outcome {
-            Ok(()) => {
+            Ok(answer) => {
                 tracing::debug!(parent: &span, "served a request");
-                stream.finish(Code::OK, Bytes::new());
+                stream.finish(Code::OK, answer);
             }
             Err(error) => {
                 tracing::debug!(parent: &span, %error, "request failed");

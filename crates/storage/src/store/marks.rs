@@ -17,8 +17,13 @@ use crate::disk::{Disk, File, Mode, Reach};
 pub(super) const NAMES: [&str; 2] = ["marks-0", "marks-1"];
 
 /// An old copy of a shard goes on counting, so its marks must not replace those of the real one.
-/// They do so only after it has taken writes under this many leaders, with no keeper looking.
+/// They do so only after it has taken writes under this many leaders.
 const REIGNS_OF_A_SHARD: usize = 8;
+/// A mark is *fading* once there are so many later reigns. No keeper may be looking, so each gateway
+/// that brings yet another is given the mark, to compare the shard with.
+const REIGNS_BEFORE_FADING: usize = 4;
+/// So many fit in an answer.
+const MAX_FADING: usize = 64;
 const MAX_MARKS: usize = 4096;
 /// More than that many marks take.
 const MAX_FILE_BYTES: u64 = 256 << 10;
@@ -49,12 +54,13 @@ struct MarkFiles {
 }
 
 impl Store {
-    /// Returns once `marks`, or later ones, are durable. Calls that overlap share a sync.
-    pub(crate) async fn keep_marks(&self, marks: Vec<ShardMark>) -> Result<(), Error> {
+    /// Returns once `marks`, or later ones, are durable. Calls that overlap share a sync. Gives the
+    /// marks that these have brought nearer to being dropped, if they are fading.
+    pub(crate) async fn keep_marks(&self, marks: Vec<ShardMark>) -> Result<Vec<ShardMark>, Error> {
         self.core.check_writable()?;
-        let (core, number) = (Arc::clone(&self.core), self.core.marks.add(marks));
+        let (core, (number, fading)) = (Arc::clone(&self.core), self.core.marks.add(marks));
         let save = move || core.marks.save(&*core.files.disk, number);
-        self.marks_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed))
+        self.marks_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed)).map(|()| fading)
     }
 }
 
@@ -76,12 +82,13 @@ impl Marks {
         *self.files.lock() = None;
     }
 
-    /// Gives the number of an edition that has them.
-    fn add(&self, marks: Vec<ShardMark>) -> u64 {
+    /// Gives the number of an edition that has them, and what they make fade.
+    fn add(&self, marks: Vec<ShardMark>) -> (u64, Vec<ShardMark>) {
         let mut latest = self.latest.lock();
-        marks.into_iter().for_each(|mark| latest.add(mark));
+        let mut fading = Vec::from_iter(marks.into_iter().flat_map(|mark| latest.add(mark)));
+        fading.truncate(MAX_FADING);
         latest.number += 1;
-        latest.number
+        (latest.number, fading)
     }
 
     fn save(&self, disk: &dyn Disk, number: u64) -> Result<(), Error> {
@@ -103,20 +110,24 @@ impl Marks {
 }
 
 impl Edition {
-    fn add(&mut self, mark: ShardMark) {
+    /// Gives its shard's fading marks, if it is of a new reign.
+    fn add(&mut self, mark: ShardMark) -> Vec<ShardMark> {
         let reign = |it: &ShardMark| (it.shard, it.creation, it.reign);
         if let Some(known) = self.marks.iter_mut().find(|it| reign(it) == reign(&mark)) {
             if (known.pardons, known.last_write) < (mark.pardons, mark.last_write) {
                 *known = mark;
             }
-            return;
+            return Vec::new();
         }
+        let earlier = self.marks.iter().rev().filter(|it| it.shard == mark.shard);
+        let fading = earlier.skip(REIGNS_BEFORE_FADING - 1).copied().collect();
         let of_shard = (0..self.marks.len()).filter(|&at| self.marks[at].shard == mark.shard);
         let oldest_of_too_many = of_shard.rev().nth(REIGNS_OF_A_SHARD - 1);
         if let Some(at) = oldest_of_too_many.or((self.marks.len() >= MAX_MARKS).then_some(0)) {
             self.marks.remove(at);
         }
         self.marks.push(mark);
+        fading
     }
 }
 
@@ -151,7 +162,7 @@ mod tests {
         for it in [mark(0, 1, 5), mark(0, 1, 7), mark(0, 1, 6), mark(0, 2, 90)] {
             edition.add(it);
         }
-        (0..20).for_each(|reign| edition.add(mark(1, reign, 1)));
+        (0..20).for_each(|reign| drop(edition.add(mark(1, reign, 1))));
         let of_second = (12..20).map(|reign| mark(1, reign, 1));
         let expected = [mark(0, 1, 7), mark(0, 2, 90)].into_iter().chain(of_second);
         assert_eq!(edition.marks, Vec::from_iter(expected));
@@ -162,7 +173,7 @@ mod tests {
         let disk = SimulatedDisk::new(0);
         for last_write in 1..=3 {
             let marks = Marks::load(&disk);
-            marks.save(&disk, marks.add(vec![mark(0, 1, last_write)])).unwrap();
+            marks.save(&disk, marks.add(vec![mark(0, 1, last_write)]).0).unwrap();
             assert_eq!(Marks::load(&disk).all(), [mark(0, 1, last_write)]);
         }
         disk.flip(NAMES[0], 20);

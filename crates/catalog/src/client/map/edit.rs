@@ -9,6 +9,7 @@ use prost::Message;
 
 use super::delta::Delta;
 use super::{Head, Maps, delta_key};
+use crate::client::retry::Retry;
 use crate::client::routes::Range;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::Guard;
@@ -89,6 +90,14 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
     let next = Arc::new(next);
     maps.adopt(&next, None)?;
     Ok(next)
+}
+
+/// The command changes nothing, but its answer has a mark that covers every earlier write. So it also
+/// does for a change that another gateway made, or whose answer was lost.
+pub(crate) async fn deposit_mark(maps: &Maps, retry: &mut Retry) -> Result<()> {
+    let Some(deposits) = maps.cluster.deposits() else { return Ok(()) };
+    maps.home.swap(Swap::default(), retry).await?;
+    deposits.until_kept(retry.deadline).await.map_err(|fault| Error::Unavailable(fault.to_string()))
 }
 
 /// The records that put `map` in force.

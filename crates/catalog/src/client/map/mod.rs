@@ -6,12 +6,12 @@
 pub(crate) mod delta;
 mod edit;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Once, OnceLock, Weak};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, try_join_all};
-use keelhaul_model::chunk::LastMoves;
+use keelhaul_model::chunk::{LastMoves, Recollection};
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::{Epoch, NodeId, ShardId};
 use parking_lot::RwLock;
@@ -20,7 +20,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
 use self::delta::Delta;
-pub(crate) use self::edit::{complete, create, entries, update};
+pub(crate) use self::edit::{complete, create, deposit_mark, entries, update};
 use super::retry::Retry;
 use super::routes::{Range, Routes};
 use super::shard::Shard;
@@ -56,7 +56,8 @@ pub(crate) struct History {
 }
 
 /// Asks a storage node which moves it knows of.
-pub(crate) type Recall = Box<dyn Fn(NodeId) -> BoxFuture<'static, Option<LastMoves>> + Send + Sync>;
+pub(crate) type Recall =
+    Box<dyn Fn(NodeId) -> BoxFuture<'static, Option<Recollection>> + Send + Sync>;
 
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
@@ -74,6 +75,8 @@ pub(crate) struct Maps {
     lineage: RwLock<Option<Lineage>>,
     /// What the root shard last said of [that](Lineage::is_unannounced).
     is_unannounced: AtomicBool,
+    /// And of [this](Lineage::chosen_era), which storage nodes pass on to gateways that are cut off.
+    pub(super) era_of_last_loss: AtomicU64,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
     latest: watch::Sender<Arc<ClusterMap>>,
@@ -97,6 +100,7 @@ impl Maps {
             home,
             lineage,
             is_unannounced,
+            era_of_last_loss: AtomicU64::new(0),
             routes,
             latest,
             fetching,
@@ -190,6 +194,7 @@ impl Maps {
     /// Makes sure that the latest map is no older than the one in force now.
     pub(crate) async fn load(&self, retry: &mut Retry) -> Result<()> {
         let earlier = self.latest.borrow().clone();
+        let rumour = self.cluster.deposits().map(|it| (it.rumoured_era(), it));
         let (Head { epoch, stamp }, lineage) = self.read_head(retry).await?;
         let epoch = Epoch(epoch);
         let _fetching = self.fetching.lock().await;
@@ -204,7 +209,11 @@ impl Maps {
             self.adopt(&Arc::new(map), is_lost.then_some(&known))?;
         }
         if let Some(lineage) = lineage {
-            self.cluster.follow_era(lineage.own_era(self.latest.borrow().origin));
+            let era = lineage.own_era(self.latest.borrow().origin);
+            self.cluster.follow_era(era);
+            if let Some((rumoured, deposits)) = rumour.filter(|(rumoured, _)| *rumoured > era) {
+                deposits.refute_era(rumoured);
+            }
         }
         Ok(())
     }
@@ -237,6 +246,8 @@ impl Maps {
                 self.home.swap(lineage.with_new_era(highest).swap(stored), retry).await?;
             } else if told.iter().any(|it| it.era < era) {
                 retry.pause("a shard has yet to take up the era").await?;
+            } else if !self.most_storage_nodes_know(lineage.chosen_era).await {
+                retry.pause("most storage nodes have yet to read the era from the root").await?;
             } else {
                 moves::recover_root(self, retry).await?;
                 if self.home.swap(lineage.announced(era).swap(stored), retry).await? {
@@ -248,14 +259,26 @@ impl Maps {
 
     /// Fails unless the root's map leads to every shard that a gateway could be writing to.
     pub(super) async fn check_moves(&self, retry: &mut Retry) -> Result<()> {
-        let ask = async |node: &StorageNode| {
-            let moves = timeout(SILENT_AFTER / 2, self.recall.get()?(node.id)).await;
-            Some((node.id, moves.ok()??))
-        };
-        let answers = join_all(self.known().storage_nodes.iter().map(ask)).await;
-        let answers = Vec::from_iter(answers.into_iter().flatten());
+        let answers = self.ask_storage_nodes().await.into_iter();
+        let answers = Vec::from_iter(answers.filter_map(|(node, it)| Some((node, it.moves?))));
         let checked = LastMoves::check(&self.stored(retry).await?, &answers);
         checked.map_err(|problem| Error::Unavailable(problem.to_string()))
+    }
+
+    /// The storage nodes may have forgotten a shard too, which then cannot be told the era. But no
+    /// gateway confirms a write there without a storage node, and one that knows the era stops it.
+    async fn most_storage_nodes_know(&self, era: u64) -> bool {
+        let answers = self.ask_storage_nodes().await;
+        let knows = |id| answers.iter().any(|(node, it)| *node == id && it.era >= era);
+        self.known().most_storage_nodes(knows)
+    }
+
+    async fn ask_storage_nodes(&self) -> Vec<(NodeId, Recollection)> {
+        let ask = async |node: &StorageNode| {
+            let answer = timeout(SILENT_AFTER / 2, self.recall.get()?(node.id)).await;
+            Some((node.id, answer.ok()??))
+        };
+        join_all(self.known().storage_nodes.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// The map that the root has now, even if this process has seen a later one.
@@ -307,14 +330,15 @@ impl Maps {
 
     /// A node that follows a root through its losses also learns of those, and gives its lineage.
     async fn read_head(&self, retry: &mut Retry) -> Result<(Head, Option<Lineage>)> {
-        if !self.options.takes_older_maps {
-            return Ok((self.read(MAP_EPOCH, retry).await?, None));
-        }
         let [head, lineage] = self.home.values([MAP_EPOCH, Lineage::KEY], retry).await?;
         let lineage = Lineage::read(&lineage)?;
-        *self.lineage.write() = Some(lineage.clone());
-        self.is_unannounced.store(lineage.is_unannounced, Ordering::Relaxed);
-        Ok((format::decode_value(&head)?.ok_or_else(|| no_map(retry))?, Some(lineage)))
+        self.era_of_last_loss.store(lineage.chosen_era, Ordering::Relaxed);
+        let lineage = self.options.takes_older_maps.then_some(lineage);
+        if let Some(lineage) = &lineage {
+            *self.lineage.write() = Some(lineage.clone());
+            self.is_unannounced.store(lineage.is_unannounced, Ordering::Relaxed);
+        }
+        Ok((format::decode_value(&head)?.ok_or_else(|| no_map(retry))?, lineage))
     }
 
     async fn read<T: Message + Default>(&self, key: Bytes, retry: &mut Retry) -> Result<T> {

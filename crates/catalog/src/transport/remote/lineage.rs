@@ -100,7 +100,7 @@ pub struct Lineage {
     pub(crate) needs_era: bool,
     /// In the root: the last era that a pardon was given.
     #[prost(uint64, tag = "10")]
-    chosen_era: u64,
+    pub(crate) chosen_era: u64,
     /// The highest that `era` was before it last changed, since a keeper may lower it.
     #[prost(uint64, tag = "11")]
     earlier_era: u64,
@@ -260,7 +260,7 @@ pub(super) struct Testimony {
     shard: ShardId,
     latest: Arc<Mutex<Option<Mark>>>,
     was_shown: Arc<AtomicBool>,
-    is_for_map: bool,
+    pub(super) is_for_map: bool,
     /// The same for all shards.
     era: Arc<Mutex<Option<u64>>>,
     /// So are these.

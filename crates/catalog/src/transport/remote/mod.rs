@@ -321,8 +321,10 @@ impl ShardClient for Shard {
         Box::pin(async move {
             let commit = self.commands.call(command, attempt);
             let answer = self.timings.time(&self.timings.commits, commit).await?;
-            if let Some(testimony) = &self.testimony {
-                testimony.deposits.until_kept(attempt.deadline).await;
+            // An operator needs the map while no storage node is up, if only to replace them.
+            if let Some(testimony) = self.testimony.as_ref().filter(|it| !it.is_for_map) {
+                testimony.deposits.until_kept(attempt.deadline).await?;
+                testimony.deposits.check_era(attempt.era)?;
             }
             Ok(answer)
         })

@@ -1,16 +1,16 @@
-"""A gateway that is cut off from the root confirms puts on a shard that the root has forgotten,
-if the root and all the storage nodes are put on copies from before that shard was added.
+"""A gateway that is cut off together with a storage node confirms puts on a shard that the root has
+forgotten, if the root and the other storage nodes are put on copies from before that shard was added.
 """
 
 import asyncio
 
-from scene import code_of, dial, main, need, put, start, until
+from scene import code_of, dial, main, need, new_key, start, until
 
 
 async def scene(farm):
     start(farm, "copies")
     (first, second, behind), cut_off = farm.shard(0), farm.nodes["gateway-0"]
-    storage, keepers = farm.all("storage"), farm.all("keeper")
+    (companion, *storage), keepers = farm.all("storage"), farm.all("keeper")
     for node in (behind, *storage):
         node.snapshot()
     farm.add(farm.shard_plan(2))
@@ -24,11 +24,14 @@ async def scene(farm):
     link = await dial(farm, cut_off.name)
 
     async def saved_of(names):
-        codes = await asyncio.gather(*(code_of(put(link, it)) for it in names))
+        # An object with any bytes would need a second storage node.
+        puts = (link.put({1: "media", 2: it, 3: new_key()}, b"") for it in names)
+        codes = await asyncio.gather(*map(code_of, puts))
         return [name for name, code in zip(names, codes, strict=True) if code == "OK"]
 
     need(len(await saved_of([f"{number}/early" for number in range(32)])) == 32, "a put fails")
-    farm.cut([cut_off], farm.shard(0))
+    gateways = [it for it in farm.all("gateway") if it is not cut_off]
+    farm.cut([cut_off, companion], [*farm.shard(0), *storage, *gateways, *keepers])
     for node in (first, second):
         node.kill()
         node.wipe()

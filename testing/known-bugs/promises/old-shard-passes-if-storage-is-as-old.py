@@ -1,7 +1,7 @@
-"""A shard on old copies passes for sound, if all that it lost was confirmed while no keeper and no
-storage node ran, and the gateways ended before a storage node was back.
+"""A shard on old copies passes for sound, if the storage nodes are put on copies as old, and the
+gateways have restarted.
 
-With --control the storage nodes keep running, and the loss is noticed.
+With --control the storage nodes keep their disks, and the loss is noticed.
 """
 
 import asyncio
@@ -19,15 +19,15 @@ async def scene(farm):
     storage = [] if "--control" in sys.argv else farm.all("storage")
     for number in range(SAVED):
         need(farm.run("cp", __file__, f"kh://media/{number}").returncode == 0, "a put fails")
-    for node in keepers + storage:
+    for node in keepers:
         node.kill()
-    for node in members:
+    for node in members + storage:
         node.snapshot()
     for number in range(SAVED):
         need(farm.run("rm", f"kh://media/{number}").returncode == 0, "a delete fails")
-    for node in witnesses + members:
+    for node in witnesses + members + storage:
         node.kill()
-    for node in members:
+    for node in members + storage:
         node.put_snapshot_back()
     for node in members + storage + witnesses + keepers:
         node.start()

@@ -1,0 +1,41 @@
+# A gateway went on writing to a shard that the root and the storage nodes had forgotten
+
+It was what was left of [a wider bug](bug-old-copy-forgets-a-move.md).
+
+**How it showed.** The root and every storage node were put on copies from before a shard was added, and the root
+was overridden. A gateway that was cut off from the root then confirmed puts on that shard, which could not be read.
+
+**Cause.** The new era is told only to the shards in the root's map, and nothing else could tell the gateway.
+
+**Fix.** [No write is confirmed without a storage node](bug-old-shard-passes-if-no-storage-node-has-its-marks.md), so
+those pass the era on. Each reads it from the root with the map, and names it in its answer to a mark. It takes no
+mark until it has read the root since its start, so the era need not be on its disk. After a loss, the root serves again only
+once most of them have the new era. A gateway that has heard of a later era than a write's own reports that write as unknown.
+
+The root's era can also fall, when it is put on other folders. So a gateway that afterwards reads an earlier era from the
+root disregards the one that it heard of.
+
+**Test.** Without the fix, `p1_h_no_put_is_confirmed_on_a_shard_that_the_root_and_the_storage_nodes_have_forgotten` printed "puts are
+confirmed on a shard that the root has forgotten". The script passed unchanged, and has been deleted.
+
+**Cost.** An override of the root, and `resume-collection`, take up to a second longer, and need most storage nodes to reach the
+root on this version. A storage node that restarts while the root is down takes no marks, as it takes no chunks. If they all
+do, even deletes on other shards fail until the root is back. Every
+node's poll of the map reads about a kilobyte more. The answers to `KeepMarks` and `RecallMoves` have a new form. No stored format has changed.
+
+## What is left
+
+A storage node that has been cut off from the root since before the override still names the old era. A gateway that is cut off too
+goes on confirming writes until another node answers one of its marks:
+`testing/known-bugs/promises/old-root-misses-a-gateway-cut-off-with-a-storage-node.py`. Its reads of the forgotten shard are not stopped either.
+And if the root has lost an earlier era too, the new one is later than that only by the announcing gateway's clock.
+
+No fix closes this and keeps promise 87, that an outage of one shard does not affect the names of the others. Let a shard, a gateway and
+some storage nodes be added after the copy, and then be cut off from all the rest. On their side, that is exactly an outage of the root, so they
+must go on confirming. On the other side, every disk is as in a cluster that never grew, so the override must end. No message passes between the two.
+
+- **A lease** from the root would close it, by giving that promise up. Every outage of the root that outlasted the lease would stop all
+  writes, and every override would wait as long. That would trade an outage in a common failure for a loss that needs an override, old
+  copies of most disks and a partition at once. It has not been built.
+- **To wait for every gateway of the old map** misses one that was added after the copy. So does **a mark on most storage nodes**, if
+  those were added too, and it would cost each write a sync on half the cluster. Either would narrow what is left. Neither has been built.
