@@ -18,6 +18,9 @@ root disregards the one that it heard of.
 **Test.** Without the fix, `p1_h_no_put_is_confirmed_on_a_shard_that_the_root_and_the_storage_nodes_have_forgotten` printed "puts are
 confirmed on a shard that the root has forgotten". The script passed unchanged, and has been deleted.
 
+**Attempt to break it.** Its test passed eight times in eight, five of them on two busy cores. The rest was read, and not run. An answer's era
+is taken in before its marks count as kept, and a restore stops no write for longer than a poll of the root. Nothing new was found.
+
 **Cost.** An override of the root, and `resume-collection`, take up to a second longer, and need most storage nodes to reach the
 root on this version. A storage node that restarts while the root is down takes no marks, as it takes no chunks. If they all
 do, even deletes on other shards fail until the root is back. Every

@@ -12,3 +12,7 @@ in two runs of three before that fix, and every time with it.
 **Test.** `starting_a_node_fails_if_another_program_answers_for_it` printed `the stranger was taken for the node`.
 
 **Cost.** A look at the process's sockets for each answer.
+
+**Attempt to break it.** It held as root and as another user, with 50 nodes, with `serve`, with an S3 front, and through a restart. But a user
+who may not look at a node's open files never sees it as ready. So `cluster up`, by an ordinary user on a running cluster that root had
+started, was still waiting after 100 s. Run it as the user who started the nodes.
