@@ -14,5 +14,6 @@ in two runs of three before that fix, and every time with it.
 **Cost.** A look at the process's sockets for each answer.
 
 **Attempt to break it.** It held as root and as another user, with 50 nodes, with `serve`, with an S3 front, and through a restart. But a user
-who may not look at a node's open files never sees it as ready. So `cluster up`, by an ordinary user on a running cluster that root had
-started, was still waiting after 100 s. Run it as the user who started the nodes.
+who may not look at a node's open files never saw it as ready. So `cluster up`, by an ordinary user on a running cluster that root had
+started, was still waiting after 100 s. Such a user now goes by the answer alone, as before the fix. Without that,
+`another_users_process_is_not_said_to_lack_its_socket` printed `it would be waited for in vain`.

@@ -1,7 +1,7 @@
 //! Finds a process again from a file, without mistaking a zombie or a reused pid for it.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
@@ -68,8 +68,12 @@ impl PidFile {
 }
 
 /// Whether this process listens on `port`. A connection would not show whose socket it had reached.
+/// Another user's process cannot be looked into, and is taken to listen.
 pub(super) fn listens(pid: i32, port: u16) -> bool {
-    let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let files = match fs::read_dir(format!("/proc/{pid}/fd")) {
+        Ok(files) => files.flatten(),
+        Err(error) => return error.kind() == ErrorKind::PermissionDenied,
+    };
     let files = Vec::from_iter(files.filter_map(|file| fs::read_link(file.path()).ok()));
     let port = format!(":{port:04X}");
     let is_own = |line: String| match line.split_whitespace().collect::<Vec<_>>()[..] {
@@ -145,5 +149,18 @@ mod tests {
         assert_eq!(file.pid(), None);
         assert!(becomes(State::Gone), "nobody has waited for it, so it is a zombie");
         child.wait().unwrap();
+    }
+
+    #[test]
+    fn another_users_process_is_not_said_to_lack_its_socket() {
+        let as_a_stranger = || {
+            // It changes only this thread, and fails for one who is a stranger to root already.
+            let _ = rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534));
+            fs::read_dir("/proc/1/fd").is_ok() || listens(1, 7400)
+        };
+        assert!(
+            std::thread::spawn(as_a_stranger).join().unwrap(),
+            "it would be waited for in vain"
+        );
     }
 }
