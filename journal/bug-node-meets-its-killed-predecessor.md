@@ -15,7 +15,8 @@ an S3 front: they stop with the same clear error as before.
 
 **Test.** `a_node_waits_for_a_port_that_its_predecessor_has_yet_to_let_go` printed `cannot listen on 127.0.0.1:22961: Address
 already in use`. The script, unchanged, exited with 0 in three runs of three. So it did without the fix, since that machine was busy, and
-the race needs idle cores. With no wait at all between the kill and the start, 8 nodes of 40 exited without the fix, and none with it.
+the race needs idle cores. It also exited with 0 at `2f2e26ed`, in a run of all 111 scripts.
+With no wait at all between the kill and the start, 8 nodes of 40 exited without the fix, and none with it.
 
 **Cost.** A node whose port for metrics belongs to another program says so two seconds later. If that program answered `/healthz`
 and `/readyz`, `cluster start` took it for the node, which [has been fixed too](bug-start-takes-a-stranger-for-the-node.md).

@@ -117,3 +117,7 @@ So small puts are 13 to 25% fewer, and each takes about a millisecond longer. On
 a put takes one such sync longer. `farm-full` was not run again, and neither was a catalog that outgrows
 [a member's smaller cache](bug-members-cache-is-outside-its-budget.md). [The published benchmarks](../docs/benchmarks.md)
 are from before all these fixes.
+
+Since then, a write [is not confirmed at all without its mark](bug-old-shard-passes-if-no-storage-node-has-its-marks.md), where it
+used to stop waiting after a second. That costs availability: deletes, empty puts and changes of buckets and of the policy need a storage
+node. It adds no round trip to a write in a sound cluster, and has not been timed.
