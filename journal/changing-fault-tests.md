@@ -95,3 +95,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | That test, and `p5_g_p5_i_credit_that_is_never_given_back_stops_no_download_that_must_be_decoded`, kill the node that is seen to serve the first block | They killed nodes in turn until a read was decoded. But a slow read is decoded too, so they could settle on a node that had no part of it. The first then printed "gave up waiting until each range has begun". Now the block's own node is always dead, and no check changed. A second reader agrees: both still require that reads are decoded. The second passed 26 times in 26 on two busy cores. |
 | [The lab and the audit wait for a killed node by the kernel's count of its threads](bug-node-meets-its-killed-predecessor.md) | The lab listed the threads, which can miss one. The audit looked only at the first, and then slept for 0.3 s. No check or limit has changed. A second reader agrees, by reading. |
 | The check of the promises gains [twelve faults that come apart](../docs/testing/audit.md#overrides), and promise 131 (`010a90a6`, `c365d187`, `5a88b004`) | A second reader found no fault, load, limit or claim removed, and the old deck is dealt as before. The feed goes unjudged only in the new record, which has none, and only the new faults count a lack of health under 131 in place of 90. **One check is slightly laxer:** the judge's allowance for a copy, in the row above, does not ask that the copy had begun when the version was seen. The judge from before it gives the same verdicts on the records of seeds 60001, 60021 and 60041. **Two of the new faults show less than their names say.** Keys no longer move while a member is down, so `override-that-loses-a-shard` and `override-that-loses-a-move` lose no move. They, and the override in the middle of a move, would excuse an older object that is not found even if no move was lost. In those three runs no get was answered so. |
+| The check of the promises gains [three more faults that come apart](../docs/testing/audit.md#overrides): a gateway that is cut off with a storage node, a source on old copies, and a long outage of the root | They only add. The older faults have the same scenes and the same writers, though some come later in the row and so get another seed. No claim or limit has changed. |

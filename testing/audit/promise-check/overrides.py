@@ -20,12 +20,18 @@ from clients import Native
 from content import body
 from farm import GRACE_S, shell, until
 from faults import fault, flip_bits_in
-from probes import code_of, codes_of, linked, place
+from probes import code_of, codes_of, linked, place, save
 from wire import BLOCK, Error, Fixed, crc64, info, new_key
 
 now = time.monotonic
 KEPT, LOST = "kept", "lost"  # Two buckets. The second is made in the writes that the root loses.
-NEED_TWO_SHARDS = ("override-of-another-shard", "override-that-loses-a-move")
+NEED_TWO_SHARDS = (
+    "override-of-another-shard",
+    "override-that-loses-a-move",
+    "override-of-a-source-on-copies",
+    "long-outage-of-the-root",
+)
+LONG_OUTAGE_S = 120
 DENIALS = ("NotFound", "BucketNotFound", "WrongBytes")
 
 
@@ -39,6 +45,7 @@ class Writers:
     def __init__(self, nemesis):
         self.nemesis, self.through, self.buckets = nemesis, nemesis.farm.all("gateway"), [KEPT]
         self.saved, self.denied, self.given_up, self.count = [], [], None, 0
+        self.sizes = [5, 5, 5, 40_000, 300_000]
         self.crowded = []  # A hundred more write through each of these gateways.
         self.is_done, self.thread = False, threading.Thread(target=lambda: asyncio.run(self.run()))
 
@@ -83,7 +90,7 @@ class Writers:
                 continue
             self.count += 1
             put = {"op": "put", "bucket": random.choice(self.buckets), "content": self.count}
-            put |= {"name": f"{self.count}/a", "size": random.choice([5, 5, 5, 40_000, 300_000])}
+            put |= {"name": f"{self.count}/a", "size": random.choice(self.sizes)}
             put |= {"key": new_key()}
             if (put := await self.call(native, put, gateway))["code"] == "OK":
                 self.saved.append(put)
@@ -222,6 +229,7 @@ def make_the_lost_bucket(nemesis, writers):
 
 
 def add_a_shard(nemesis):
+    """Says whether it has got its keys."""
     farm = nemesis.farm
     farm.add(farm.shard_plan(number := farm.all("catalog")[-1].shard + 1))
     shell(*farm.command("admin", "apply", "--no-wait", farm.dir))
@@ -230,8 +238,15 @@ def add_a_shard(nemesis):
         report = farm.report()
         return len(report.get("shards", [])) > number and not report["changes"]
 
-    if not until(has_keys, 20):
+    if not (has_moved := until(has_keys, 20)):
         print("  the new shard has got no keys", flush=True)
+    return has_moved
+
+
+def move_keys(nemesis, writers):
+    if not add_a_shard(nemesis):
+        raise RuntimeError("no keys have moved")
+    writers.await_puts()
 
 
 def recover(nemesis, writers, has_lost_a_move=False):
@@ -312,6 +327,39 @@ def override_on_copies_from_before_a_shard(nemesis):
         forget(farm, but=(gateway := cut_off(nemesis, writers)))
         override_on_copies(nemesis, behind)
         await_the_root(nemesis, writers, gateway)
+        recover(nemesis, writers, has_lost_a_move=True)
+
+
+@apart(1, 9, 131)
+def override_beside_a_cut_off_storage_node(nemesis):
+    """The root and all the storage nodes but one come back on copies from before a shard was added.
+
+    That one is cut off together with a gateway, so those two hear of the override from nobody.
+    """
+    farm = nemesis.farm
+    with Writers(nemesis) as writers:
+        # The old disks would lose later bytes, and one storage node cannot take any by itself.
+        usual, writers.sizes = writers.sizes, [0]
+        writers.give_up_from_now()
+        time.sleep(2)
+        companion, behind = nemesis.pick("storage"), farm.shard(0)[: farm.members // 2]
+        storage = [it for it in farm.all("storage") if it is not companion]
+        for node in behind + storage:
+            node.snapshot()
+        move_keys(nemesis, writers)
+        side = [gateway := cut_off(nemesis, writers), companion]
+        rest = [it for it in farm.all("gateway", "storage", "keeper") if it not in side]
+        farm.cut(side, rest + farm.shard(0))
+        for node in farm.shard(0) + storage:
+            node.kill()
+        forget(farm, but=gateway)
+        for node in storage:
+            node.put_snapshot_back()
+            node.start()
+        override_on_copies(nemesis, behind)
+        await_the_root(nemesis, writers, gateway)
+        time.sleep(2)
+        writers.sizes = usual + [0] * len(usual)
         recover(nemesis, writers, has_lost_a_move=True)
 
 
@@ -399,6 +447,30 @@ def override_that_loses_a_move(nemesis):
 
 
 @apart(1, 9, 131)
+def override_of_a_source_on_copies(nemesis):
+    """A shard comes back on copies from before it gave keys away, of which a gateway has never heard.
+
+    Each older object is then on those copies or on the new shard, so none may be missing.
+    """
+    farm = nemesis.farm
+    with Writers(nemesis) as writers:
+        farm.cut([gateway := nemesis.pick("gateway")], farm.shard(0))
+        writers.through = [it for it in farm.all("gateway") if it is not gateway]
+        writers.give_up_from_now()
+        time.sleep(2)
+        for node in (behind := farm.shard(1)[: farm.members // 2]):
+            node.snapshot()
+        move_keys(nemesis, writers)
+        for node in farm.shard(1):
+            node.kill()
+        for node in behind:
+            node.put_snapshot_back()
+        lose_another_shard(nemesis, writers, behind)
+        writers.through = farm.all("gateway")
+        recover(nemesis, writers)
+
+
+@apart(1, 9, 131)
 def override_in_the_middle_of_a_move(nemesis):
     """A minority of any shard, the new one included, dies while keys are moving."""
     farm = nemesis.farm
@@ -418,6 +490,64 @@ def override_in_the_middle_of_a_move(nemesis):
         else:
             lose_the_root(nemesis, writers, behind)
         recover(nemesis, writers, has_lost_a_move=True)
+
+
+async def use_a_name(nemesis, gateway, name):
+    """Deletes it, puts it and gets it, on a new connection. Each call has three attempts."""
+    data = os.urandom(nemesis.random.choice([0, 5, 40_000, 300_000]))
+    removal, upload = (place(name) | {3: new_key()} for _ in range(2))
+
+    async def attempt(op):
+        async with linked(nemesis.scene, gateway) as link:
+            if op == "delete":
+                await link.call("delete", removal)
+            elif op == "put":
+                await link.put(upload, data)
+            elif await link.get(place(name)) != data:
+                raise Error("WrongBytes")
+
+    for op in ("delete", "put", "get"):
+        for _ in range(3):
+            call = {"op": op, "name": name, "via": gateway.name, "start": now()}
+            code = await code_of(attempt(op))
+            nemesis.record(t="call", fault=nemesis.kind, **call, code=code, end=now())
+            if code in ("OK", *DENIALS):
+                break
+        if code != "OK":
+            return f"a {op} through {gateway} got {code}"
+    return None
+
+
+@apart(51, 87)
+async def long_outage_of_the_root(nemesis):
+    """Every gateway must go on serving the other shards' names, however long the root is away."""
+    farm, names = nemesis.farm, [f"{it}/a" for it in range(60)]
+    shell(*farm.command("mb", "kh://settings"))
+    for gateway in (gateways := farm.all("gateway")):
+        async with linked(nemesis.scene, gateway) as link:
+            for name in names:
+                await save(link, name)
+    nemesis.struck += nemesis.random.sample(farm.shard(0), farm.members // 2 + 1)
+    for node in nemesis.struck:
+        node.kill()
+    began = now()
+    await asyncio.sleep(2)
+
+    async def heads_of(names, gateway):
+        async with linked(nemesis.scene, gateway) as link:
+            return await codes_of((link.call("head", place(it)) for it in names), 3)
+
+    heads = await heads_of(names, gateways[0])
+    served = [name for name, code in zip(names, heads) if code == "OK"]
+    nemesis.claim([87], 0 < len(served) < len(names), f"{len(served)} of 60 names are served")
+    while served and now() < began + LONG_OUTAGE_S:
+        await asyncio.sleep(2)
+        for gateway in gateways:
+            wrong = await use_a_name(nemesis, gateway, nemesis.random.choice(served))
+            nemesis.claim([87], not wrong, f"after {now() - began:.0f} s, {wrong}")
+    for gateway in gateways:
+        codes = set(await heads_of([it for it in names if it not in served], gateway))
+        nemesis.claim([51, 87], not codes & {"OK", *DENIALS}, f"the root's names got {codes}")
 
 
 async def commit_after_the_audit(nemesis, is_removed):
