@@ -419,12 +419,14 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Python's `get_file` kept the setuid bit of the file that it replaced](bug-python-get-file-keeps-the-setuid-bit.md)
 - [fsspec ignored conditions, keys, versions and modes](bug-fsspec-ignores-keywords.md)
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bug-fsspec-leaves-files-out.md)
+- [fsspec's `put` with a depth or a pattern left files out](bug-fsspec-put-with-a-depth-leaves-files-out.md)
 - [A mapping from `fsspec.get_mapper` took an outage for an absence](bug-fsspec-mapping-takes-an-outage-for-an-absence.md)
 - [Behind one of fsspec's caches, `exists` took an outage for an absence](bug-fsspec-cache-takes-an-outage-for-an-absence.md)
 - [A Python writer that another thread closed saved half a job](bug-python-close-from-another-job.md)
 - [A Python writer that a signal's handler closed saved half a job](bug-python-signal-handler-saves-half-a-job.md)
 - [A file behind one of fsspec's caches was saved after an exception](bug-fsspec-cache-saves-after-an-exception.md)
 - [The Go CDK's `Open` took an error for an absence](bug-go-cdk-open-takes-an-error-for-an-absence.md)
+- [The Go CDK's `Open` took an object for the folder of its name](bug-go-cdk-open-takes-an-object-for-a-folder.md)
 - [One call of fsspec's `cat_ranges` gave bytes of two versions](bug-fsspec-cat-ranges-mixes-two-versions.md)
 - [`object_store` reported two writes that had taken effect as definite failures](bug-object-store-denies-a-write.md)
 - [One future that was not polled blocked every new operation of a Rust client](bug-unpolled-waiter-blocks-the-whole-client.md)

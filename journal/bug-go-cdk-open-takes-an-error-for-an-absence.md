@@ -15,5 +15,5 @@ the cluster says that there is none, the list fails.
 `fs.Sub`, with and without a prefix, while the first request had under 0.6 ms. It was found 84
 times, and never denied.
 
-**Cost.** `Open` of a missing name takes one more request. The driver knows that function by name. If a name is both an
-object and a folder, which `io/fs` cannot express, a failed look still opens the folder.
+**Cost.** `Open` of a missing name takes one more request. The driver knows that function by name. If a name was both an
+object and a folder, a failed look still opened the folder, which was [mended later](bug-go-cdk-open-takes-an-object-for-a-folder.md).

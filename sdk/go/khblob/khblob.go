@@ -27,6 +27,7 @@ import (
 	"net/url"
 	"runtime"
 	"strings"
+	"sync"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/driver"
@@ -74,11 +75,19 @@ type bucket struct {
 	client     *keelhaul.Client
 	name       string
 	ownsClient bool
+
+	mu sync.Mutex
+	// How many calls of Open have failed to look for each name, and have yet to list its folder.
+	failedLooks map[string]int
 }
 
 func (b *bucket) Attributes(ctx context.Context, key string) (*driver.Attributes, error) {
 	info, err := b.client.Stat(ctx, b.name, key, nil)
 	if err != nil {
+		// A token for a folder alone may not look for the object of its name.
+		if !errors.Is(err, keelhaul.ErrNotFound) && !errors.Is(err, keelhaul.ErrForbidden) && isForOpen() {
+			b.noteFailedLook(key)
+		}
 		return nil, err
 	}
 	metadata := maps.Clone(info.Attributes)
@@ -101,6 +110,9 @@ func (b *bucket) Attributes(ctx context.Context, key string) (*driver.Attributes
 }
 
 func (b *bucket) ListPaged(ctx context.Context, opts *driver.ListOptions) (*driver.ListPage, error) {
+	key := strings.TrimSuffix(opts.Prefix, "/")
+	isOpening := len(opts.PageToken) == 0 && opts.Prefix != "" && isForOpen()
+	hasLookFailed := isOpening && b.takeFailedLook(key)
 	options := &keelhaul.ListOptions{Prefix: opts.Prefix, Delimiter: opts.Delimiter, PageSize: opts.PageSize, Cursor: opts.PageToken}
 	if err := before(opts.BeforeList, options); err != nil {
 		return nil, err
@@ -110,8 +122,8 @@ func (b *bucket) ListPaged(ctx context.Context, opts *driver.ListOptions) (*driv
 		options.Cursor = page.Next
 		page, err = b.client.ListPage(ctx, b.name, options)
 	}
-	if err == nil && len(page.Entries) == 0 && len(opts.PageToken) == 0 && opts.Prefix != "" && isForOpen() {
-		err = b.expectAbsent(ctx, strings.TrimSuffix(opts.Prefix, "/"))
+	if err == nil && isOpening && (len(page.Entries) == 0 || hasLookFailed) {
+		err = b.expectAbsent(ctx, key)
 	}
 	if err != nil {
 		return nil, err
@@ -137,6 +149,29 @@ func isForOpen() bool {
 			return isOpen
 		}
 	}
+}
+
+func (b *bucket) noteFailedLook(key string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.failedLooks == nil {
+		b.failedLooks = map[string]int{}
+	}
+	b.failedLooks[key]++
+}
+
+// takeFailedLook reports whether an Open has been left in doubt about the object of that name. It would
+// take a folder that has entries for the answer.
+func (b *bucket) takeFailedLook(key string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	count := b.failedLooks[key]
+	if count > 1 {
+		b.failedLooks[key]--
+	} else {
+		delete(b.failedLooks, key)
+	}
+	return count > 0
 }
 
 // expectAbsent fails unless the cluster says that there is no such object.

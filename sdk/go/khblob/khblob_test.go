@@ -114,6 +114,30 @@ func TestP4aOpenDoesNotTakeAnErrorForAnAbsence(t *testing.T) {
 	}
 }
 
+func TestP4aOpenDoesNotTakeAnObjectForTheFolderOfItsName(t *testing.T) {
+	h := newHarness(t)
+	b := OpenBucket(h.client, h.bucket)
+	for _, name := range []string{"a", "a/inside"} {
+		if err := b.WriteAll(t.Context(), name, []byte("here"), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// Only the first request runs out of time.
+	next, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	b.SetIOFSCallback(func() (context.Context, *blob.ReaderOptions) {
+		defer func() { next = t.Context() }()
+		return next, nil
+	})
+	if info, err := fs.Stat(b, "a"); err == nil && info.IsDir() || errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("an object is said to be a folder, or not to exist: %v", err)
+	}
+	// The root of a prefix is opened with no look for an object.
+	if entries, err := fs.ReadDir(blob.PrefixedBucket(b, "a/"), "."); err != nil || len(entries) != 1 {
+		t.Errorf("the folder itself has %v: %v", entries, err)
+	}
+}
+
 // shrinking can seek, and ends before the end that it has shown.
 type shrinking struct{ io.ReadSeeker }
 

@@ -275,6 +275,24 @@ def test_no_file_is_left_out_of_a_transfer_in_silence(fs, bucket, tmp_path):
     assert not fs.exists(f"{bucket}/up") and not (tmp_path / "down").exists()
 
 
+@pytest.mark.parametrize(
+    ("source", "options"),
+    [("in", {"recursive": True, "maxdepth": 2}), ("in/**/*.ts", {}), ("in/*/*.ts", {})],
+)
+def test_a_depth_or_a_pattern_leaves_no_file_out_in_silence(fs, bucket, tmp_path, source, options):
+    for name in ["in/0.ts", "in/1.ts", "in/hd/2.ts", "elsewhere/3.ts"]:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(name)
+    (tmp_path / "in/sd").symlink_to("../elsewhere")
+    with pytest.raises(ValueError, match="link"):
+        fs.put(f"{tmp_path}/{source}", f"{bucket}/up/", **options)
+    assert not fs.exists(f"{bucket}/up")
+    # None of these asks for what is behind the link.
+    fs.put(f"{tmp_path}/in/", f"{bucket}/up/", recursive=True, maxdepth=1)
+    fs.put(f"{tmp_path}/in/h*/*.ts", f"{bucket}/up/")
+    assert fs.find(f"{bucket}/up") == [f"{bucket}/up/{number}.ts" for number in range(3)]
+
+
 def test_p4_e_all_the_ranges_of_one_call_are_of_one_version(client, fs, bucket):
     class Overtaken(type(fs)):
         async def _cat_file(self, path, **options):

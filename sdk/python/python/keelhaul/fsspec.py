@@ -9,6 +9,7 @@ import io
 import os
 from collections import Counter
 from contextlib import aclosing, suppress
+from fnmatch import fnmatchcase
 from functools import partial
 from glob import has_magic
 from itertools import dropwhile, takewhile
@@ -214,8 +215,9 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             return not os.path.isdir(path)
 
         await _expect_own_places(lpath, rpath, expand, is_file)
-        if recursive and maxdepth is None:
-            _expect_all_listed(await expand())
+        if recursive or not isinstance(rpath, list):
+            for source in [lpath] if isinstance(lpath, str | os.PathLike) else lpath:
+                _LocalSearch(source).expect_all_listed(recursive, maxdepth)
         return await super()._put(
             lpath, rpath, recursive, callback, batch_size, maxdepth, **options
         )
@@ -605,13 +607,37 @@ def _is_ours(fs):
     return isinstance(fs, KeelhaulFileSystem)
 
 
-def _expect_all_listed(paths):
-    """The base class passes over a local folder that is unreadable, or is behind a link."""
-    listed = {os.path.dirname(it) for it in paths}
-    for path in paths:
-        is_unlisted = path not in listed and os.path.isdir(path) and os.listdir(path)
-        if is_unlisted and os.path.islink(path):
-            raise ValueError(f"{path} is a link to a folder, whose files would be left out")
+class _LocalSearch(LocalFileSystem):
+    """Follows fsspec's own search for a local source, which passes over a folder that is unreadable,
+    or is behind a link."""
+
+    cachable = False
+
+    def __init__(self, source):
+        super().__init__()
+        self._source, self._entered, self._links = self._strip_protocol(source), set(), set()
+
+    def expect_all_listed(self, recursive, maxdepth):
+        # The put itself reports a source that is missing.
+        with suppress(FileNotFoundError):
+            self.expand_path(self._source, recursive=recursive, maxdepth=maxdepth)
+        for link in sorted(self._links - self._entered):
+            if os.listdir(link):
+                raise ValueError(f"{link} is a link to a folder, whose files would be left out")
+
+    def walk(self, path, maxdepth=None, *arguments, **options):
+        """The base class calls this again for each folder, with the depth that is left."""
+        if self._may_have_sources(path := self._strip_protocol(path)):
+            self._entered.add(path)
+            with suppress(FileNotFoundError, NotADirectoryError), os.scandir(path) as entries:
+                links = [it.path for it in entries if it.is_symlink() and os.path.isdir(it)]
+                self._links.update(filter(self._may_have_sources, links if maxdepth != 1 else []))
+        return super().walk(path, maxdepth, *arguments, **options)
+
+    def _may_have_sources(self, folder):
+        patterns = takewhile(lambda it: "**" not in it, self._source.split("/"))
+        pairs = zip(folder.rstrip("/").split("/"), patterns, strict=False)
+        return all(fnmatchcase(name, pattern) for name, pattern in pairs)
 
 
 def _expect_apart(pairs):
