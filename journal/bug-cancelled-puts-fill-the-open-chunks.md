@@ -8,7 +8,7 @@ opened the chunk for three minutes. And one tenant could take the whole table.
 
 **Fix.** A node remembers its latest 32,768 abandons at least, and refuses to open those chunks. The
 table has 32,768 further places, which a tenant gets only while it holds fewer chunks than there are
-places left.
+places left. Both have [since been sized from the budget](bug-open-chunks-outgrow-the-budget.md).
 
 **Test.** `p5_i_an_append_that_its_abandon_has_overtaken_opens_no_chunk` and
 `p5_i_a_tenant_that_fills_the_table_of_open_chunks_leaves_room_for_others`. Without the fix they

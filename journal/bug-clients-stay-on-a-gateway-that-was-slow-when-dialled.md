@@ -18,3 +18,6 @@ operations, and by over 150 ms its connections.
 
 **Why one connection may stay.** To such a client, a gateway that has always been slow looks just like a cluster that is far
 away. Its answers are right, and it still leaves a gateway that slows down later, is paused, or is cut off.
+
+**Still open.** It could dial another gateway to compare, though, and promise 86 says that it leaves a slow one.
+[Its test](../testing/known-bugs/clients/one-connection-stays-with-a-slow-gateway.py) is expected to fail.

@@ -27,7 +27,7 @@ it had lost nothing". The script passed unchanged, on a debug build.
 override was tried plain, with its member killed as a leader appeared, and with the other shard out of the
 informed gateways' reach. None of 48 puts was confirmed into the lost bucket. But with a dead shard that had
 no keys, a needless `resume-collection` succeeded, and the root then waited until that shard was started
-or removed. `admin status` did not name that wait.
+or removed. `admin status` did not name that wait, and [now does](bug-override-begins-no-new-era.md).
 
 **What was left.** [A shard that the root had forgotten](bug-cut-off-gateway-writes-to-a-lost-shard.md)
 could not be told, and [two kinds of override](bug-override-begins-no-new-era.md) began no new era.

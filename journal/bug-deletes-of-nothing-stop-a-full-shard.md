@@ -22,3 +22,6 @@ program.
 
 **Cost.** On a full shard, a delete of nothing and a failed condition get `Unavailable`. So does a
 change that makes a bucket's settings larger, such as revoking a URL, while the root shard is full.
+
+**Still open.** That a full shard's orphans stay is against promise 29.
+[Its test](../testing/known-bugs/promises/full-shard-keeps-abandoned-bytes.py) is expected to fail.

@@ -27,3 +27,6 @@ real command against a shard's real keys, with the shard's clock far ahead. With
 
 **Cost.** Those receipts, and the ones of failed conditions, take 7 bytes more. A gateway whose clock
 is ahead has them kept for so much longer, as it had those of puts.
+
+**Still open.** With every member's monotonic clock four times as fast, a rule of 60 s deleted an object after 23 s, against promise 67.
+[Its test](../testing/known-bugs/promises/fast-clocks-expire-an-object-early.py) is expected to fail.

@@ -21,7 +21,8 @@ fix printed "Ok(None)". The script passes.
 uploads and a waiting get under way then slept through two restores, beside a keeper and a storage
 node, and through a return to the old folders. It confirmed nothing that was lost, and took no old
 version or upload. But the same cached id outlived the override, which changes no `origin`: the lost
-bucket's id was issued again, and the gateway read and overwrote another tenant's object.
+bucket's id was issued again, and the gateway read and overwrote another tenant's object. That was
+[mended later](bug-lost-bucket-passes-to-another-tenant.md).
 
 **Cost.** A request that meets the restore gets `Unavailable`, and is retried. Each request copies
 its bucket's name once more.

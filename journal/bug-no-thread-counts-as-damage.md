@@ -7,9 +7,9 @@ shard waited for an operator.
 creation of its threads.
 
 **Fix.** Only the engine's two complaints about missing entries count as damage. Any other panic is
-a failure, and the member tries again. A thread that RocksDB cannot start is not covered: it throws
-an exception that nothing can catch, and the process aborts. No file is harmed, and a restart
-mends it. If that was the first of the threads that open its tables, RocksDB hung for ever on its own
+a failure, and the member tries again. A thread that RocksDB cannot start was not covered by this fix: it throws
+an exception that nothing can catch, and the process aborted. No file was harmed, and a restart
+mended it. If that was the first of the threads that open its tables, RocksDB hung for ever on its own
 lock, so it now opens them with one.
 
 **Test.** `p1_a_no_call_of_a_start_costs_a_write_by_failing::thread`, which without the fix printed

@@ -23,7 +23,8 @@ raises no alarm. `resume-collection` and the override *pardon* the shard, which 
 a storage node, nothing showed the loss. That needs a second, synced record of each commit outside its
 shard, which [was added later](bug-old-shard-passes-once-its-witnesses-restart.md).
 Until a witness reaches the old copy, other gateways get its old answers. A mark
-is also lost if it is more than 64 leaders old, or if its leader was deposed as it answered.
+is also lost if it is more than 64 leaders old. A leader that was deposed as it answered gave none, and
+[now calls the outcome unknown](bug-old-shard-passes-if-no-storage-node-has-its-marks.md).
 
 **Test.** `p1_h_a_copy_from_while_no_keeper_ran_is_refused_until_the_latest_folders_are_back` and
 `p1_h_a_root_from_while_no_keeper_ran_is_refused_until_it_is_accepted`, which without the fix printed

@@ -26,3 +26,6 @@ step of the table, which [has been fixed since](bug-full-budget-refuses-appends.
 **Cost.** A node sets aside about 1% of its budget and up to 4 MiB more. One tenant can have about 120,000 chunks open at a
 node of 256 MiB, or 16 to 32 GiB in them, where it had 262,144 of any size. From 600 MiB on it can have more than
 before.
+
+**Still open.** An upload that has only paused must not be ended, by promises 70 and 75. Of 16,000 on nodes of 32 MiB, 460 were.
+[Its test](../testing/known-bugs/promises/paused-uploads-fill-the-table-of-open-chunks.py) is expected to fail.

@@ -16,8 +16,8 @@ the fix printed "the change is erased". The script passes.
 
 **Attempt to break it.** The override lost three changes of the map that every node had seen. The
 report said that the shard had gone back in time, and a revocation held at both gateways, also after
-the next change. But the override [lets a bucket's id come round
-again](bug-gateway-that-missed-a-restore-loses-writes.md).
+the next change. But the override let a bucket's id come round
+again, which was [mended later](bug-lost-bucket-passes-to-another-tenant.md).
 
 **Cost.** Nine bytes in each poll of the map. A node of an earlier version cannot change a map that
 has a stamp.

@@ -24,3 +24,6 @@ release program.
 
 **Cost.** Writes now give up during an outage that is longer than `timeout`, which they used to outlast
 by accident. Each wait of an upload looks at its stream's queue.
+
+**Still open.** A copy with a timeout of 2 s still takes 8 s to give up, against promise 93.
+[Its test](../testing/known-bugs/clients/copy-outlasts-its-timeout.py) is expected to fail.

@@ -15,8 +15,9 @@ heads are gone.
 exits with 0.
 
 **Attempt to break it.** In [270 repeats](bug-idempotency-key-not-honoured.md), the status, ETag and
-body were always those of the first answer. One thing differs: once its upload has ended, the repeat
-of a part lacks the header with a checksum that only the upload's beginning had asked for. The
+body were always those of the first answer. One thing differed: once its upload had ended, the repeat
+of a part lacked the header with a checksum that only the upload's beginning had asked for. That was
+[mended later](bug-repeated-part-lacks-its-checksum.md). The
 script is right on the release program.
 
 **Cost.** The receipt of a replaced or deleted version grows by its tag, which is some 50 bytes for
