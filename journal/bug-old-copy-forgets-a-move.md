@@ -1,6 +1,6 @@
 # An old copy of a shard forgot the move of a range
 
-**Status:** fixed, for the root and for [the source of a move](#the-source-of-a-move), but for what is said to be left of each. It was what was
+**Status:** fixed, for the root and for [the source of a move](#the-source-of-a-move), but for what is said to be left of the root. It was what was
 left of [a wider bug](bug-cut-off-gateway-writes-to-a-lost-shard.md).
 
 **How it showed.** A member of the root was copied, and a shard was added and given keys. Two of the
@@ -83,15 +83,8 @@ after a restore; an override of a sound source during and after a move, and of o
 together with its destination. With only gateways of an older program, the shard refused them while the status named no
 problem, until one gateway was upgraded.
 
-**What is left.** The keys that the shard kept of a range that was split stay out of reach, as they did before,
-until its latest folders are back or a backup is restored:
-`testing/known-bugs/promises/old-source-does-not-serve-the-keys-that-it-kept.py`. The check believes a root that is on old copies too, if
-nobody has noticed that yet. A mover that was paused since an earlier move of the same range could lift the doubt. The
-doubt stays after `--forget-moves` if the map has already planned another move of that range. None of those three has been run.
-
-No fix has been built for the keys that stay out of reach. The check could give the guard the map's epoch, but the copy still has the
-rows of the part that moved. If they were removed, `--forget-moves` could no longer bring them back. If they stayed,
-a range that later moved to this shard could land among them.
+**What was left.** The keys that the shard kept of a range that was split stayed out of reach, and three more holes were
+suspected. All were real. [Their fix](bug-old-source-does-not-serve-the-keys-that-it-kept.md) replaces the doubt that is described here.
 
 **Cost.** After an override or `resume-collection`, the first requests to such a shard wait for a few reads and a write. They
 fail for as long as no gateway that uses the shard reaches the root, or the destination of a move that the shard

@@ -12,6 +12,7 @@ use keelhaul_catalog::{Catalog, Options, Step};
 use keelhaul_lab::harness::{Harness, has_problem};
 use keelhaul_lab::{Cluster, wait_until};
 use keelhaul_model::ShardId;
+use keelhaul_model::chunk::Recollection;
 use keelhaul_node::{Node, Role};
 
 use crate::eras::{BUCKET, new_key, put};
@@ -56,6 +57,16 @@ fn connect(cluster: &Harness) -> (Node, Catalog, Remote) {
         let (endpoints, tls) = (keeper.catalog.endpoints, node.client_tls());
         (node, Catalog::connect(endpoints.clone(), &tls), Remote::for_gateway(endpoints, &tls))
     })
+}
+
+/// Stands for a gateway that is cut off from the root, and so keeps its map until a shard refuses it.
+/// The root is sound wherever it is used, so it takes the storage nodes to know of no later move.
+fn stale_gateway(cluster: &Harness, connections: Remote, timeout: Duration) -> Catalog {
+    let options = Options { timeout, map_poll: Duration::from_secs(36_000), ..Options::default() };
+    let stale = cluster.runtime.block_on(async { Catalog::new(Arc::new(connections), options) });
+    let nothing = || Recollection { moves: Some(Default::default()), ..Recollection::default() };
+    stale.recall_moves_with(move |_| Box::pin(async move { Some(nothing()) }));
+    stale
 }
 
 fn soon() -> AttemptContext {
@@ -168,10 +179,8 @@ fn p1_h_a_move_whose_source_has_lost_writes_takes_along_all_the_later_ones() {
 #[test]
 fn p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept() {
     let (cluster, _points) = about_to_move(2);
-    // It stands for a gateway that is cut off from the root, and so has only the map from before.
     let (_node, _, gateway) = connect(&cluster);
-    let options = Options { map_poll: Duration::from_secs(36_000), ..Options::default() };
-    let stale = cluster.runtime.block_on(async { Catalog::new(Arc::new(gateway), options) });
+    let stale = stale_gateway(&cluster, gateway, Options::default().timeout);
     let before = cluster.runtime.block_on(stale.map());
     move_until(&cluster, Step::Frozen);
     cluster.kill(OTHER[0]);
@@ -283,11 +292,8 @@ fn p1_h_it_is_not_healthy_while_the_root_waits_for_its_loss_to_be_told() {
 #[test]
 fn p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_read() {
     let (cluster, _points) = about_to_move(2);
-    // It stands for a gateway that has been cut off from the root, and so has the map from before.
     let (_node, catalog, gateway) = connect(&cluster);
-    let (timeout, map_poll) = (Duration::from_secs(5), Duration::from_secs(36_000));
-    let options = Options { timeout, map_poll, ..Options::default() };
-    let stale = cluster.runtime.block_on(async { Catalog::new(Arc::new(gateway), options) });
+    let stale = stale_gateway(&cluster, gateway, Duration::from_secs(5));
     cluster.runtime.block_on(async {
         stale.map().await;
         stale.buckets().create(BUCKET, new_key()).await.unwrap();
@@ -309,7 +315,7 @@ fn p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_rea
         join_all((0..40).map(lose_nothing)).await
     });
     cluster.start_node("keeper-0");
-    cluster.wait_status("it is named", |it| has_problem(it, "shard 1 does not serve its keys"));
+    cluster.verify();
 
     change_folders(&cluster, 1, exchange);
     wait_until("the latest folders are accepted", || {
@@ -342,7 +348,7 @@ fn p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up
     change_folders(&cluster, 1, exchange);
     wait_until("the old source is accepted", || succeeds(&["admin", "resume-collection"]));
     wait_until_root_serves(&cluster);
-    assert!(!succeeds(&["ls", "kh://media", "--timeout=3s"]), "the old source serves");
+    cluster.verify();
 
     cluster.kill_all();
     change_folders(&cluster, 0, exchange);
@@ -352,6 +358,34 @@ fn p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up
     wait_until("the move is given up", || succeeds(&give_up));
     cluster.run(&["cluster", "remove", dir, "shard-2"]);
     wait_until("the source serves", || succeeds(&["ls", "kh://media", "--timeout=3s"]));
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_an_old_source_does_not_go_by_a_root_that_is_as_old() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    cluster.fill("earlier", 40);
+    (0..2).for_each(|shard| set_a_copy_aside(&cluster, shard));
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "shard"]);
+    // With no keeper, and a gateway that has restarted, nobody notices that the root is old.
+    kill_keepers(&cluster);
+    cluster.kill("gateway-0");
+    (0..2).for_each(|shard| change_folders(&cluster, shard, exchange));
+    override_shard(&cluster, OTHER);
+    cluster.start_node("gateway-0");
+    wait_until("the source serves, or a gateway has said why not", || {
+        let list = cluster.command().args(["ls", "kh://media", "--timeout=2s"]).output().unwrap();
+        assert!(!list.status.success(), "the source serves keys that it has given away");
+        fs::read_to_string(cluster.node("gateway-0").log).unwrap().contains(FORGOTTEN)
+    });
+
+    cluster.kill_all();
+    change_folders(&cluster, 0, exchange);
+    cluster.start_all();
+    wait_until("the source is accepted", || {
+        cluster.command().args(["admin", "resume-collection"]).output().unwrap().status.success()
+    });
+    cluster.wait_healthy();
     cluster.verify();
 }
 

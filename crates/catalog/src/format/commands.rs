@@ -24,7 +24,7 @@ pub(crate) struct Command {
     pub(crate) sent_ms: u64,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25"
     )]
     pub(crate) action: Option<Action>,
 }
@@ -82,9 +82,7 @@ pub(crate) enum Action {
     Thaw(Departure),
     #[prost(message, tag = "22")]
     Release(Release),
-    /// Gives up the move with this epoch, for good.
-    #[prost(uint64, tag = "23")]
-    CallOff(u64),
+    // Tag 23 called a move off, and is not to be used again.
 }
 
 /// An idempotency key, together with whose it is.

@@ -95,6 +95,9 @@ pub(crate) struct Restored {
 }
 
 impl Guard {
+    /// The epoch of a guard that has no range behind it. No map has this epoch.
+    pub(crate) const VACANT: Epoch = Epoch(u64::MAX);
+
     /// The range's time.
     pub(crate) fn now_ms(&self, clock: Clock) -> u64 {
         clock.now_ms.saturating_add_signed(self.offset_ms)

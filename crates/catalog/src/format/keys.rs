@@ -163,6 +163,24 @@ impl MoveKeys {
     /// On the source: the epoch of the last move that it released. Waiters subscribe to it.
     pub(crate) const RELEASED: Bytes = Bytes::from_static(b"-released");
 
+    /// On a source that has forgotten a move, for ever: it may have rows outside its ranges, which
+    /// no mover will sweep. It sorts just after all the keys of [`Self::all_leftovers`].
+    pub(crate) const UNSWEPT: Bytes = Bytes::from_static(b"-leftovers\xff");
+
+    /// On such a source: the [`Skip`](super::records::Skip) of the guard at `range_start`.
+    pub(crate) fn skip(range_start: &[u8]) -> Bytes {
+        Space::Move.suffixed(b"skip", range_start)
+    }
+
+    pub(crate) fn all_skips() -> KeySpan {
+        KeySpan { start: Self::skip(&[]), end: Space::Move.key(b"skiq") }
+    }
+
+    /// The keys of every move's [leftovers](Self::leftovers).
+    pub(crate) fn all_leftovers() -> KeySpan {
+        KeySpan { start: Self(Epoch(0)).leftovers(), end: Self::UNSWEPT }
+    }
+
     /// On the destination: how far the move has come.
     pub(crate) fn arrival(self) -> Bytes {
         Space::Move.suffixed(b"arrival", &self.0.0.to_be_bytes())

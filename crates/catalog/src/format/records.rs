@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::{ChangeKind, Metadata, ObjectInfo, PartInfo, Tag};
-use keelhaul_model::{BucketId, Stamp, Version};
+use keelhaul_model::{BucketId, Epoch, Stamp, Version};
 use prost::{Enumeration, Message};
 
 use super::commands::WriteKey;
@@ -33,6 +33,18 @@ pub(crate) struct Arrival {
     /// The source's last pardon before the copy began. After another, it may have lost what was copied.
     #[prost(fixed64, tag = "5")]
     pub(crate) source_pardon: u64,
+}
+
+/// Says that a guard has its epoch from the map, since its shard had forgotten some moves of the range.
+#[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub(crate) struct Skip {
+    /// The shard still has all the rows of the range as it was at this epoch.
+    #[prost(message, required, tag = "1")]
+    pub(crate) from: Epoch,
+    /// The record is void once the guard has any other.
+    #[prost(message, required, tag = "2")]
+    pub(crate) to: Epoch,
 }
 
 /// A live object, with what its write's [`Receipt`] needs beyond `info`.

@@ -100,6 +100,5 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::Freeze(epoch) => Ok(moves::freeze(view, Epoch(epoch))),
         Action::Thaw(frozen) => Ok(moves::thaw(view, &frozen)),
         Action::Release(release) => moves::release(view, release),
-        Action::CallOff(epoch) => Ok(moves::call_off(view, Epoch(epoch))),
     }
 }

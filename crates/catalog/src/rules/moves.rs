@@ -13,8 +13,8 @@ use keelhaul_model::Epoch;
 
 /// Whether `action` is one of these steps, which a freeze does not stop.
 pub(super) fn is_step(action: &Action) -> bool {
-    use Action::{BeginMove, CallOff, Freeze, Release, Thaw};
-    matches!(action, BeginMove(_) | Freeze(_) | Thaw(_) | Release(_) | CallOff(_))
+    use Action::{BeginMove, Freeze, Release, Thaw};
+    matches!(action, BeginMove(_) | Freeze(_) | Thaw(_) | Release(_))
 }
 
 /// Appends to the move's log what the command has done to the keys that are departing.
@@ -81,18 +81,6 @@ pub(super) fn release(view: &mut View<'_>, release: Release) -> Result<Reply> {
     view.put(keys.leftovers(), &());
     view.put(MoveKeys::RELEASED, &Counter { value: epoch.0 });
     Ok(set_departure(view, None))
-}
-
-/// It leaves a record for ever, so that a mover which wakes late cannot begin the move again.
-pub(super) fn call_off(view: &mut View<'_>, epoch: Epoch) -> Reply {
-    let keys = MoveKeys(epoch);
-    if view.has(&keys.called_off()) {
-        return Reply::DECLINED;
-    }
-    let log = keys.log();
-    view.effects.push(Effect::DeleteSpan(log.start, log.end));
-    view.put(keys.called_off(), &());
-    set_departure(view, None)
 }
 
 fn set_departure(view: &mut View<'_>, departure: Option<Departure>) -> Reply {

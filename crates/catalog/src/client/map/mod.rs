@@ -258,11 +258,13 @@ impl Maps {
     }
 
     /// Fails unless the root's map leads to every shard that a gateway could be writing to.
-    pub(super) async fn check_moves(&self, retry: &mut Retry) -> Result<()> {
+    /// Gives that map.
+    pub(super) async fn check_moves(&self, retry: &mut Retry) -> Result<ClusterMap> {
         let answers = self.ask_storage_nodes().await.into_iter();
         let answers = Vec::from_iter(answers.filter_map(|(node, it)| Some((node, it.moves?))));
-        let checked = LastMoves::check(&self.stored(retry).await?, &answers);
-        checked.map_err(|problem| Error::Unavailable(problem.to_string()))
+        let map = self.stored(retry).await?;
+        let checked = LastMoves::check(&map, &answers);
+        checked.map(|()| map).map_err(|problem| Error::Unavailable(problem.to_string()))
     }
 
     /// The storage nodes may have forgotten a shard too, which then cannot be told the era. But no

@@ -5,8 +5,10 @@ use keelhaul_model::Epoch;
 
 use super::Mover;
 use crate::format::commands::{Changes, Entry, KeySpan, Swap};
+use crate::format::guard::Guard;
 use crate::format::keys::{self, MoveKeys, Space};
 use crate::format::records::{Arrival, Counter};
+use crate::transport::remote::lineage::Lineage;
 use crate::transport::{Answer, Query, Span};
 use crate::{Error, Result, format};
 
@@ -40,6 +42,13 @@ impl MovingKeys {
     /// The keys of their range's bucket states and feeds. They come after all those of the records.
     pub(super) fn bucket_states(&self) -> KeySpan {
         Self::states_of(&self.range)
+    }
+
+    /// Goes with the removal of their rows. Otherwise a guard that is left at their start could later
+    /// pass for one that has only [forgotten](super::forgotten) a move.
+    pub(super) fn vacant_guard(&self) -> Entry {
+        let guard = Guard { epoch: Guard::VACANT, ..Guard::default() };
+        Entry::new(Space::Guard.key(&self.start), Some(&guard))
     }
 
     /// All the keys that they get there.
@@ -149,10 +158,15 @@ impl Mover<'_> {
     /// Rows that were there before would bring deleted objects back. So a shard that has any is
     /// refused, and so is one at which a move that was called off may yet deliver more. The first
     /// delivery of such a move is refused once a later one has begun.
+    ///
+    /// But a shard that has ranges cannot be added again, and may know that it has stale rows.
+    /// The live ones take their place.
     pub(super) async fn claim_destination(&self) -> Result<Swap> {
         let (shard, retry) = (&self.destination, &mut self.maps.retry());
         // First, so that rows which another mover has just delivered count as a conflict.
-        let mut is_used = self.destination_has_rows().await?;
+        let has_rows = self.destination_has_rows().await?;
+        let clearing = self.clear_stale_rows().await?;
+        let mut is_used = has_rows && !(clearing.is_some() && self.destination_has_ranges());
         let latest = shard.get::<Counter>(MoveKeys::LATEST, retry).await?;
         if let Some(Counter { value: epoch }) = latest {
             if Epoch(epoch) >= self.plan.epoch {
@@ -173,16 +187,38 @@ impl Mover<'_> {
                 self.plan.destination
             )));
         }
-        Ok(Swap {
-            checks,
-            writes: vec![Entry::new(MoveKeys::LATEST, Some(&Counter { value: self.plan.epoch.0 }))],
-            ..Swap::default()
-        })
+        let mut swap = clearing.unwrap_or_default();
+        swap.checks.extend(checks);
+        swap.writes.push(Entry::new(MoveKeys::LATEST, Some(&Counter { value: self.plan.epoch.0 })));
+        Ok(swap)
+    }
+
+    /// What makes way for this move, if the destination has forgotten an earlier one, or its sweep.
+    async fn clear_stale_rows(&self) -> Result<Option<Swap>> {
+        let leftovers = MoveKeys::all_leftovers();
+        let end = keys::just_after(&MoveKeys::UNSWEPT).into();
+        let mut query = Query::span(leftovers.start.clone(), end, Some(1));
+        query.keys.push(Lineage::KEY);
+        let mut answer = self.destination.read(query, &mut self.maps.retry()).await?;
+        if answer.rows.is_empty() {
+            return Ok(None);
+        }
+        // From here on no earlier mover may sweep, and no guard may skip back over these keys.
+        let mut removals = self.moving.on_destination();
+        removals.extend([leftovers, MoveKeys::all_skips()]);
+        // If this is delayed, it must not land on other folders.
+        let checks = vec![Entry { key: Lineage::KEY, value: answer.values.pop().flatten() }];
+        let writes = vec![Entry::new(MoveKeys::UNSWEPT, Some(&())), self.moving.vacant_guard()];
+        Ok(Some(Swap { checks, writes, removals, ..Swap::default() }))
+    }
+
+    fn destination_has_ranges(&self) -> bool {
+        self.map.ranges.iter().any(|range| range.shard == self.plan.destination)
     }
 
     /// Whether it has any where the move will put its own, or, if it owns no range yet, any at all.
     async fn destination_has_rows(&self) -> Result<bool> {
-        let spans = if self.map.ranges.iter().any(|range| range.shard == self.plan.destination) {
+        let spans = if self.destination_has_ranges() {
             self.moving.on_destination()
         } else {
             let spaces = Space::BY_POSITION.into_iter().chain([Space::BucketState]);

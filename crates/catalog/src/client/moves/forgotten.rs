@@ -1,33 +1,37 @@
-//! How a shard on a copy from before a move is kept from serving the keys that it gave away.
+//! How a shard on a copy from before a move comes to serve the keys that it kept, and no others.
 //!
 //! Such a copy has no trace of the move, so its guard would admit a gateway that still has the map
 //! from before. Therefore a pardon leaves a shard [unchecked](Lineage::is_unchecked). A gateway that
-//! it refuses compares its guards with the root's map, and puts those [in doubt](Departure::is_in_doubt)
-//! that the map has left behind. The same write ends the wait. No record is removed.
+//! it refuses compares its guards with the root's map, and has those that are behind *skip* to the
+//! map's epoch, as if they had seen the moves. The same write ends the wait. Whatever a gateway or a
+//! mover then sends under an earlier map names another epoch, and is refused.
+//!
+//! The rows of the keys that left are not removed, since they may be the last copy. They lie outside
+//! the shard's ranges, where nothing reads. If the root gives the moves up, the guard skips back and
+//! they are served again. They go only when a later move [brings](super::copy) the live rows there.
 //!
 //! The root's guards need none of this, since they are as old as its map.
 
 use std::sync::Weak;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_model::Epoch;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove, Shard as Listed};
+use keelhaul_model::{Epoch, ShardId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::client::map::Maps;
 use crate::client::retry::Retry;
 use crate::client::shard::Shard;
-use crate::format::commands::Entry;
+use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Departure, Guard};
-use crate::format::keys::{self, MAP, MoveKeys};
+use crate::format::keys::{self, MoveKeys};
+use crate::format::records::{Counter, Skip};
 use crate::timers::{SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Query;
 use crate::transport::remote::lineage::Lineage;
 use crate::{Error, Result, format};
-
-/// Stands for moves of which the shard knows nothing. No move has this epoch, so only a later check can end the doubt.
-const FORGOTTEN: Epoch = Epoch(u64::MAX);
 
 /// Checks the shards whenever one has refused this process for want of that.
 pub(in crate::client) async fn check_on_demand(maps: Weak<Maps>, mut refused: watch::Receiver<()>) {
@@ -57,36 +61,8 @@ async fn check(maps: &Maps, listed: &Listed, retry: &mut Retry) -> Result<()> {
             return Ok(());
         }
         let map = trusted_map(maps, retry).await?;
-        let keys = Vec::from_iter(map.ranges.iter().map(|it| keys::guard(&it.start, it.epoch)));
-        let values = shard.read(Query::keys(keys.clone()), retry).await?.values;
-        let pardon = !lineage.last_pardon;
-        let mut swap = lineage.checked().swap(stored);
-        for ((range, key), value) in map.ranges.iter().zip(keys).zip(values) {
-            let Some(guard) = format::decode_value::<Guard>(&value)? else { continue };
-            swap.checks.push(Entry { key: key.clone(), value });
-            // If it has the move's own departure, the pardon has put that in doubt, and it can recover.
-            let knows = |epoch| guard.departure.as_ref().is_some_and(|it| it.epoch == epoch);
-            let owned = KeyRange { shard: listed.id, epoch: guard.epoch, ..range.clone() };
-            let departure = match &map.range_move {
-                _ if guard.epoch < range.epoch && !knows(range.epoch) => {
-                    Some(Departure { epoch: FORGOTTEN, ..Departure::default() })
-                }
-                Some(plan) if plan.source.as_ref() == Some(&owned) && !knows(plan.epoch) => {
-                    lost_departure(maps, &map, plan, &shard, retry).await?
-                }
-                // The root has since given those moves up.
-                _ if owned == *range && knows(FORGOTTEN) => {
-                    swap.writes.push(Entry::new(key, Some(&Guard { departure: None, ..guard })));
-                    continue;
-                }
-                _ => None,
-            };
-            if let Some(departure) = departure {
-                swap.checks.push(Entry::absent(MoveKeys(departure.epoch).called_off()));
-                let departure = Some(Departure { pardon, ..departure });
-                swap.writes.push(Entry::new(key, Some(&Guard { departure, ..guard })));
-            }
-        }
+        let check = Check { maps, map: &map, shard: &shard, id: listed.id, lineage: &lineage };
+        let swap = check.swap(stored, retry).await?;
         if shard.swap(swap, retry).await? {
             return Ok(());
         }
@@ -94,35 +70,110 @@ async fn check(maps: &Maps, listed: &Listed, retry: &mut Retry) -> Result<()> {
     }
 }
 
-/// The root's map, unless there is reason to think that it has forgotten a move too.
+/// The root's map, unless there is reason to think that it has forgotten a move too. A root on old
+/// copies may not have been noticed yet, so the storage nodes are always asked.
 async fn trusted_map(maps: &Maps, retry: &mut Retry) -> Result<ClusterMap> {
-    let [map, lineage] = maps.home.values([MAP, Lineage::KEY], retry).await?;
-    let lineage = Lineage::read(&lineage)?;
-    if lineage.has_gone_back {
+    let lineage = maps.home.get::<Lineage>(Lineage::KEY, retry).await?;
+    if lineage.is_some_and(|it| it.has_gone_back) {
         return Err(Error::Unavailable("the root shard has gone back in time".into()));
-    } else if lineage.is_unannounced {
-        // The root may be waiting for this shard, as the destination of a move.
-        maps.check_moves(retry).await?;
     }
-    format::decode_value(&map)?.ok_or_else(|| Error::Unavailable("the root has no map".into()))
+    maps.check_moves(retry).await
 }
 
-/// The departure that `source` should have, if the map's move has begun to copy its range.
-/// The destination may even have taken it. With that departure, the move [recovers](super::recovery).
-async fn lost_departure(
-    maps: &Maps,
-    map: &ClusterMap,
-    plan: &RangeMove,
-    source: &Shard,
-    retry: &mut Retry,
-) -> Result<Option<Departure>> {
-    let keys = MoveKeys(plan.epoch);
-    let [None] = source.values([keys.called_off()], retry).await? else { return Ok(None) };
-    let destination = match map.shards.iter().skip(1).find(|it| it.id == plan.destination) {
-        Some(listed) => Shard(maps.cluster.shard_for_map(listed)),
-        None => maps.home.clone(),
-    };
-    let [arrival] = destination.values([keys.arrival()], retry).await?;
-    let (epoch, start) = (plan.epoch, plan.start.clone());
-    Ok(arrival.map(|_| Departure { epoch, start, ..Departure::default() }))
+/// One shard, and a map that was read after its lineage.
+struct Check<'a> {
+    maps: &'a Maps,
+    map: &'a ClusterMap,
+    shard: &'a Shard,
+    id: ShardId,
+    lineage: &'a Lineage,
+}
+
+impl Check<'_> {
+    /// The write that brings every guard into line with the map, and replaces the `stored` lineage.
+    async fn swap(&self, stored: Option<Bytes>, retry: &mut Retry) -> Result<Swap> {
+        let mut swap = self.lineage.clone().checked().swap(stored);
+        let keys = |it: &KeyRange| [keys::guard(&it.start, it.epoch), MoveKeys::skip(&it.start)];
+        let query = Query::keys(self.map.ranges.iter().flat_map(keys));
+        let values = self.shard.read(query, retry).await?.values;
+        for (range, values) in self.map.ranges.iter().zip(values.as_chunks().0) {
+            let ([guard_key, skip_key], [guard_value, skip_value]) = (keys(range), values);
+            let Some(guard) = format::decode_value::<Guard>(guard_value)? else { continue };
+            swap.checks.push(Entry { key: guard_key.clone(), value: guard_value.clone() });
+            swap.checks.push(Entry { key: skip_key.clone(), value: skip_value.clone() });
+            let skip = format::decode_value::<Skip>(skip_value)?.filter(|it| it.to == guard.epoch);
+            let from = skip.map_or(guard.epoch, |it| it.from);
+            if from > range.epoch {
+                continue;
+            }
+            let epoch = if self.has_rows_of(range, from) { range.epoch } else { Guard::VACANT };
+            if epoch != guard.epoch {
+                let skip = (from != epoch).then_some(Skip { from, to: epoch });
+                swap.writes.extend([
+                    Entry::new(skip_key, skip.as_ref()),
+                    Entry::new(MoveKeys::UNSWEPT, Some(&())),
+                    Entry::new(MoveKeys::RELEASED, Some(&Counter { value: range.epoch.0 })),
+                    // That move is over, and its mover must not sweep rows that are served again.
+                    Entry::absent(MoveKeys(from).leftovers()),
+                ]);
+            }
+            let owned = KeyRange { shard: self.id, epoch, ..range.clone() };
+            let departure = self.departure(&owned, &guard, &mut swap, retry).await?;
+            let next = Guard { epoch, departure, ..guard.clone() };
+            if next != guard {
+                swap.writes.push(Entry::new(guard_key, Some(&next)));
+            }
+        }
+        Ok(swap)
+    }
+
+    /// Whether the rows that the shard had at the epoch `from` will do for `range`. A range only ever
+    /// shrinks, except in a restore. One that is arriving is the move's to finish.
+    fn has_rows_of(&self, range: &KeyRange, from: Epoch) -> bool {
+        let arrives = |it: &RangeMove| it.destination == self.id && it.start == range.start;
+        let is_arriving = self.map.range_move.as_ref().is_some_and(arrives);
+        from == range.epoch || range.shard == self.id && from.0 >= self.map.origin && !is_arriving
+    }
+
+    /// The departure that `guard` is to have, once it is that of `range`.
+    async fn departure(
+        &self,
+        range: &KeyRange,
+        guard: &Guard,
+        swap: &mut Swap,
+        retry: &mut Retry,
+    ) -> Result<Option<Departure>> {
+        let pardon = self.lineage.last_pardon;
+        let plan = self.map.range_move.as_ref().filter(|it| it.source.as_ref() == Some(range));
+        if let Some(departure) = &guard.departure {
+            let is_planned = plan.is_some_and(|it| it.epoch == departure.epoch);
+            let has_just_begun = departure.pardon == pardon && departure.epoch > self.map.epoch;
+            if guard.epoch == range.epoch && (is_planned || has_just_begun) {
+                return Ok(Some(departure.clone()));
+            }
+            swap.removals.push(MoveKeys(departure.epoch).log());
+        }
+        let Some(plan) = plan else { return Ok(None) };
+        if !self.has_begun_to_copy(plan, retry).await? {
+            return Ok(None);
+        }
+        // The destination may even have taken the range. So the departure is in doubt, and the move
+        // recovers as after any other pardon.
+        swap.checks.push(Entry::absent(MoveKeys(plan.epoch).called_off()));
+        let (epoch, start) = (plan.epoch, plan.start.clone());
+        Ok(Some(Departure { epoch, start, pardon: !pardon, ..Departure::default() }))
+    }
+
+    /// Whether it has, and has not been called off.
+    async fn has_begun_to_copy(&self, plan: &RangeMove, retry: &mut Retry) -> Result<bool> {
+        let keys = MoveKeys(plan.epoch);
+        let [None] = self.shard.values([keys.called_off()], retry).await? else { return Ok(false) };
+        let destination = match self.map.shards.iter().skip(1).find(|it| it.id == plan.destination)
+        {
+            Some(listed) => Shard(self.maps.cluster.shard_for_map(listed)),
+            None => self.maps.home.clone(),
+        };
+        let [arrival] = destination.values([keys.arrival()], retry).await?;
+        Ok(arrival.is_some())
+    }
 }

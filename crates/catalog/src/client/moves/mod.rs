@@ -10,6 +10,7 @@ mod recovery;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use keelhaul_model::Epoch;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
@@ -141,6 +142,7 @@ struct State {
     /// The range's time.
     now_ms: u64,
     is_released: bool,
+    is_called_off: bool,
     source_pardon: u64,
 }
 
@@ -198,26 +200,41 @@ impl<'a> Mover<'a> {
             return self.sweep().await;
         }
         // This is decided on the source alone, since the destination may never answer again.
-        let keys = [self.keys.called_off(), self.source.guard_key.clone()];
-        let [called_off, guard] = self.source.shard.values(keys, &mut self.maps.retry()).await?;
+        let keys = [self.keys.called_off(), self.source.guard_key.clone(), Lineage::KEY];
+        let [called_off, guard, lineage] =
+            self.source.shard.values(keys, &mut self.maps.retry()).await?;
         let guard: Guard = format::decode_value(&guard)?.unwrap_or_default();
         if called_off.is_some() {
             self.finish().await
         } else if self.is_unwanted() && guard.epoch == self.source.epoch {
-            self.tell_source(Action::CallOff(self.plan.epoch.0)).await.map(|()| Step::CalledOff)
+            self.call_off(&guard, lineage).await
         } else {
             self.carry().await
         }
     }
 
+    /// A source that has been pardoned may have given the range up, and have forgotten that. So the
+    /// map is first written anew, which stops any mover that was about to publish the move. The rest
+    /// holds only under the same `lineage`, so it cannot land on a copy that is put in place later.
+    async fn call_off(&self, guard: &Guard, lineage: Option<Bytes>) -> Result<Step> {
+        if Lineage::read(&lineage)?.pardons > 0 {
+            map::update(self.maps, self.map.clone()).await?;
+        }
+        let mut swap = recovery::call_off(&self.source, guard, self.plan.epoch);
+        swap.checks.push(Entry { key: Lineage::KEY, value: lineage });
+        self.swap(&self.source.shard, swap).await.map(|()| Step::CalledOff)
+    }
+
     async fn state(&self, retry: &mut Retry) -> Result<State> {
         let arrival = self.destination.get::<Arrival>(self.keys.arrival(), retry).await?;
-        let keys = [self.source.guard_key.clone(), self.keys.leftovers(), Lineage::KEY];
+        let guard_key = self.source.guard_key.clone();
+        let keys = [guard_key, self.keys.leftovers(), self.keys.called_off(), Lineage::KEY];
         let answer = self.source.shard.read(Query::keys(keys), retry).await?;
         let guard: Guard = format::decode_value(&answer.values[0])?.unwrap_or_default();
-        let (now_ms, is_released) = (guard.now_ms(answer.clock), answer.values[1].is_some());
-        let source_pardon = Lineage::read(&answer.values[2])?.last_pardon;
-        Ok(State { arrival, guard, now_ms, is_released, source_pardon })
+        let [is_released, is_called_off] = [1, 2].map(|at| answer.values[at].is_some());
+        let source_pardon = Lineage::read(&answer.values[3])?.last_pardon;
+        let now_ms = guard.now_ms(answer.clock);
+        Ok(State { arrival, guard, now_ms, is_released, is_called_off, source_pardon })
     }
 
     /// The steps before the map changes.
@@ -226,8 +243,9 @@ impl<'a> Mover<'a> {
         if let Some(step) = self.recover(&state).await? {
             return Ok(step);
         }
-        let State { arrival, guard, now_ms, is_released, source_pardon } = state;
+        let State { arrival, guard, now_ms, is_released, is_called_off, source_pardon } = state;
         match (arrival, &guard.departure) {
+            _ if is_called_off => Err(Error::Conflict),
             (Some(arrival), _) if arrival.active => self.publish().await,
             (Some(arrival), _) if is_released && arrival.copied => {
                 self.activate(arrival, now_ms, guard).await
@@ -326,8 +344,12 @@ impl<'a> Mover<'a> {
         self.check_destination().await?;
         let mut removals = self.moving.records();
         removals.push(self.keys.log());
-        removals.extend(self.moving.is_whole().then(|| self.moving.bucket_states()));
-        let (checks, writes) = (vec![Entry { key: key.clone(), value }], vec![Entry::absent(key)]);
+        let checks = vec![Entry { key: key.clone(), value }];
+        let mut writes = vec![Entry::absent(key)];
+        if self.moving.is_whole() {
+            removals.push(self.moving.bucket_states());
+            writes.push(self.moving.vacant_guard());
+        }
         self.swap(&self.source.shard, Swap { checks, writes, removals, ..Swap::default() }).await?;
         Ok(Step::Swept)
     }

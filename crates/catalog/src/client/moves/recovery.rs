@@ -20,7 +20,7 @@ use super::{Mover, State, Step};
 use crate::client::map::Maps;
 use crate::client::retry::Retry;
 use crate::client::routes::Range;
-use crate::format::commands::{Action, Entry, Swap};
+use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{MAP, MoveKeys};
 use crate::format::records::Counter;
@@ -52,7 +52,7 @@ pub(super) async fn recover_ended(maps: &Maps, map: &ClusterMap, range: &Range) 
     let Some(kept) = kept else { return Ok(()) };
     let has_ended = map.epoch > *epoch && map.range_move.iter().all(|it| it.epoch != *epoch);
     if has_ended && range.epoch == guard.epoch {
-        return shard.execute(&range.command(Action::CallOff(epoch.0)), retry).await.map(drop);
+        return shard.swap(call_off(range, &guard, *epoch), retry).await.map(drop);
     } else if range.epoch != *epoch || kept.start >= *start {
         return Ok(());
     }
@@ -73,6 +73,15 @@ pub(super) async fn recover_ended(maps: &Maps, map: &ClusterMap, range: &Range) 
 fn release_again(range: &Range, guard: &Guard, epoch: Epoch) -> Swap {
     let mut swap = replace_guard(range, guard, &Guard { epoch, departure: None, ..guard.clone() });
     swap.writes.push(Entry::new(MoveKeys::RELEASED, Some(&Counter { value: epoch.0 })));
+    swap
+}
+
+/// It leaves a record for ever, so that a mover which wakes late cannot begin the move again.
+pub(super) fn call_off(range: &Range, guard: &Guard, epoch: Epoch) -> Swap {
+    let departure = guard.departure.clone().filter(|it| it.epoch != epoch);
+    let mut swap = replace_guard(range, guard, &Guard { departure, ..guard.clone() });
+    swap.writes.push(Entry::new(MoveKeys(epoch).called_off(), Some(&())));
+    swap.removals.push(MoveKeys(epoch).log());
     swap
 }
 
@@ -120,12 +129,13 @@ impl Mover<'_> {
     /// Takes the step that is due, if the source may have lost writes during the move.
     pub(super) async fn recover(&self, state: &State) -> Result<Option<Step>> {
         let (guard, pardon, epoch) = (&state.guard, state.source_pardon, self.plan.epoch);
-        if guard.epoch != self.source.epoch {
+        if guard.epoch != self.source.epoch || state.is_called_off {
             return Ok(None);
         }
         match &state.arrival {
             Some(arrival) if arrival.active => {
                 let mut swap = release_again(&self.source, guard, epoch);
+                swap.checks.push(Entry::absent(self.keys.called_off()));
                 swap.writes.push(Entry::new(self.keys.leftovers(), Some(&())));
                 return self.swap(&self.source.shard, swap).await.map(|()| Some(Step::Released));
             }

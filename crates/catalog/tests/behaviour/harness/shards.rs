@@ -114,6 +114,10 @@ impl Shards {
         self.connect_to(0..self.size)
     }
 
+    pub(crate) fn connect_with_marks(&self) -> Remote {
+        Remote::for_gateway(self.map().remove(0).endpoints, &self.tls)
+    }
+
     pub(crate) fn members(&self, shard: usize) -> &[Member] {
         &self.members[shard]
     }
