@@ -590,8 +590,11 @@ class Load:
                 await asyncio.sleep(0.1)
             await asyncio.sleep(random.choice([0, 1, 3]))
             count, pairs = len(stalled), []
+            received = {it: it.received for it in link.streams.values()}
             for name in ["fixed/small"] * 9 + ["fixed/medium"] * 3:
                 pairs.append(await asyncio.gather(small(name, link), small(name, control)))
+            # A download that has stalled still gets what it has given credit for, which takes time.
+            blocks = sum(it.received - before for it, before in received.items())
             go.set()
             ends = {it["code"] for it in await asyncio.gather(*streams)}
             beside, alone = (statistics.median(it) for it in zip(*pairs))
@@ -604,7 +607,7 @@ class Load:
                 [7, 11, 69],
                 not is_held_back,
                 f"beside {count} stalled streams, gets took {beside * 1e3:.1f} ms, "
-                f"and {alone * 1e3:.1f} ms on another connection",
+                f"and {alone * 1e3:.1f} ms on another connection, while {blocks} blocks came",
                 **where,
             )
             self.claim(

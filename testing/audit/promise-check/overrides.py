@@ -14,6 +14,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import Native
@@ -30,6 +31,7 @@ NEED_TWO_SHARDS = (
     "override-that-loses-a-move",
     "override-of-a-source-on-copies",
     "long-outage-of-the-root",
+    "short-calls-while-a-gateway-lacks-a-shard",
 )
 LONG_OUTAGE_S = 120
 DENIALS = ("NotFound", "BucketNotFound", "WrongBytes")
@@ -548,6 +550,28 @@ async def long_outage_of_the_root(nemesis):
     for gateway in gateways:
         codes = set(await heads_of([it for it in names if it not in served], gateway))
         nemesis.claim([51, 87], not codes & {"OK", *DENIALS}, f"the root's names got {codes}")
+
+
+@apart(85, 86)
+def short_calls_while_a_gateway_lacks_a_shard(nemesis):
+    """Each is a new client, whose timeout is shorter than the gateway's own wait for a shard."""
+    farm, urls = nemesis.farm, [f"kh://settings/{it}" for it in range(120)]
+    shell(*farm.command("mb", "kh://settings"))
+    for url in urls:
+        shell(*farm.command("cp", __file__, url))
+
+    def error_of(number, url):
+        time.sleep(number / 20)
+        put = ["cp", __file__, url]
+        words = [["stat", url], put, [*put, "--idempotency-key=job"], ["rm", url]][number % 4]
+        done = farm.run(*words, "--timeout=5s")
+        return done.returncode and f"{words[0]} gave {done.returncode}: {done.stderr.strip()}"
+
+    farm.cut([nemesis.pick("gateway")], farm.shard(1))
+    with ThreadPoolExecutor(len(urls)) as pool:
+        errors = list(filter(None, pool.map(error_of, range(len(urls)), urls)))
+    farm.mend()
+    nemesis.claim([85, 86], not errors, f"{len(errors)} of {len(urls)} calls failed: {errors[:1]}")
 
 
 async def commit_after_the_audit(nemesis, is_removed):

@@ -136,18 +136,23 @@ def commands_while_a_gateway_lacks_a_shard(nemesis):
     for number in range(8):
         shell(*farm.command("cp", __file__, f"{folder}source-{number}"))
 
+    errors = []
+
     def fails(number):
         time.sleep(number / 20)
         source = f"{folder}source-{number % 8}" if number % 3 else __file__
         options = [f"--timeout={CLIENT_TIMEOUT}", f"--idempotency-key={number}"]
-        return farm.run("cp", source, f"{folder}{number}", *options).returncode != 0
+        done = farm.run("cp", source, f"{folder}{number}", *options)
+        errors.extend(done.stderr.splitlines())
+        return done.returncode != 0
 
     farm.cut([nemesis.pick("gateway")], farm.shard(farm.all("catalog")[-1].shard))
     with ThreadPoolExecutor(90) as pool:
         failures = list(pool.map(fails, range(90)))
     farm.mend()
     puts, copies = sum(failures[::3]), sum(failures[1::3] + failures[2::3])
-    nemesis.claim([85, 86], not any(failures), f"{puts} of 30 puts, {copies} of 60 copies failed")
+    what = f"{puts} of 30 puts, {copies} of 60 copies failed: {errors[:1]}"
+    nemesis.claim([85, 86], not any(failures), what)
 
 
 @fault(125, mild=False)
