@@ -39,7 +39,8 @@ root does not serve.
 
 **What is left.** The root's own check rests on the storage nodes' disks. It misses a move if every node that answers has
 lost its disk too, or has been put on a copy as old. The root then serves without the new shard, but
-[the storage nodes stop a gateway that still writes there](bug-old-root-passes-if-storage-is-as-old.md).
+[the storage nodes stop a gateway that still writes there](bug-old-root-passes-if-storage-is-as-old.md),
+[even if some are cut off with it](bug-old-root-misses-a-gateway-cut-off-with-a-storage-node.md).
 
 **Cost.** A move, an override of the root and `resume-collection` each wait until more than half of the storage nodes
 that are not draining answer, on this version. A root from before a move serves no keys at all until the operator

@@ -26,19 +26,9 @@ root on this version. A storage node that restarts while the root is down takes 
 do, even deletes on other shards fail until the root is back. Every
 node's poll of the map reads about a kilobyte more. The answers to `KeepMarks` and `RecallMoves` have a new form. No stored format has changed.
 
-## What is left
+## What was left
 
-A storage node that has been cut off from the root since before the override still names the old era. A gateway that is cut off too
-goes on confirming writes until another node answers one of its marks:
-`testing/known-bugs/promises/old-root-misses-a-gateway-cut-off-with-a-storage-node.py`. Its reads of the forgotten shard are not stopped either.
-And if the root has lost an earlier era too, the new one is later than that only by the announcing gateway's clock.
-
-No fix closes this and keeps promise 87, that an outage of one shard does not affect the names of the others. Let a shard, a gateway and
-some storage nodes be added after the copy, and then be cut off from all the rest. On their side, that is exactly an outage of the root, so they
-must go on confirming. On the other side, every disk is as in a cluster that never grew, so the override must end. No message passes between the two.
-
-- **A lease** from the root would close it, by giving that promise up. Every outage of the root that outlasted the lease would stop all
-  writes, and every override would wait as long. That would trade an outage in a common failure for a loss that needs an override, old
-  copies of most disks and a partition at once. It has not been built.
-- **To wait for every gateway of the old map** misses one that was added after the copy. So does **a mark on most storage nodes**, if
-  those were added too, and it would cost each write a sync on half the cluster. Either would narrow what is left. Neither has been built.
+A storage node that had been cut off from the root since before the override still named the old era. A gateway that was cut off too
+went on confirming writes until another node answered one of its marks. Its reads of the forgotten shard were not stopped either.
+And if the root had lost an earlier era too, the new one was later than that only by the announcing gateway's clock.
+[A later fix](bug-old-root-misses-a-gateway-cut-off-with-a-storage-node.md) deals with all three, and says what no fix can close.

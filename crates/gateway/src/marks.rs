@@ -86,7 +86,7 @@ async fn carry(
                 // If there is no room, the shard's next leader has them given out again.
                 let _ = to_compare.try_send(marks.to_vec());
             }
-            deposits.hear_of_era(era);
+            deposits.hear_of_era(era.unwrap_or_default());
             deposits.confirm(number);
             delivered = number;
         };

@@ -4,6 +4,8 @@
 //! root's loss, and a gateway with the later map could go on confirming writes to it. Nothing in the
 //! copy shows this. So a move begins only once most storage nodes have saved its epoch.
 
+use std::collections::BTreeSet;
+
 use crate::chunk::LastMoves;
 use crate::cluster::{ClusterMap, StorageNode};
 use crate::{Epoch, NodeId};
@@ -83,6 +85,26 @@ impl ClusterMap {
         yes.len() > no.len() || no.is_empty()
     }
 
+    /// Whether the root may serve in a new era, once the storage nodes that `know` have read it.
+    ///
+    /// They must be in two failure domains, so that one of them is among any that [vouch for an
+    /// era](Self::vouches_for_era). That holds however many nodes a later map has added.
+    pub fn may_announce_era(&self, know: impl Fn(NodeId) -> bool) -> bool {
+        self.most_storage_nodes(&know) && self.domains(know) >= self.domains(|_| true).min(2)
+    }
+
+    /// Whether no other era can have been announced, if the storage nodes that `agree` are still in this one.
+    pub fn vouches_for_era(&self, agree: impl Fn(NodeId) -> bool) -> bool {
+        self.domains(|node| !agree(node)) < self.domains(|_| true).min(2)
+    }
+
+    /// How many failure domains have a storage node of which `holds` is true, and which is meant to run.
+    fn domains(&self, holds: impl Fn(NodeId) -> bool) -> usize {
+        let nodes =
+            self.storage_nodes.iter().filter(|it| !(it.drained || it.given_up) && holds(it.id));
+        BTreeSet::from_iter(nodes.map(|node| &node.domain)).len()
+    }
+
     /// Begins another record of moves, so that the earlier ones are no longer held against this map.
     pub fn give_up_moves(&mut self) {
         let now_us = crate::now_ms().saturating_mul(1000);
@@ -103,6 +125,27 @@ mod tests {
     fn map(origin: u64, range_epoch: u64) -> ClusterMap {
         let ranges = vec![KeyRange { epoch: Epoch(range_epoch), ..KeyRange::default() }];
         ClusterMap { origin, ranges, ..ClusterMap::default() }
+    }
+
+    #[test]
+    fn no_era_is_announced_unknown_to_the_nodes_that_vouch_for_another_in_a_later_map() {
+        let with = |domains: &str| {
+            let node = |(id, domain): (u32, char)| StorageNode {
+                id: NodeId(id),
+                domain: domain.into(),
+                ..StorageNode::default()
+            };
+            let storage_nodes = (0..).zip(domains.chars()).map(node).collect();
+            ClusterMap { storage_nodes, ..ClusterMap::default() }
+        };
+        let (old, later) = (with("aaabc"), with("aaabcabcddd"));
+        for set in 0..1 << later.storage_nodes.len() {
+            let knows = |node: NodeId| set >> node.0 & 1 == 1;
+            assert!(!(old.may_announce_era(knows) && later.vouches_for_era(|it| !knows(it))));
+        }
+        assert!(old.may_announce_era(|node| node.0 > 1));
+        assert!(old.vouches_for_era(|node| node.0 > 2));
+        assert!(!with("a").vouches_for_era(|_| false) && with("a").may_announce_era(|_| true));
     }
 
     #[test]

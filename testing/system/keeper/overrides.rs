@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all, select_ok, try_join_all};
 use keelhaul_catalog::transport::remote::lineage::Lineage;
 use keelhaul_catalog::transport::{AttemptContext, Query, Remote, ShardSet};
 use keelhaul_catalog::{Catalog, Options, Step};
@@ -503,4 +503,71 @@ fn p1_h_no_put_is_confirmed_on_a_shard_that_the_root_and_the_storage_nodes_have_
 
     ROOT.iter().for_each(|member| cluster.start_node(member));
     assert_eq!(confirmed(60), 32);
+}
+
+#[test]
+fn p1_h_a_forgotten_shard_is_not_believed_by_a_gateway_that_is_cut_off_with_a_storage_node() {
+    let cluster = Harness::on(Cluster::builder().gateways(2).storage(3).catalog_shards(1).start());
+    let (cut_off, storage) = (["gateway-1", "storage-0"], ["storage-1", "storage-2"]);
+    let disks = storage.map(|node| copy_disk(&cluster, node));
+    set_a_copy_aside(&cluster, 0);
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "shard"]);
+    let _inside = cluster.runtime.enter();
+    let client =
+        |seconds| client_at(&cluster, cut_off[0]).with_timeout(Duration::from_secs(seconds));
+    let names = Vec::from_iter((0..32).map(|number: u32| number.to_string()));
+    let confirmed = async |seconds| {
+        let client = client(seconds);
+        let puts = names.iter().map(|it| client.put("media", it, Bytes::new(), Default::default()));
+        join_all(puts).await.iter().flatten().count()
+    };
+    let found = async |seconds| {
+        let client = client(seconds);
+        join_all(names.iter().map(|it| client.head("media", it, None)))
+            .await
+            .iter()
+            .flatten()
+            .count()
+    };
+    assert_eq!(cluster.runtime.block_on(confirmed(60)), 32);
+
+    // They sleep through the override, and wake when all that know of it are out of their reach.
+    cut_off.iter().for_each(|node| cluster.pause(node));
+    cluster.kill("gateway-0");
+    kill_keepers(&cluster);
+    storage.iter().zip(disks).for_each(|(node, disk)| put_back(&cluster, node, disk));
+    change_folders(&cluster, 0, exchange);
+    override_shard(&cluster, ROOT);
+    storage.iter().for_each(|node| cluster.start_node(node));
+    cluster.start_node("gateway-0");
+    wait_until_root_serves(&cluster);
+    ROOT.iter().chain(&storage).for_each(|node| cluster.kill(node));
+    cut_off.iter().for_each(|node| cluster.resume(node));
+    let served = cluster.runtime.block_on(join(confirmed(8), found(8)));
+    assert_eq!(served, (0, 0), "a shard that the root has forgotten serves puts and reads");
+
+    ROOT.iter().chain(&storage).for_each(|node| cluster.start_node(node));
+    assert_eq!(cluster.runtime.block_on(confirmed(60)), 32);
+}
+
+#[test]
+fn p4_a_a_shard_that_was_added_serves_without_the_root_and_one_failure_domain() {
+    let cluster = Harness::on(Cluster::builder().gateways(1).storage(3).catalog_shards(1).start());
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "shard"]);
+    let _inside = cluster.runtime.enter();
+    let client = &client_at(&cluster, "gateway-0").with_timeout(Duration::from_secs(60));
+    let round_trips = || {
+        (0..32).map(|number: u32| {
+            Box::pin(async move {
+                let name = number.to_string();
+                client.put("media", &name, Bytes::from("bytes"), Default::default()).await?;
+                client.head("media", &name, None).await
+            })
+        })
+    };
+    cluster.runtime.block_on(try_join_all(round_trips())).unwrap();
+
+    ROOT.iter().chain(&["storage-0"]).for_each(|node| cluster.kill(node));
+    // About half of the names are the root's.
+    cluster.runtime.block_on(select_ok(round_trips())).map(drop).expect("no name is served");
 }

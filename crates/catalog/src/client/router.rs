@@ -247,7 +247,7 @@ impl Router {
     /// An attempt that is past this check still names its own era, and a restore gives every range a
     /// new epoch, so the shards refuse that one.
     pub(crate) async fn routes(&self, retry: &mut Retry) -> Result<Arc<Routes>> {
-        self.maps.heed_refusals();
+        self.maps.start_checks();
         let routes = self.maps.routes(retry).await?;
         if retry.history.is_some_and(|history| history != self.maps.history(&routes)) {
             return Err(retry.failure(Error::Unavailable("it has just been restored".into())));

@@ -21,8 +21,13 @@ pub(crate) struct Routes {
 }
 
 impl Routes {
-    /// Checks `map`. `shards` are its shards, by id.
-    pub(crate) fn new(map: &ClusterMap, shards: Vec<(ShardId, Shard)>) -> Result<Self> {
+    /// Checks `map`. `shards` are its shards, by id. A range whose owner an old copy of the root may
+    /// not know of is reached through `guard`.
+    pub(crate) fn new(
+        map: &ClusterMap,
+        shards: Vec<(ShardId, Shard)>,
+        guard: impl Fn(Shard) -> Shard,
+    ) -> Result<Self> {
         let invalid = |what| Error::Invalid(format!("a cluster map must have {what}"));
         if !(1..=256).contains(&map.partitions) {
             return Err(invalid("1 to 256 partitions"));
@@ -36,7 +41,10 @@ impl Routes {
             let owner = shards.iter().find(|(id, _)| *id == range.shard && range.epoch > Epoch(0));
             let (_, shard) = owner.ok_or_else(|| invalid("a shard and an epoch for each range"))?;
             let end = map.ranges.get(index + 1).map(|next| next.start.clone());
-            Ok(Arc::new(Range::new(shard.clone(), range.start.clone().into(), end, range.epoch)))
+            // A range that has never moved has the same owner in every map.
+            let is_always_known = range.epoch == Epoch(1) || range.shard == shards[0].0;
+            let shard = if is_always_known { shard.clone() } else { guard(shard.clone()) };
+            Ok(Arc::new(Range::new(shard, range.start.clone().into(), end, range.epoch)))
         };
         let ranges = map.ranges.iter().enumerate().map(range).collect::<Result<_>>()?;
         Ok(Self { partitions: map.partitions, origin: map.origin, ranges, shards })

@@ -113,14 +113,16 @@ impl StorageService {
         *self.map.lock() = map;
     }
 
-    fn era(&self) -> u64 {
-        self.catalog.as_ref().map_or(0, Catalog::era_of_last_loss)
+    /// A node that has not read the root since it started has forgotten the era.
+    fn era(&self) -> Option<u64> {
+        let has_read_root = self.map.lock().epoch > Epoch(0);
+        has_read_root.then(|| self.catalog.as_ref().map_or(0, Catalog::era_of_last_loss))
     }
 
     /// The answer lets a gateway confirm writes, unless its era is later than theirs. A node that has
-    /// not read the root since it started has forgotten the era, and so must not answer.
+    /// forgotten the era must therefore not answer.
     async fn keep_marks(&self, marks: Vec<ShardMark>) -> Result<Bytes, Error> {
-        if self.map.lock().epoch == Epoch(0) {
+        if self.era().is_none() {
             return Err(Error::new(ErrorKind::Unavailable, "this node has yet to read the map"));
         }
         let fading = self.store.unless_hung(self.store.keep_marks(marks)).await??;

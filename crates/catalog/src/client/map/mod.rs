@@ -5,6 +5,7 @@
 
 pub(crate) mod delta;
 mod edit;
+mod vouching;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Once, OnceLock, Weak};
@@ -21,6 +22,7 @@ use tokio::time::{Instant, timeout};
 
 use self::delta::Delta;
 pub(crate) use self::edit::{complete, create, deposit_mark, entries, update};
+use self::vouching::{Era, Vouching};
 use super::retry::Retry;
 use super::routes::{Range, Routes};
 use super::shard::Shard;
@@ -77,13 +79,14 @@ pub(crate) struct Maps {
     is_unannounced: AtomicBool,
     /// And of [this](Lineage::chosen_era), which storage nodes pass on to gateways that are cut off.
     pub(super) era_of_last_loss: AtomicU64,
+    vouching: Arc<Vouching>,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
     latest: watch::Sender<Arc<ClusterMap>>,
     /// Many callers notice a change at once; one of them fetches it.
     fetching: Mutex<()>,
     polling: Once,
-    heeding: Once,
+    checking: Once,
 }
 
 impl Maps {
@@ -101,11 +104,12 @@ impl Maps {
             lineage,
             is_unannounced,
             era_of_last_loss: AtomicU64::new(0),
+            vouching: Arc::default(),
             routes,
             latest,
             fetching,
             polling: Once::new(),
-            heeding: Once::new(),
+            checking: Once::new(),
         }
     }
 
@@ -120,16 +124,20 @@ impl Maps {
 
     pub(crate) async fn watch(self: &Arc<Self>) -> watch::Receiver<Arc<ClusterMap>> {
         self.polling.call_once(|| drop(tokio::spawn(poll(Arc::downgrade(self)))));
-        self.heed_refusals();
+        self.start_checks();
         let mut maps = self.latest.subscribe();
         // `self` holds the sender, so the wait cannot fail.
         let _ = maps.wait_for(|map| map.epoch > Epoch(0)).await;
         maps
     }
 
-    /// From now on this process checks the shards that refuse it as [unchecked](Lineage::is_unchecked).
-    pub(super) fn heed_refusals(self: &Arc<Self>) {
-        self.heeding.call_once(|| {
+    /// From now on this process checks the shards that refuse it as [unchecked](Lineage::is_unchecked),
+    /// and has its era [vouched for](vouching).
+    pub(super) fn start_checks(self: &Arc<Self>) {
+        self.checking.call_once(|| {
+            if self.options.takes_older_maps {
+                self.vouching.start(Arc::downgrade(self));
+            }
             if let Some(refused) = self.cluster.refusals_as_unchecked() {
                 tokio::spawn(moves::check_on_demand(Arc::downgrade(self), refused));
             }
@@ -188,34 +196,51 @@ impl Maps {
             _ => Shard(self.cluster.shard(listed)),
         };
         let shards = map.shards.iter().enumerate().map(|(index, it)| (it.id, shard(index, it)));
-        Routes::new(map, shards.collect())
+        Routes::new(map, shards.collect(), |shard| self.vouching.guard(shard))
     }
 
     /// Makes sure that the latest map is no older than the one in force now.
     pub(crate) async fn load(&self, retry: &mut Retry) -> Result<()> {
+        while !self.try_load(retry).await? {}
+        Ok(())
+    }
+
+    /// Says whether it succeeded. A new era is taken up only together with its map, and after it, since
+    /// the map from before may lead to a shard that the root has forgotten.
+    async fn try_load(&self, retry: &mut Retry) -> Result<bool> {
         let earlier = self.latest.borrow().clone();
         let rumour = self.cluster.deposits().map(|it| (it.rumoured_era(), it));
         let (Head { epoch, stamp }, lineage) = self.read_head(retry).await?;
         let epoch = Epoch(epoch);
         let _fetching = self.fetching.lock().await;
         let known = self.latest.borrow().clone();
-        // A map that was adopted during the read is rightly later than what was read.
-        let is_lost = Arc::ptr_eq(&earlier, &known) && self.is_lost(&known, epoch, stamp);
+        // A map that was adopted during the read is rightly later than what was read, or is of another era.
+        let is_overtaken = !Arc::ptr_eq(&earlier, &known);
+        let era_of = |it: &Lineage| (it.losses(), it.chosen_era);
+        let is_news = lineage.as_ref().map(era_of) != self.lineage.read().as_ref().map(era_of);
+        if is_overtaken && is_news {
+            return Ok(false);
+        }
+        let is_lost = !is_overtaken && self.is_lost(&known, epoch, stamp);
         if known.epoch < epoch || is_lost {
             let map = match self.catch_up(&known, epoch, retry.attempt()).await {
                 Some(map) if map.stamp == stamp => map,
                 _ => self.read(MAP, retry).await?,
             };
-            self.adopt(&Arc::new(map), is_lost.then_some(&known))?;
+            if !self.adopt(&Arc::new(map), is_lost.then_some(&known))? && is_news {
+                return Ok(false);
+            }
         }
         if let Some(lineage) = lineage {
             let era = lineage.own_era(self.latest.borrow().origin);
+            self.vouching.follow(Era { number: era, of_last_loss: lineage.chosen_era });
+            *self.lineage.write() = Some(lineage);
             self.cluster.follow_era(era);
             if let Some((rumoured, deposits)) = rumour.filter(|(rumoured, _)| *rumoured > era) {
                 deposits.refute_era(rumoured);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Gives the root's last pardon an era, tells that to every other shard, and then has the root serve
@@ -246,8 +271,8 @@ impl Maps {
                 self.home.swap(lineage.with_new_era(highest).swap(stored), retry).await?;
             } else if told.iter().any(|it| it.era < era) {
                 retry.pause("a shard has yet to take up the era").await?;
-            } else if !self.most_storage_nodes_know(lineage.chosen_era).await {
-                retry.pause("most storage nodes have yet to read the era from the root").await?;
+            } else if !self.enough_storage_nodes_know(lineage.chosen_era).await {
+                retry.pause("too few storage nodes have read the era from the root").await?;
             } else {
                 moves::recover_root(self, retry).await?;
                 if self.home.swap(lineage.announced(era).swap(stored), retry).await? {
@@ -268,11 +293,11 @@ impl Maps {
     }
 
     /// The storage nodes may have forgotten a shard too, which then cannot be told the era. But no
-    /// gateway confirms a write there without a storage node, and one that knows the era stops it.
-    async fn most_storage_nodes_know(&self, era: u64) -> bool {
+    /// gateway believes that shard unless its own era is [vouched for](vouching), which these nodes prevent.
+    async fn enough_storage_nodes_know(&self, era: u64) -> bool {
         let answers = self.ask_storage_nodes().await;
-        let knows = |id| answers.iter().any(|(node, it)| *node == id && it.era >= era);
-        self.known().most_storage_nodes(knows)
+        let knows = |id| answers.iter().any(|(node, it)| *node == id && it.era == Some(era));
+        self.known().may_announce_era(knows)
     }
 
     async fn ask_storage_nodes(&self) -> Vec<(NodeId, Recollection)> {
@@ -314,10 +339,10 @@ impl Maps {
         ClusterMap::decode(&*map).ok().filter(|map| map.epoch == epoch)
     }
 
-    /// Takes `map` if it is newer than the latest, or if that is still the `lost` one.
-    fn adopt(&self, map: &Arc<ClusterMap>, lost: Option<&Arc<ClusterMap>>) -> Result<()> {
+    /// Takes `map` if it is newer than the latest, or if that is still the `lost` one. Says whether it did.
+    fn adopt(&self, map: &Arc<ClusterMap>, lost: Option<&Arc<ClusterMap>>) -> Result<bool> {
         let routes = self.plan(map)?;
-        self.latest.send_if_modified(|latest| {
+        Ok(self.latest.send_if_modified(|latest| {
             let newer =
                 map.epoch > latest.epoch || lost.is_some_and(|lost| Arc::ptr_eq(lost, latest));
             if newer {
@@ -326,8 +351,7 @@ impl Maps {
                 *latest = map.clone();
             }
             newer
-        });
-        Ok(())
+        }))
     }
 
     /// A node that follows a root through its losses also learns of those, and gives its lineage.
@@ -337,7 +361,6 @@ impl Maps {
         self.era_of_last_loss.store(lineage.chosen_era, Ordering::Relaxed);
         let lineage = self.options.takes_older_maps.then_some(lineage);
         if let Some(lineage) = &lineage {
-            *self.lineage.write() = Some(lineage.clone());
             self.is_unannounced.store(lineage.is_unannounced, Ordering::Relaxed);
         }
         Ok((format::decode_value(&head)?.ok_or_else(|| no_map(retry))?, lineage))
