@@ -452,6 +452,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A change gave up waiting when one request for the status timed out](bug-change-gives-up-on-one-late-status.md)
 - [A node that was started just after its predecessor was killed exited](bug-node-meets-its-killed-predecessor.md)
 - [`cluster start` took another program's answer for the node's](bug-start-takes-a-stranger-for-the-node.md)
+- [`cluster start` succeeded for a node that took long to refuse its folder](bug-start-succeeds-for-a-node-that-fails-late.md)
+- [`cluster up` waited in vain for nodes that were started under another group](bug-up-waits-in-vain-for-another-group.md)
 - [A copy could fail while one gateway was cut off from one shard](bug-copy-stays-with-a-gateway-that-lacks-a-shard.md)
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md)
 

@@ -18,7 +18,5 @@ succeeded at once. But when another process had the node's port, it took that fo
 exited with 0 in 8 starts of 12. It now looks among the sockets of the node's own process, and the
 test has that case too. The same twelve starts now all fail.
 
-**Cost.** The commands wait for a node's recovery, for at most ten seconds. A node that fails later than that is still not reported.
-
-**Still open.** That is against promise 116.
-[Its test](../testing/known-bugs/clients/start-succeeds-for-a-node-that-fails-late.py) is expected to fail.
+**Cost.** The commands wait for a node's recovery. At first that was for at most ten seconds, which
+[left a bug](bug-start-succeeds-for-a-node-that-fails-late.md).

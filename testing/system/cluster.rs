@@ -122,6 +122,30 @@ fn starting_a_node_that_refuses_its_folder_fails_though_it_could_not_have_served
 }
 
 #[test]
+fn starting_a_node_fails_though_it_takes_long_to_refuse_its_folder() {
+    // Whoever opens a leased file waits, as on a slow disk.
+    const EMPTY_AND_LEASE: &str = "
+import fcntl, os, signal, sys, time
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+os.remove(sys.argv[1])
+with open(sys.argv[1], 'wb') as file:
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    print(flush=True)
+    time.sleep(15)";
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    cluster.kill("storage-0");
+    let superblock = cluster.node("storage-0").data_dir.join("superblock");
+    let mut holder = Command::new("python3");
+    holder.args(["-c", EMPTY_AND_LEASE]).arg(superblock).stdout(Stdio::piped());
+    let mut holder = holder.spawn().unwrap();
+    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("the file cannot be leased");
+    let has_succeeded = cluster.try_start_node("storage-0");
+    holder.wait().unwrap();
+    cluster.wait_stopped("storage-0");
+    assert!(!has_succeeded, "it has refused its folder, and `cluster start` succeeded");
+}
+
+#[test]
 fn a_node_waits_for_a_port_that_its_predecessor_has_yet_to_let_go() {
     let cluster = Cluster::builder().gateways(1).storage(3).start();
     cluster.kill("catalog-0-0");

@@ -5,9 +5,8 @@ use std::path::Path;
 use anyhow::ensure;
 use keelhaul_node::{Role, config};
 
-use super::{Cluster, Unit, lock, wait};
+use super::{Cluster, Unit, lock};
 use crate::deploy::{MACHINE, Topology};
-use crate::timers::ANSWER_TIMEOUT;
 
 impl Cluster {
     /// The nodes in a bundle that [`write_bundles`](crate::deploy::write_bundles) has made. They can
@@ -34,7 +33,7 @@ impl Cluster {
     pub fn launch(&self) -> anyhow::Result<()> {
         self.units.iter().try_for_each(|unit| self.spawn(unit).map(drop))?;
         self.units.iter().try_for_each(Unit::await_alive)?;
-        wait(2 * ANSWER_TIMEOUT, || !self.units.iter().any(Unit::is_opening_its_folder));
+        self.units.iter().try_for_each(Unit::await_its_folder)?;
         self.units.iter().try_for_each(Unit::expect_running)?;
         self.start_draining()
     }

@@ -155,8 +155,8 @@ impl Cluster {
             self.spawn(unit)?;
         }
         unit.await_alive()?;
-        let has_more_to_do = || self.could_serve(unit) || unit.is_opening_its_folder();
-        wait(2 * ANSWER_TIMEOUT, || unit.is_ready() || !has_more_to_do());
+        unit.await_its_folder()?;
+        wait(2 * ANSWER_TIMEOUT, || unit.is_ready() || !self.could_serve(unit));
         unit.expect_running()
     }
 

@@ -1,7 +1,7 @@
 //! Finds a process again from a file, without mistaking a zombie or a reused pid for it.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
@@ -68,13 +68,12 @@ impl PidFile {
 }
 
 /// Whether this process listens on `port`. A connection would not show whose socket it had reached.
-/// Another user's process cannot be looked into, and is taken to listen.
+/// A process that cannot be looked into, such as another user's or group's, is taken to listen.
 pub(super) fn listens(pid: i32, port: u16) -> bool {
-    let files = match fs::read_dir(format!("/proc/{pid}/fd")) {
-        Ok(files) => files.flatten(),
+    let files = match open_files(pid) {
+        Ok(files) => files,
         Err(error) => return error.kind() == ErrorKind::PermissionDenied,
     };
-    let files = Vec::from_iter(files.filter_map(|file| fs::read_link(file.path()).ok()));
     let port = format!(":{port:04X}");
     let is_own = |line: String| match line.split_whitespace().collect::<Vec<_>>()[..] {
         [_, address, _, LISTENING, _, _, _, _, _, inode, ..] => {
@@ -85,6 +84,13 @@ pub(super) fn listens(pid: i32, port: u16) -> bool {
     let tables = ["tcp", "tcp6"].map(|table| File::open(format!("/proc/{pid}/net/{table}")));
     let lines = |table| BufReader::new(table).lines().map_while(Result::ok);
     tables.into_iter().flatten().flat_map(lines).any(is_own)
+}
+
+fn open_files(pid: i32) -> io::Result<Vec<PathBuf>> {
+    let files = fs::read_dir(format!("/proc/{pid}/fd"))?.flatten();
+    let was_closed = |error: &io::Error| error.kind() == ErrorKind::NotFound;
+    let files = files.map(|file| fs::read_link(file.path()));
+    files.filter(|file| !file.as_ref().is_err_and(was_closed)).collect()
 }
 
 /// Clears away this process's children that have ended.
@@ -162,5 +168,22 @@ mod tests {
             std::thread::spawn(as_a_stranger).join().unwrap(),
             "it would be waited for in vain"
         );
+    }
+
+    #[test]
+    fn a_process_whose_files_can_only_be_counted_is_not_said_to_lack_its_socket() {
+        let mut child = Command::new("sleep").arg("60").spawn().unwrap();
+        let pid = child.id().cast_signed();
+        let without_capabilities = move || {
+            // Root can then list the files of its own processes, but not see what they are.
+            let mut sets = rustix::thread::capabilities(None).unwrap();
+            sets.effective = rustix::thread::CapabilitySet::empty();
+            rustix::thread::set_capabilities(None, sets).unwrap();
+            fs::read_link(format!("/proc/{pid}/fd/0")).is_ok() || listens(pid, 7400)
+        };
+        let is_taken_to_listen = std::thread::spawn(without_capabilities).join().unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert!(is_taken_to_listen, "it would be waited for in vain");
     }
 }

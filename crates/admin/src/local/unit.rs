@@ -15,7 +15,7 @@ use serde::Serialize;
 use super::process::{PidFile, State, listens};
 use super::wait;
 use crate::deploy::{self, Node, Topology};
-use crate::timers::{ANSWER_TIMEOUT, REFRESH};
+use crate::timers::{ANSWER_TIMEOUT, PROCESS_TIMEOUT, REFRESH};
 
 /// In the folder of a node that was added, until it has been formatted. It has never run.
 const UNFORMATTED: &str = "unformatted";
@@ -227,17 +227,25 @@ impl Unit {
         self.expect_running()
     }
 
-    /// Whether it runs, and may yet refuse its data folder. It listens once it has accepted that.
-    pub(super) fn is_opening_its_folder(&self) -> bool {
-        matches!(self.role, Role::Storage | Role::Catalog)
-            && self.listens_at(&self.address) == Some(false)
+    /// Waits until it has accepted its data folder, which it shows by listening, or has stopped.
+    /// One that is too slow may yet refuse the folder, so that is an error, but it is left running.
+    pub(super) fn await_its_folder(&self) -> anyhow::Result<()> {
+        let has_folder = matches!(self.role, Role::Storage | Role::Catalog);
+        let is_opening = || has_folder && self.listens_at(&self.address) == Some(false);
+        if wait(3 * PROCESS_TIMEOUT, || !is_opening()) {
+            Ok(())
+        } else {
+            Err(self.failure("runs, but is still opening its data folder"))
+        }
     }
 
     /// `None` if it does not run.
     fn listens_at(&self, address: &str) -> Option<bool> {
         let port = address.rsplit(':').next()?.parse().ok()?;
         let State::Running(pid) = self.pid.state() else { return None };
-        Some(listens(pid, port))
+        let listens = listens(pid, port);
+        // A process that has ended meanwhile cannot be looked into either.
+        self.pid.pid().map(|_| listens)
     }
 
     pub(super) fn expect_running(&self) -> anyhow::Result<()> {

@@ -1,0 +1,15 @@
+# `cluster start` succeeded for a node that took long to refuse its folder
+
+**How it showed.** A lease on a storage node's damaged superblock stood for a slow disk. `cluster start` exited with 0 after ten
+seconds, and the node then refused its folder and stopped. That is against promise 116.
+
+**Cause.** [The wait for a node to accept its folder](bug-start-succeeds-for-a-node-that-refuses-its-folder.md) ended in the
+same way whether the node had done so or the time had run out. So did that of `machine up --detach`.
+
+**Fix.** Both commands now share one wait, of three minutes, as `cluster up` has. If it runs out, they fail, say that the node is
+still opening its folder, and leave it running.
+
+**Test.** `starting_a_node_fails_though_it_takes_long_to_refuse_its_folder` printed ``it has refused its folder, and
+`cluster start` succeeded``. The script passed unchanged on a debug build, and has been deleted.
+
+**Cost.** The commands wait for up to three minutes for a node's recovery, and fail for a sound node that takes longer.
