@@ -425,6 +425,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A mapping from `fsspec.get_mapper` took an outage for an absence](bug-fsspec-mapping-takes-an-outage-for-an-absence.md)
 - [Behind one of fsspec's caches, `exists` took an outage for an absence](bug-fsspec-cache-takes-an-outage-for-an-absence.md)
 - [A Python writer that another thread closed saved half a job](bug-python-close-from-another-job.md)
+- [A Python writer that one native thread closed for another saved half a job](bug-python-close-between-native-threads-saves-half-a-job.md)
 - [A Python writer that a signal's handler closed saved half a job](bug-python-signal-handler-saves-half-a-job.md)
 - [A file behind one of fsspec's caches was saved after an exception](bug-fsspec-cache-saves-after-an-exception.md)
 - [The Go CDK's `Open` took an error for an absence](bug-go-cdk-open-takes-an-error-for-an-absence.md)

@@ -8,8 +8,8 @@ been written was saved. It was one case of [a wider bug](bug-python-saves-after-
 **Fix.** A bare `close()` saves only in the job that opened the writer: the same thread, task, or call in
 a pool. Elsewhere it aborts and raises. `commit()`, and the end of the writer's own `with` block, save from
 anywhere. This replaces the search of a waiting task's frames, which served only `asyncio.to_thread`.
-Threads that Python did not start count as one job, since they run none of Python's: `pyarrow.dataset`
-opens and closes its files on such threads.
+Threads that Python did not start counted as one job, since `pyarrow.dataset` opens and closes its files
+on such threads. That [now holds only for Arrow's files](bug-python-close-between-native-threads-saves-half-a-job.md).
 
 **Test.** `test_p2_c_a_close_from_another_job_is_refused` printed `DID NOT RAISE RuntimeError`, and found the
 old object replaced. `test_another_thread_can_still_save` is its control. The script, unchanged, no longer

@@ -98,3 +98,4 @@ Each was made with the fix that it links to, and checked by someone else.
 | The check of the promises gains [three more faults that come apart](../docs/testing/audit.md#overrides): a gateway that is cut off with a storage node, a source on old copies, and a long outage of the root | They only add. The older faults have the same scenes and the same writers, though some come later in the row and so get another seed. No claim or limit has changed. |
 | That check gains a fault with short calls while a gateway lacks a shard, and two of its claims say more | They only add: one now quotes the first error, and the other counts the blocks that came meanwhile. What they require is the same. |
 | `p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_read` and `p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up` read every object from the old source. The gateway that the first and `p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept` stand in for is told that storage nodes know of no later move | The first two required that the old source does not serve, which was [the bug](bug-old-source-does-not-serve-the-keys-that-it-kept.md). Their other checks are as they were. A shard's check now always asks the storage nodes, to which that stand-in has no connection. The root is sound in those tests, and another test has a real gateway and an old root. No second reader has seen it yet. |
+| `test_another_thread_can_still_save` opens its native writer as Arrow does | It opened it from any Python function, and a `close` from another native thread [is now refused for those](bug-python-close-between-native-threads-saves-half-a-job.md). It still requires the same five objects, and a new test requires the refusal. No second reader has seen it yet. |

@@ -9,6 +9,7 @@ import gzip
 import io
 import itertools
 import json
+import operator
 import queue
 import signal
 import subprocess
@@ -286,15 +287,36 @@ def test_a_close_does_not_search_the_heap_for_each_error_that_was_kept(client, b
     assert len(sought) < 10
 
 
+def natively(call):
+    """Calls it with no Python caller, on a thread that `threading` does not know."""
+    done = queue.SimpleQueue()
+    _thread.start_new_thread(list, (map(done.put, map(operator.call, [call])),))
+    return done.get(timeout=TIMEOUT_S)
+
+
+def test_p2_c_a_job_on_a_native_thread_is_not_saved_from_another(client, old):
+    def job():
+        writer = client.writer(*old)
+        writer.write(b"half")
+        return writer
+
+    def close():
+        try:
+            writer.close()
+        except RuntimeError as error:
+            return error
+
+    writer = natively(job)
+    assert "another thread" in str(natively(close))
+
+
 def test_another_thread_can_still_save(client, bucket):
     def block(writer):
         with writer:
             pass
 
-    def natively(call):
-        done = queue.Queue()
-        _thread.start_new_thread(lambda: done.put(call()), ())
-        return done.get(timeout=TIMEOUT_S)
+    def open_output_stream():
+        return client.writer(bucket, "native")
 
     compressed = fsspec.filesystem("kh").open(f"{bucket}/codec", "wb", compression="gzip")
     with ThreadPoolExecutor(1) as pool:
@@ -302,7 +324,7 @@ def test_another_thread_can_still_save(client, bucket):
         pool.submit(block, compressed).result()
         pool.submit(client.writer(bucket, "commit").commit).result()
         pool.submit(lambda: client.writer(bucket, "own").close()).result()
-    natively(natively(lambda: client.writer(bucket, "native")).close)
+    natively(natively(open_output_stream).close)
     assert [it.name for it in client.list(bucket)] == ["block", "codec", "commit", "native", "own"]
 
 

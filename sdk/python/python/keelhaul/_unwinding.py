@@ -69,10 +69,11 @@ class _Job:
         self._token, self._call = _probe.set(None), _call_in_pool()
         self._thread, self.finalizer = threading.current_thread(), finalizer()
         self._calls = {_name_call(*it) for it in pairwise(callers())}
+        self._is_arrows = _is_native(self._thread) and _is_called_by_arrow()
 
     def is_current(self) -> bool:
-        # A native library, such as Arrow, passes its files among threads that run no Python job.
-        if _is_native(self._thread) and _is_native(threading.current_thread()):
+        # Arrow passes its files among threads that run no Python job.
+        if self._is_arrows and _is_native(threading.current_thread()):
             return True
         try:
             # Each thread and each task has a context of its own, and only that takes the token.
@@ -127,6 +128,11 @@ def _is_kept(arguments: object, found: object) -> bool:
 
 def _is_native(thread: threading.Thread) -> bool:
     return isinstance(thread, threading._DummyThread)
+
+
+def _is_called_by_arrow() -> bool:
+    """Whether this thread has entered Python only to open a file for Arrow."""
+    return [it.f_code.co_name for it in callers()][-1] == "open_output_stream"
 
 
 def _call_in_pool() -> object:
