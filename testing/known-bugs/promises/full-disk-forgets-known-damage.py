@@ -52,6 +52,8 @@ async def scene(farm):
     deadline = time.monotonic() + 60
     while not (report := farm.report())["healthy"]:
         need(time.monotonic() < deadline, "the cluster does not become healthy")
+        # An earlier connection has answered no pings during the waits.
+        link = await dial(farm, "gateway-0")
         for it in report.get("lost_objects", []):
             await link.call("delete", {1: "media", 2: it["name"], 3: new_key()})
         await asyncio.sleep(1)
