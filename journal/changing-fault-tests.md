@@ -99,3 +99,5 @@ Each was made with the fix that it links to, and checked by someone else.
 | That check gains a fault with short calls while a gateway lacks a shard, and two of its claims say more | They only add: one now quotes the first error, and the other counts the blocks that came meanwhile. What they require is the same. |
 | `p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_read` and `p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up` read every object from the old source. The gateway that the first and `p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept` stand in for is told that storage nodes know of no later move | The first two required that the old source does not serve, which was [the bug](bug-old-source-does-not-serve-the-keys-that-it-kept.md). Their other checks are as they were. A shard's check now always asks the storage nodes, to which that stand-in has no connection. The root is sound in those tests, and another test has a real gateway and an old root. No second reader has seen it yet. |
 | `test_another_thread_can_still_save` opens its native writer as Arrow does | It opened it from any Python function, and a `close` from another native thread [is now refused for those](bug-python-close-between-native-threads-saves-half-a-job.md). It still requires the same five objects, and a new test requires the refusal. No second reader has seen it yet. |
+| `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result` and the script of [the late attempt](bug-late-attempt-commits-after-a-definite-resend.md) give way to `p2_e_a_call_that_waits_in_a_paused_gateway_…` | The old test required the bug: that the earlier call commits. The new one has its scene, and requires that the resend fails for certain, that the earlier call has no effect, and that repeats through both gateways get one result. Go has a test of its own. The script passes unchanged. No second reader has seen this yet. |
+| Three tests in `client/doubt.rs`, and Go's `TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound`, expect a call whose bucket is made again under it to end as unknown | They expected a certain failure, which `p2_e_a_call_that_outlives_its_bucket_…` shows to be a wrong answer. They still require the cause, that the resend fails for certain, and that nothing is written, which Go's now looks at too. In `p2_e_an_attempt_in_a_paused_gateway_…` the earlier call has one connection: the pause now lasts for seconds, and with more the attempt was taken back, which the test refuses. No second reader has seen this yet. |

@@ -3,14 +3,19 @@ package keelhaul
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
-// noBucket is the generation of no bucket. A write whose key is bound to it cannot take effect, so it
-// gets only the key's result, or else its bucket's generation (O-72).
-const noBucket = math.MaxUint64
+// No bucket has these generations. A write whose key is bound to one cannot take effect, so it gets
+// only the key's result, or else its bucket's generation (O-72). The second question is for a call
+// that could not go on by the first answer, which may be from a cache (O-74).
+const (
+	firstQuestion  = math.MaxUint64
+	secondQuestion = firstQuestion - 1
+)
 
 // mustBind reports whether the operation writes an object, under a key that the application chose.
 func (o *operation) mustBind() bool {
@@ -19,24 +24,34 @@ func (o *operation) mustBind() bool {
 
 // isUnbound reports whether the operation has yet to learn its bucket's generation.
 func (o *operation) isUnbound() bool {
-	return o.mustBind() && (o.key.Generation == nil || *o.key.Generation == noBucket)
+	return o.mustBind() && (o.key.Generation == nil || *o.key.Generation >= secondQuestion)
 }
 
-// bind takes the bucket's generation from an attempt's error, and reports whether it has.
+// bind takes the bucket's generation from an attempt's error, and reports whether to try again.
 func (o *operation) bind(err error) bool {
 	answer, ok := err.(*verdict)
 	if !ok || answer.generation == nil || !o.isUnbound() {
 		return false
 	}
-	o.key.Generation = answer.generation
+	// The monotonic clock stops while a machine sleeps, so the wall clock is asked too.
+	age := max(time.Since(o.began), time.Since(o.began.Round(0)))
+	switch {
+	case answer.sinceRefusalMs == nil || age < time.Duration(*answer.sinceRefusalMs)*time.Millisecond:
+		o.key.Generation = answer.generation
+	case *o.key.Generation == firstQuestion:
+		*o.key.Generation = secondQuestion
+	default: // another call's failure may have spoken for this one
+		return false
+	}
 	return true
 }
 
 // bindPut binds the key of a put before any of its body is read, unless it has a result already. It
 // asks by a put that has no body, and so needs only the rights and the shard that the real one does.
-func (c *Client) bindPut(ctx context.Context, bucket, name string, key *pb.IdempotencyKey) error {
+func (c *Client) bindPut(ctx context.Context, bucket, name string, key *pb.IdempotencyKey, began time.Time) error {
 	put := &pb.Put{Bucket: bucket, Name: name, Key: key, Resume: true}
 	question := c.begin(ctx, "put", bucket, name, &pb.Request{Operation: &pb.Request_Put{Put: put}}).writing(key)
+	question.began = began
 	if !question.isUnbound() {
 		return nil
 	}

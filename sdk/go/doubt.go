@@ -27,6 +27,9 @@ func (o *operation) hadNoEffect(err error) bool {
 		if code = answer.code; code == ErrBucketNotFound && answer.foundNothing {
 			return true
 		}
+		if answer.generation != nil && !o.endsWithBucket() {
+			return false // there is a bucket, and another call with the key may go on in it
+		}
 	}
 	switch code {
 	case ErrConditionFailed, ErrNotFound, ErrBucketExists, ErrBucketNotEmpty:
@@ -34,8 +37,8 @@ func (o *operation) hadNoEffect(err error) bool {
 	case ErrKeyReused:
 		return o.doubt.attempts == 0 || !o.doubt.bodyMayChange
 	}
-	// Earlier calls have named an upload, or bound their key to a bucket, that is now gone (O-72). Any
-	// other obstacle may have passed by the time that their attempts arrive.
+	// Earlier calls have named an upload, or bound their key to a bucket, that is now gone (O-72),
+	// or will hear of this refusal when they ask for one (O-74). Any other obstacle may have passed by the time that their attempts arrive.
 	if code == ErrUploadNotFound || (code == ErrBucketNotFound && (o.endsWithBucket() || o.mustBind())) {
 		return o.doubt.attempts == 0 // the key's result was looked for first
 	}

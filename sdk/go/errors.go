@@ -178,6 +178,8 @@ type verdict struct {
 	foundNothing bool
 	// generation, with ErrBucketNotFound, is that of a bucket to which the key is not bound (O-72).
 	generation *uint64
+	// sinceRefusalMs, with that, has surely passed since the key last found no bucket, if it may have (O-74).
+	sinceRefusalMs *uint32
 }
 
 func (v *verdict) Error() string {
@@ -194,7 +196,7 @@ func interpret(err error) error {
 	if closed, ok := errors.AsType[*mux.Closed](err); ok {
 		var failure pb.Failure
 		_ = proto.Unmarshal(closed.Payload, &failure) // the code alone decides (O-11)
-		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing, failure.Generation}
+		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing, failure.Generation, failure.SinceRefusalMs}
 	}
 	switch {
 	case errors.Is(err, mux.ErrStalled):

@@ -341,10 +341,40 @@ func TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound(t *testing.T) {
 		expectFailure(t, errorOf(s.Delete(ctx, s.bucket, "c", &keelhaul.DeleteOptions{Key: key})), keelhaul.ErrBucketNotFound)
 		must(s.CreateBucket(ctx, s.bucket, nil))
 	})}
-	expectFailure(t, errorOf(s.Put(ctx, s.bucket, "a", body, options)), keelhaul.ErrBucketNotFound)
+	expectToMeetALaterBucket(t, errorOf(s.Put(ctx, s.bucket, "a", body, options)))
+	expectFailure(t, errorOf(s.Stat(ctx, s.bucket, "a", nil)), keelhaul.ErrNotFound)
 	must(s.PutBytes(ctx, s.bucket, "a", data[:1], options))
 	must(s.PutParallel(ctx, s.bucket, "b", bytes.NewReader(data), 4*part, options))
 	must(s.Delete(ctx, s.bucket, "c", &keelhaul.DeleteOptions{Key: key}))
+}
+
+// Such a call has no effect, but cannot speak for the other calls with its key (O-14).
+func expectToMeetALaterBucket(t *testing.T, err error) {
+	t.Helper()
+	if it, _ := errors.AsType[*keelhaul.Error](err); it == nil || !it.Unknown || !errors.Is(it.Err, keelhaul.ErrBucketNotFound) {
+		t.Errorf("got %v, not an unknown outcome for want of the bucket", err)
+	}
+}
+
+func TestP2eACallWhoseFirstRequestIsHeldUpDoesNotGoOnAfterItsResendHasFailed(t *testing.T) {
+	s, ctx := newStore(t), t.Context()
+	bucket, options := s.bucket+"-late", &keelhaul.PutOptions{Key: keelhaul.Key{ID: "k"}}
+	resend := sync.OnceFunc(func() {
+		expectFailure(t, errorOf(s.PutBytes(ctx, bucket, "a", nil, options)), keelhaul.ErrBucketNotFound)
+		must(s.CreateBucket(ctx, bucket, nil))
+	})
+	earlier := s.with(oneConnection, func(c *keelhaul.Config) {
+		held := cluster.Relay(t, c.Gateways[0], func(fromClient bool, f *frame.Frame) bool {
+			if fromClient && f.Type == frame.Open {
+				resend()
+			}
+			return true
+		})
+		c.Gateways, c.NoDiscovery = []string{held}, true
+	})
+	expectToMeetALaterBucket(t, errorOf(earlier.PutBytes(ctx, bucket, "a", nil, options)))
+	expectFailure(t, errorOf(s.Stat(ctx, bucket, "a", nil)), keelhaul.ErrNotFound)
+	must(earlier.PutBytes(ctx, bucket, "a", nil, options))
 }
 
 func TestP2eAnObstacleThatCanPassSaysNothingOfAnEarlierCall(t *testing.T) {

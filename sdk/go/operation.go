@@ -38,6 +38,7 @@ type operation struct {
 	verb, bucket, name string
 	request            *pb.Request
 	key                *pb.IdempotencyKey // the one in request; nil for a read
+	began              time.Time
 
 	stream       *mux.Stream  // the present attempt's
 	gateway      *gateway     // the last attempt's
@@ -55,7 +56,7 @@ type operation struct {
 
 func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *pb.Request) *operation {
 	request.Id = rand.Uint64()
-	return &operation{client: c, ctx: ctx, verb: verb, bucket: bucket, name: name, request: request}
+	return &operation{client: c, ctx: ctx, verb: verb, bucket: bucket, name: name, request: request, began: time.Now()}
 }
 
 // writing marks the operation as a write, whose request holds key.
@@ -110,8 +111,8 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, 
 		o.key.Origin = conn.origin
 		cryptorand.Read(o.key.Id)
 	}
-	if o.isUnbound() {
-		o.key.Generation = new(uint64(noBucket))
+	if o.mustBind() && o.key.Generation == nil {
+		o.key.Generation = new(uint64(firstQuestion))
 	}
 	if o.opened = time.Now(); o.waitMs != nil {
 		opening.Wait = max(time.Until(o.waitsUntil), 0)

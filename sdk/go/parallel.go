@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,7 +40,7 @@ func (c *Client) PutParallel(ctx context.Context, bucket, name string, body io.R
 	if leastParts*partUnit <= size && size <= maxObjectSize && c.config.Connections > 1 {
 		// A Put that takes over must not go on in a later bucket.
 		key := put.Key.wire()
-		if err := c.bindPut(ctx, bucket, name, key); err != nil {
+		if err := c.bindPut(ctx, bucket, name, key, time.Now()); err != nil {
 			return ObjectInfo{}, err
 		}
 		put.Key.generation = key.Generation

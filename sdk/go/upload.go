@@ -109,7 +109,7 @@ func (u *upload) from(body io.Reader) (ObjectInfo, error) {
 
 func (u *upload) run(body source) (ObjectInfo, error) {
 	if u.isUnbound() {
-		if err := u.client.bindPut(u.ctx, u.bucket, u.name, u.key); err != nil {
+		if err := u.client.bindPut(u.ctx, u.bucket, u.name, u.key, u.began); err != nil {
 			return ObjectInfo{}, err
 		}
 	}

@@ -8,9 +8,14 @@ pub enum Error {
     /// The tenant has no such bucket.
     #[error("bucket not found")]
     BucketNotFound,
-    /// The bucket has this generation, and the write's key is bound to another.
-    #[error("the key is bound to another generation of its bucket")]
-    OtherGeneration(u64),
+    /// The write's key is bound to another generation than its bucket has.
+    #[error("the bucket was made while this call was under way, so send the write again")]
+    OtherGeneration {
+        /// The one that it has.
+        found: u64,
+        /// A time that has surely passed since the key last found no bucket, if it may have (O-74).
+        since_refusal_ms: Option<u32>,
+    },
     /// The tenant already has a bucket of that name.
     #[error("the bucket exists")]
     BucketExists,
@@ -83,6 +88,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// As a range gives it. Only the root knows of refusals, so for all that it can say, one was just now.
+    pub(crate) fn other_generation(found: u64) -> Self {
+        Self::OtherGeneration { found, since_refusal_ms: Some(0) }
+    }
+
     /// Whether the call may have taken effect.
     pub(crate) fn is_unknown(&self) -> bool {
         matches!(self, Self::Unknown(_))
@@ -94,8 +104,9 @@ impl From<Error> for keelhaul_model::Error {
         let kind = match error {
             // The kind says all there is to say about these.
             Error::BucketNotFound => return ErrorKind::BucketNotFound.into(),
-            Error::OtherGeneration(found) => {
-                return Self { generation: Some(found), ..ErrorKind::BucketNotFound.into() };
+            Error::OtherGeneration { found, since_refusal_ms } => {
+                let plain = Self::new(ErrorKind::BucketNotFound, error.to_string());
+                return Self { generation: Some(found), since_refusal_ms, ..plain };
             }
             Error::BucketExists => return ErrorKind::BucketExists.into(),
             Error::BucketNotEmpty => return ErrorKind::BucketNotEmpty.into(),

@@ -90,7 +90,12 @@ impl Doubt {
                 Kind::BucketNotFound if error.found_nothing => Word::Result,
                 // The key's result is looked for before any of these is given.
                 Kind::UploadNotFound => Word::Never,
-                // Earlier calls have bound a chosen key to a bucket that is now gone (O-72).
+                // There is a bucket, and another call with the key may go on in it.
+                Kind::BucketNotFound if error.generation.is_some() && !self.ends_with_bucket => {
+                    Word::Nothing
+                }
+                // Earlier calls have bound a chosen key to a bucket that is now gone (O-72), or will
+                // hear of this refusal when they ask for one (O-74).
                 Kind::BucketNotFound if self.ends_with_bucket || !key.is_dated() => Word::Never,
                 // A completion tests this at its commit, but a copy only as it begins (O-70).
                 Kind::SourceChanged if self.ends_with_bucket => Word::Never,

@@ -4,6 +4,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use keelhaul_model::object::IdempotencyKey;
@@ -28,6 +29,8 @@ pub struct Key {
     origin: Option<u64>,
     /// How many calls have had this key or a clone of it, as far as is known.
     calls: Arc<AtomicU64>,
+    /// When this call began, by both clocks, since the monotonic one stops while a machine sleeps.
+    began: Option<Arc<(Instant, SystemTime)>>,
 }
 
 impl Key {
@@ -46,7 +49,34 @@ impl Key {
             generation: None,
             origin: None,
             calls: Arc::new(1.into()),
+            began: None,
         }
+    }
+
+    /// The same key, for one write on which the application began to work at `time`, before it calls.
+    ///
+    /// If another call with the key has failed since then for want of its bucket, this one takes no
+    /// effect either. Otherwise that counts from the call.
+    #[must_use]
+    pub fn begun_at(self, time: Instant) -> Self {
+        let now = SystemTime::now();
+        let began = (time, now.checked_sub(time.elapsed()).unwrap_or(now));
+        Self { began: Some(Arc::new(began)), ..self }
+    }
+
+    /// The same key, for a call that begins now unless it has begun already.
+    pub(crate) fn begun(self) -> Self {
+        match self.needs_binding() && self.began.is_none() {
+            true => self.begun_at(Instant::now()),
+            false => self,
+        }
+    }
+
+    /// Whether this call has surely been running for less than `time`.
+    pub(crate) fn began_within(&self, time: Duration) -> bool {
+        self.began.as_deref().is_some_and(|(instant, wall)| {
+            instant.elapsed().max(wall.elapsed().unwrap_or_default()) < time
+        })
     }
 
     pub(crate) fn dated(id: [u8; 16], issued_ms: u64, origin: Option<u64>) -> Self {
@@ -56,6 +86,7 @@ impl Key {
             generation: None,
             origin,
             calls: Arc::default(),
+            began: None,
         }
     }
 

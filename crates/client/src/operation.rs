@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use keelhaul_model::limits::{FIRST_QUESTION, SECOND_QUESTION};
 use keelhaul_model::object::{IdempotencyKey, Request, request};
 use keelhaul_model::{ErrorKind, time_left};
 use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open, Repeatable};
@@ -27,6 +28,8 @@ pub(crate) struct Operation {
     doubt: Doubt,
     /// This is a put, which can be taken back until its end mark has left.
     is_put: bool,
+    /// The first answer about its bucket's generation did not let it go on (O-74).
+    asks_again: bool,
     /// The gateway that turned the last attempt down.
     avoid: Option<Arc<str>>,
     /// The gateway that has last been unable to reach what this needs, unless it has got further since.
@@ -94,7 +97,7 @@ impl Operation {
 
     /// A write that the gateway acts on as soon as its request comes (O-4).
     pub(crate) fn write(client: &Client, key: Option<Key>) -> Self {
-        key.iter().for_each(Key::begin_call);
+        let key = key.map(Key::begun).inspect(Key::begin_call);
         Self::new(client, key.map_or_else(|| Effect::Undated(rand::random()), Effect::Write))
     }
 
@@ -120,6 +123,7 @@ impl Operation {
             effect,
             doubt: Doubt::default(),
             is_put: false,
+            asks_again: false,
             avoid: None,
             lacking: None,
         }
@@ -203,7 +207,8 @@ impl Operation {
         };
         let mut operation = request(key);
         if self.key().is_some_and(Key::needs_binding) {
-            bind_to_no_bucket(&mut operation);
+            let question = if self.asks_again { SECOND_QUESTION } else { FIRST_QUESTION };
+            bind_to_no_bucket(&mut operation, question);
         }
         self.doubt.note_request(&operation);
         let request = Request { id: self.id, time_left_ms: u32::MAX, operation: Some(operation) };
@@ -267,8 +272,14 @@ impl Operation {
         if let (Effect::Write(key), Fault::Answered(error)) = (&mut self.effect, &fault)
             && let Some(generation) = error.generation.filter(|_| key.needs_binding())
         {
-            *key = key.clone().bound_to(generation);
-            return Ok(());
+            // A call that another's failure has spoken for must not take effect (O-74).
+            let since_refusal = error.since_refusal_ms.map(|it| Duration::from_millis(it.into()));
+            if since_refusal.is_none_or(|time| key.began_within(time)) {
+                *key = key.clone().bound_to(generation);
+                return Ok(());
+            } else if !std::mem::replace(&mut self.asks_again, true) {
+                return Ok(());
+            }
         }
         let is_lost = matches!(fault, Fault::Lost(_));
         let lacks = matches!(fault, Fault::Answered(_))
@@ -349,7 +360,7 @@ impl FirstFrame {
 /// Keeps a write of an object from taking effect, so that it only gets its key's result, or else its
 /// bucket's generation (O-72). A request that names an upload needs no binding, since that ends with
 /// its bucket.
-fn bind_to_no_bucket(operation: &mut request::Operation) {
+fn bind_to_no_bucket(operation: &mut request::Operation, question: u64) {
     use request::Operation as Kind;
     let key = match operation {
         Kind::Put(it) if it.part.is_none() => &mut it.key,
@@ -358,7 +369,7 @@ fn bind_to_no_bucket(operation: &mut request::Operation) {
         Kind::CreateMultipart(it) => &mut it.key,
         _ => return,
     };
-    key.iter_mut().for_each(|key| key.generation = Some(u64::MAX));
+    key.iter_mut().for_each(|key| key.generation = Some(question));
 }
 
 /// A write that is missing here has a key from the far future, which every gateway refuses (O-16).

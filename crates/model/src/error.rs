@@ -25,6 +25,8 @@ pub struct Error {
     pub found_nothing: bool,
     /// That of the bucket which a write found, in place of the one that its key is bound to (O-72).
     pub generation: Option<u64>,
+    /// With that, a time that has surely passed since the key last found no bucket, if it may have (O-74).
+    pub since_refusal_ms: Option<u32>,
 }
 
 impl Error {
@@ -36,6 +38,7 @@ impl Error {
             retry_after: Duration::ZERO,
             found_nothing: false,
             generation: None,
+            since_refusal_ms: None,
         }
     }
 
@@ -57,6 +60,7 @@ impl Error {
             retry_after_ms: self.retry_after.as_millis().try_into().unwrap_or(u32::MAX),
             found_nothing: self.found_nothing,
             generation: self.generation,
+            since_refusal_ms: self.since_refusal_ms,
         };
         (self.kind.code(), failure.encode_to_vec().into())
     }
@@ -70,6 +74,7 @@ impl Error {
             retry_after: Duration::from_millis(failure.retry_after_ms.into()),
             found_nothing: failure.found_nothing,
             generation: failure.generation,
+            since_refusal_ms: failure.since_refusal_ms,
         }
     }
 }

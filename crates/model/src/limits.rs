@@ -58,3 +58,8 @@ pub const MAX_ROSTER_BYTES: usize = 1 << 20;
 /// How many names one tenant's buckets may ever have had (O-50). Each leaves a few rows in the catalog
 /// for good, so more lets a tenant take more room that no delete frees.
 pub const MAX_BUCKET_NAMES: u64 = 100_000;
+
+/// No bucket has this generation, so a write whose key is bound to it only asks for the true one (O-72).
+pub const FIRST_QUESTION: u64 = u64::MAX;
+/// The same, for a call that could not go on by the first answer, which may be from a cache (O-74).
+pub const SECOND_QUESTION: u64 = FIRST_QUESTION - 1;

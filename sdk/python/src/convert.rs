@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Instant;
 
 use keelhaul_client::{
     Change, ChangeKind, Condition, Error, Key, Metadata, ObjectInfo, PutOptions, Written,
@@ -25,7 +26,7 @@ impl Options {
     }
 
     pub(crate) fn key(&self) -> Option<Key> {
-        self.idempotency_key.clone().map(Key::new)
+        self.idempotency_key.clone().map(|key| Key::new(key).begun_at(Instant::now()))
     }
 
     pub(crate) fn condition(&self) -> Option<Condition> {

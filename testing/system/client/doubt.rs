@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use keelhaul_client::{
     Client, Config, CopyOptions, DeleteOptions, ErrorKind, Key, MultipartOptions, PutOptions,
+    Written,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, Log, connect, keyed};
 use keelhaul_lab::{Cluster, MIB, random_bytes};
@@ -96,6 +97,13 @@ async fn o_14_the_resend_of_a_saved_write_is_unknown_until_the_catalog_has_answe
     assert_eq!(nowhere.unwrap_err().kind(), ErrorKind::BucketNotFound);
 }
 
+/// Such a call has no effect, but cannot speak for the other calls with its key (O-14).
+#[track_caller]
+fn assert_has_met_a_later_bucket(result: keelhaul_client::Result<Written>) {
+    let kinds = result.map_err(|error| (error.kind(), error.cause_kind()));
+    assert_eq!(kinds, Err((ErrorKind::OutcomeUnknown, ErrorKind::BucketNotFound)));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn p2_e_no_earlier_call_takes_effect_after_its_bucket_was_not_found() {
     let farm = Farm::single().await;
@@ -111,8 +119,8 @@ async fn p2_e_no_earlier_call_takes_effect_after_its_bucket_was_not_found() {
     client.delete_bucket(BUCKET).await.unwrap();
     let resend = put().await;
     client.create_bucket(BUCKET).await.unwrap();
-    let earlier = earlier.finish().await.map_err(|it| it.kind());
-    assert_eq!([resend, earlier], [Err(ErrorKind::BucketNotFound), Err(ErrorKind::BucketNotFound)]);
+    assert_eq!(resend, Err(ErrorKind::BucketNotFound));
+    assert_has_met_a_later_bucket(earlier.finish().await);
     assert_eq!(client.head(BUCKET, "a", None).await.unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(put().await.unwrap().version, 1);
 }
@@ -148,7 +156,12 @@ async fn p2_e_a_first_request_in_a_paused_gateway_does_not_commit_after_its_rese
 #[tokio::test(flavor = "multi_thread")]
 async fn p2_e_an_attempt_in_a_paused_gateway_does_not_commit_after_its_resend_has_failed() {
     let farm = Farm::replicated(|_| {}).await;
-    let [(first, log), (second, _)] = clients_of_two_gateways(&farm);
+    let [_, (second, _)] = clients_of_two_gateways(&farm);
+    // With more connections, it would take the attempt back after a second, and try it on another.
+    let (first, log) = connect(&farm.cluster, |config| {
+        let gateways = vec![farm.cluster.node("gateway-0").address];
+        (config.gateways, config.discover, config.connections) = (gateways, false, 1);
+    });
     let body = Bytes::from("whole");
     let put = async || second.put(BUCKET, "a", body.clone(), keyed("k")).await;
     let (gated, mut gate) = Gated::new(&body, true, 1);
@@ -170,28 +183,71 @@ async fn p2_e_an_attempt_in_a_paused_gateway_does_not_commit_after_its_resend_ha
     let attempt = log.take_attempts().remove(0);
     let has_waited = attempt.end_sent.is_some_and(|sent| sent < woken) && attempt.ended > woken;
     assert!(has_waited, "the whole attempt was to wait in the gateway: {attempt:?}");
-    let results = [resend, earlier].map(|result| result.map_err(|error| error.kind()));
-    assert_eq!(results, [Err(ErrorKind::BucketNotFound); 2]);
+    assert_eq!(resend.unwrap_err().kind(), ErrorKind::BucketNotFound);
+    assert_has_met_a_later_bucket(earlier);
     assert_eq!(second.head(BUCKET, "a", None).await.unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(put().await.unwrap().version, 1);
 }
 
-/// Whether the resend may be called a failure here is a known issue, whose script asks that.
 #[tokio::test(flavor = "multi_thread")]
-async fn p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result() {
+async fn p2_e_a_call_that_waits_in_a_paused_gateway_does_not_go_on_after_its_resend_has_failed() {
     let farm = Farm::replicated(|_| {}).await;
     let [(first, _), (second, _)] = clients_of_two_gateways(&farm);
     first.ready().await.unwrap();
-    let put = async |client: &Client| client.put("late", "a", Bytes::from("1"), keyed("k")).await;
+    // One bucket has never been made, and the other has been deleted.
+    second.delete_bucket(BUCKET).await.unwrap();
+    for bucket in ["late", BUCKET] {
+        let put = async |client: &Client, name, key| {
+            client.put(bucket, name, Bytes::from("1"), keyed(key)).await
+        };
+        farm.cluster.pause("gateway-0");
+        let (earlier, other_key, other_name, resend) = tokio::join!(
+            biased;
+            put(&first, "a", "k"),
+            put(&first, "b", "other"),
+            put(&first, "c", "k"),
+            async {
+                let resend = put(&second, "a", "k").await.unwrap_err();
+                put(&second, "b", "k").await.unwrap_err();
+                second.create_bucket(bucket).await.unwrap();
+                farm.cluster.resume("gateway-0");
+                resend
+            }
+        );
+        assert_eq!(resend.kind(), ErrorKind::BucketNotFound);
+        assert_has_met_a_later_bucket(earlier);
+        assert_eq!(second.head(bucket, "a", None).await.unwrap_err().kind(), ErrorKind::NotFound);
+        assert_eq!([other_key, other_name].map(|it| it.unwrap().version), [1, 1]);
+        assert_eq!(put(&second, "a", "k").await.unwrap(), put(&first, "a", "k").await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_e_a_call_that_outlives_its_bucket_is_not_called_a_failure_while_another_can_commit() {
+    let farm = Farm::replicated(|_| {}).await;
+    let [(first, _), (second, _)] = clients_of_two_gateways(&farm);
+    first.ready().await.unwrap();
+    let body = Bytes::from("whole");
+    let (gated, mut gate) = Gated::new(&body, true, 1);
     farm.cluster.pause("gateway-0");
-    let (earlier, resend) = tokio::join!(put(&first), async {
-        let resend = put(&second).await.unwrap_err();
-        second.create_bucket("late").await.unwrap();
-        farm.cluster.resume("gateway-0");
-        resend
-    });
-    assert_eq!(resend.cause_kind(), ErrorKind::BucketNotFound);
-    assert_eq!(put(&second).await.unwrap(), earlier.unwrap());
+    let (earlier, resend, ()) = tokio::join!(
+        biased;
+        first.put(BUCKET, "a", body.clone(), keyed("k")),
+        async {
+            let resend = second.put(BUCKET, "a", gated, keyed("k")).await;
+            farm.cluster.resume("gateway-0");
+            resend
+        },
+        async {
+            // A body is read only once its key is bound.
+            gate.reached().await;
+            second.delete_bucket(BUCKET).await.unwrap();
+            second.create_bucket(BUCKET).await.unwrap();
+            gate.open();
+        }
+    );
+    assert_eq!(earlier.unwrap().version, 1);
+    assert_has_met_a_later_bucket(resend);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -280,7 +336,7 @@ fn p2_e_no_earlier_run_of_a_command_takes_effect_after_its_bucket_was_not_found(
     shell.fails(PUT, 3, "bucket not found");
     shell.fails("rm kh://farm/a --idempotency-key other", 3, "bucket not found");
     shell.ok("mb kh://farm");
-    assert_eq!(earlier.wait().unwrap().code(), Some(3));
+    assert_eq!(earlier.wait().unwrap().code(), Some(1));
     shell.fails("stat kh://farm/a", 3, "not found");
     shell.ok(PUT);
 

@@ -2,21 +2,27 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::BucketId;
+use keelhaul_model::limits::SECOND_QUESTION;
 use keelhaul_model::object::{BucketInfo, BucketPage, List};
 use parking_lot::RwLock;
+use tokio::time::{Instant, sleep};
 
 use super::list;
 use super::map::History;
+use super::refusals::{self, Found};
 use super::retry::Retry;
 use super::router::{Bounds, Destination, Router};
+use crate::format::clock::Clock;
 use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::{Bucket, DELETE_BUCKET};
 use crate::format::replies::Reply;
+use crate::timers::SUSPECT_AFTER;
 use crate::transport::Query;
 use crate::{Error, Result, WriteKey, format};
 
@@ -44,10 +50,19 @@ impl BucketName<'_> {
 #[derive(Default)]
 pub(super) struct Cache(RwLock<HashMap<Bytes, Cached>>);
 
+impl Cache {
+    pub(super) fn get(&self, name: &[u8], history: History) -> Option<Cached> {
+        self.0.read().get(name).filter(|it| *it.history == history).cloned()
+    }
+}
+
 #[derive(Clone)]
-struct Cached {
+pub(super) struct Cached {
     id: BucketId,
     has_feed: bool,
+    pub(super) generation: u64,
+    /// The age that [`Bucket::refused_ms`] had when it was read.
+    pub(super) since_refusal: Option<Duration>,
     /// A restore or a loss removes the later buckets, and leaves no closure to show it.
     history: Arc<History>,
 }
@@ -55,7 +70,7 @@ struct Cached {
 /// A bucket as it was when this process last looked.
 #[derive(Clone, Debug)]
 pub(super) struct Known {
-    name: Box<[u8]>,
+    pub(super) name: Box<[u8]>,
     pub(super) id: BucketId,
     /// If this is stale, every range knows better.
     pub(super) has_feed: bool,
@@ -115,13 +130,19 @@ impl<'a> Buckets<'a> {
                 other => return Err(other.unexpected()),
             };
         self.cache.0.write().remove(&name);
-        let created_ms = receipt.answer(digest)?.modified_ms;
         let retry = &mut self.router.retry();
-        if let Ok((history, [record, _])) = self.look_up(&name, retry).await
-            && let Ok(Some(record)) = format::decode_value(&record)
+        while let Ok((history, clock, [record, _])) = self.look_up(&name, retry).await
+            && let Ok(Some(record)) = format::decode_value::<Bucket>(&record)
         {
-            self.through(&self.router.within(history)).reopen_everywhere(record).await;
+            // A key that has just been refused must work as soon as the caller hears of the bucket.
+            let is_ready = record.refused_ms.is_none_or(|it| refusals::is_past(it, clock));
+            if is_ready || Instant::now() + 3 * SUSPECT_AFTER >= retry.deadline {
+                self.through(&self.router.within(history)).reopen_everywhere(record).await;
+                break;
+            }
+            sleep(SUSPECT_AFTER).await;
         }
+        let created_ms = receipt.answer(digest)?.modified_ms;
         Ok(BucketInfo { name: bucket.name.to_owned(), created_ms, feed: has_feed })
     }
 
@@ -205,24 +226,31 @@ impl<'a> Buckets<'a> {
     /// The same, but it also finds a bucket that has been deleted.
     async fn resolve_ever(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
         let (name, history) = (bucket.tuple(), self.history(retry).await?);
-        let cached = self.cache.0.read().get(&name).filter(|it| *it.history == history).cloned();
-        if let Some(Cached { id, has_feed, history }) = cached {
+        if let Some(Cached { id, has_feed, history, .. }) = self.cache.get(&name, history) {
             retry.history = Some(*history);
             return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false, history });
         }
-        let (history, [current, former]) = self.look_up(&name, retry).await?;
+        self.refresh(&name, retry).await
+    }
+
+    /// The same, but never from the cache.
+    pub(super) async fn refresh(self, name: &[u8], retry: &mut Retry) -> Result<Known> {
+        let (history, clock, [current, former]) = self.look_up(name, retry).await?;
         retry.history = Some(history);
         let (history, is_gone) = (Arc::new(history), current.is_none());
-        let Bucket { id, has_feed, .. } =
+        let Bucket { id, has_feed, generation, refused_ms, .. } =
             format::decode_value(&current.or(former))?.ok_or(Error::BucketNotFound)?;
         if !is_gone {
             let mut cache = self.cache.0.write();
             if cache.len() >= MAX_CACHED {
                 cache.clear();
             }
-            cache.insert(name.clone(), Cached { id, has_feed, history: history.clone() });
+            let since_refusal = refused_ms.map(|it| refusals::age(it, clock));
+            let history = history.clone();
+            let cached = Cached { id, has_feed, generation, since_refusal, history };
+            cache.insert(Bytes::copy_from_slice(name), cached);
         }
-        Ok(Known { name: name[..].into(), id, has_feed, is_gone, history })
+        Ok(Known { name: name.into(), id, has_feed, is_gone, history })
     }
 
     /// Like [`Self::locate`], for a write. Its receipt outlives its bucket (P3.e), so only the range
@@ -231,9 +259,22 @@ impl<'a> Buckets<'a> {
         self,
         bucket: BucketName<'_>,
         name: &str,
+        key: &WriteKey,
         retry: &mut Retry,
     ) -> Result<(Known, NamePosition)> {
-        let known = self.resolve_ever(bucket, retry).await?;
+        let known = loop {
+            match self.resolve_ever(bucket, retry).await {
+                Err(Error::BucketNotFound) if key.generation.is_some() => {
+                    let tuple = bucket.tuple();
+                    let noted = Box::pin(self.note_refusal(&tuple, name, key, retry)).await?;
+                    // If there has been a bucket meanwhile, the key may have a result in it.
+                    if noted == Found::Nothing {
+                        return Err(Error::BucketNotFound);
+                    }
+                }
+                known => break known?,
+            }
+        };
         let position = self.router.position(known.id, name, retry).await?;
         Ok((known, position))
     }
@@ -255,22 +296,49 @@ impl<'a> Buckets<'a> {
         self,
         bucket: &Known,
         position: &NamePosition,
+        key: &WriteKey,
         action: impl Fn() -> Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
         retry.history = Some(*bucket.history);
         let mut is_gone = false;
         loop {
-            match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await?
-            {
-                Reply::Closed(()) if is_gone => return Err(retry.failure(Error::BucketNotFound)),
-                Reply::Closed(()) => match Box::pin(self.settle(bucket, position, retry)).await {
-                    // It may have been open once more before it went, so the key is looked up again.
-                    Err(Error::BucketNotFound) => is_gone = true,
-                    settled => settled?,
-                },
-                reply => return Ok(reply),
+            match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await {
+                Ok(Reply::Closed(())) if is_gone => {
+                    return Err(retry.failure(Error::BucketNotFound));
+                }
+                // It may have been open once more before it went, so the key is looked up again.
+                Ok(Reply::Closed(())) => {
+                    is_gone = Box::pin(self.is_gone(bucket, position, key, retry)).await?;
+                }
+                Err(Error::OtherGeneration { found, .. })
+                    if key.generation >= Some(SECOND_QUESTION) =>
+                {
+                    let since = Box::pin(self.since_refusal((bucket, found), position, key, retry));
+                    let in_ms = |it: Duration| it.as_millis().try_into().unwrap_or(u32::MAX);
+                    let since_refusal_ms = since.await?.map(in_ms);
+                    return Err(Error::OtherGeneration { found, since_refusal_ms });
+                }
+                reply => return reply,
             }
+        }
+    }
+
+    /// For a write that met a closure at `position`: whether it may be refused for want of its bucket.
+    async fn is_gone(
+        self,
+        known: &Known,
+        position: &NamePosition,
+        key: &WriteKey,
+        retry: &Retry,
+    ) -> Result<bool> {
+        match self.settle(known, position, retry).await {
+            Err(Error::BucketNotFound) if key.generation.is_some() => {
+                let object = keys::owner_at(position.as_bytes())?.name;
+                Ok(self.note_refusal(&known.name, &object, key, retry).await? != Found::Current)
+            }
+            Err(Error::BucketNotFound) => Ok(true),
+            settled => settled.map(|()| false),
         }
     }
 
@@ -298,7 +366,7 @@ impl<'a> Buckets<'a> {
     /// Fails if the bucket is gone. Otherwise, what a reader found beside a closure stands.
     pub(super) async fn current_record(self, known: &Known, retry: &mut Retry) -> Result<Bucket> {
         retry.history = Some(*known.history);
-        let (_, [record, _]) = self.look_up(&known.name, retry).await?;
+        let (_, _, [record, _]) = self.look_up(&known.name, retry).await?;
         format::decode_value(&record)?.ok_or_else(|| {
             self.cache.0.write().remove(&*known.name);
             Error::BucketNotFound
@@ -312,18 +380,18 @@ impl<'a> Buckets<'a> {
         Ok(retry.history.unwrap_or_else(|| self.router.maps.history(&routes)))
     }
 
-    /// A name's current and former records, and the history in which they hold.
+    /// A name's current and former records, the history in which they hold, and the root's clock.
     async fn look_up(
         self,
         name: &[u8],
         retry: &mut Retry,
-    ) -> Result<(History, [Option<Bytes>; 2])> {
+    ) -> Result<(History, Clock, [Option<Bytes>; 2])> {
         loop {
             let history = self.history(retry).await?;
             let query = Query::keys([Space::Bucket.key(name), Space::FormerBucket.key(name)]);
             if let Some(answer) = self.router.maps.root.shard.try_read(query, retry).await? {
-                let mut values = answer.values.into_iter();
-                return Ok((history, std::array::from_fn(|_| values.next().flatten())));
+                let (clock, mut values) = (answer.clock, answer.values.into_iter());
+                return Ok((history, clock, std::array::from_fn(|_| values.next().flatten())));
             }
         }
     }

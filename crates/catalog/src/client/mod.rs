@@ -15,6 +15,7 @@ pub(crate) mod moves;
 pub(crate) mod multipart;
 pub(crate) mod objects;
 pub(crate) mod purge;
+mod refusals;
 pub(crate) mod request;
 mod retry;
 mod router;

@@ -105,7 +105,7 @@ impl Objects<'_> {
     ) -> Result<Deleted> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
-        let (bucket, position) = buckets.locate_write(bucket, name, retry).await?;
+        let (bucket, position) = buckets.locate_write(bucket, name, &key, retry).await?;
         buckets.router.admit(Work::Command, &position, retry).await?;
         let request = request_digest(&[b"delete", &condition.unwrap_or_default().encode_to_vec()]);
         let has_feed = bucket.has_feed;
@@ -118,7 +118,7 @@ impl Objects<'_> {
                 claim: None,
             })
         };
-        match buckets.execute_when_open(&bucket, &intent.position, action, retry).await? {
+        match buckets.execute_when_open(&bucket, &intent.position, &key, action, retry).await? {
             Reply::Decided(receipt) => {
                 let version = receipt.answer(request)?.version;
                 Ok(Deleted { version: (version != Version::NONE).then_some(version.0) })

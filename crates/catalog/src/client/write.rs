@@ -104,7 +104,7 @@ impl Write {
     ) -> Result<Self> {
         let WriteRequest { bucket, name, key, condition, based_on, upload, .. } = request;
         let retry = &mut catalog.router.retry();
-        let (bucket, position) = catalog.buckets().locate_write(bucket, name, retry).await?;
+        let (bucket, position) = catalog.buckets().locate_write(bucket, name, &key, retry).await?;
         // Before any bytes are written. The commit itself is never refused for overload.
         catalog.router.admit(Work::Command, &position, retry).await?;
         let same_body = request.source.is_none();
@@ -337,7 +337,10 @@ impl Write {
         };
         let buckets = catalog.buckets();
         loop {
-            match buckets.execute_when_open(bucket, &intent.position, action, retry).await? {
+            match buckets
+                .execute_when_open(bucket, &intent.position, &intent.key, action, retry)
+                .await?
+            {
                 Reply::BehindFence(epoch) => claims.meet_fence(epoch),
                 reply => return Ok(reply),
             }

@@ -24,7 +24,7 @@ pub(crate) struct Command {
     pub(crate) sent_ms: u64,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26"
     )]
     pub(crate) action: Option<Action>,
 }
@@ -53,6 +53,8 @@ pub(crate) enum Action {
     /// Lifts the closure of any delete that this unmarked record shows to be over.
     #[prost(message, tag = "12")]
     ReopenBucket(Bucket),
+    #[prost(message, tag = "26")]
+    NoteRefusal(NoteRefusal),
 
     #[prost(message, tag = "13")]
     Suspect(Suspect),
@@ -83,6 +85,18 @@ pub(crate) enum Action {
     #[prost(message, tag = "22")]
     Release(Release),
     // Tag 23 called a move off, and is not to be used again.
+}
+
+/// Notes the time at which a write has found no bucket, unless there is one by now (O-74).
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct NoteRefusal {
+    /// The tuple of its tenant and its name.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub(crate) bucket: Bytes,
+    #[prost(string, tag = "2")]
+    pub(crate) object: String,
+    #[prost(message, required, tag = "3")]
+    pub(crate) key: WriteKey,
 }
 
 /// An idempotency key, together with whose it is.

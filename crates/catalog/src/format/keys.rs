@@ -88,6 +88,8 @@ pub(crate) enum Space {
     Settings = b'S',
     /// By tenant, name and the digest of the idempotency key.
     BucketReceipt = b'R',
+    /// By tenant and a number: see [`refusal`].
+    Refusal = b'U',
     /// By name.
     Election = b'L',
     /// The latest changes to the cluster map.
@@ -118,6 +120,22 @@ impl Space {
 /// The key of a range's guard. Epoch 0 stands for the records that belong to no range.
 pub(crate) fn guard(range_start: &[u8], epoch: Epoch) -> Bytes {
     if epoch == Epoch(0) { ROOT_GUARD } else { Space::Guard.key(range_start) }
+}
+
+/// The key under which the root keeps the stamp of the last write that found no bucket (O-74). It is
+/// that of any write, or of one with this object's name and key's digest.
+///
+/// A tenant has 65,536 such rows, so its writes cannot fill the root. Writes that share one only seem
+/// to have been refused later than they were.
+pub(crate) fn refusal(bucket: &[u8], write: Option<(&str, &[u8])>) -> Bytes {
+    let (object, digest) = write.unwrap_or_default();
+    let row = crc32c(&[bucket, digest, object.as_bytes()].concat()) as u16;
+    Space::Refusal.suffixed(tenant_of(bucket), &row.to_be_bytes())
+}
+
+/// The first part of a bucket's [`tuple`].
+pub(crate) fn tenant_of(bucket: &[u8]) -> &[u8] {
+    bucket.split_inclusive(|byte| *byte == 0).next().unwrap_or_default()
 }
 
 /// What the keys of a range's bucket states, generations and feeds begin with.

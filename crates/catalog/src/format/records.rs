@@ -345,6 +345,9 @@ pub(crate) struct Bucket {
     /// It never changes within a generation.
     #[prost(bool, tag = "6")]
     pub(crate) has_feed: bool,
+    /// No write with a bound key found it missing later than this, before it was made (O-74).
+    #[prost(message, optional, tag = "7")]
+    pub(crate) refused_ms: Option<Stamp>,
 }
 
 /// What one range knows of a bucket. Every write reads it.

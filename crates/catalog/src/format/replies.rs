@@ -121,7 +121,8 @@ impl From<Error> for Failure {
             other => other.to_string(),
         };
         let code = ERRORS.iter().position(|make| make(detail.clone()) == error);
-        let generation = if let Error::OtherGeneration(found) = error { Some(found) } else { None };
+        let generation =
+            if let Error::OtherGeneration { found, .. } = error { Some(found) } else { None };
         Self { code: code.unwrap_or_default() as u32, detail, generation }
     }
 }
@@ -129,7 +130,7 @@ impl From<Error> for Failure {
 impl From<Failure> for Error {
     fn from(Failure { code, detail, generation }: Failure) -> Self {
         if let Some(found) = generation {
-            return Self::OtherGeneration(found);
+            return Self::other_generation(found);
         }
         match ERRORS.get(code as usize) {
             Some(make) => make(detail),

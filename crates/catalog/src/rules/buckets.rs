@@ -9,12 +9,14 @@ use keelhaul_model::limits::MAX_BUCKET_NAMES;
 use keelhaul_model::object::BucketSettings;
 
 use super::view::View;
-use crate::format::commands::{BeginBucketDelete, BucketRequest, DecideBucketDelete, WriteKey};
-use crate::format::keys::{LAST_BUCKET_ID, Space};
+use crate::format::commands::{
+    BeginBucketDelete, BucketRequest, DecideBucketDelete, NoteRefusal, WriteKey,
+};
+use crate::format::keys::{self, LAST_BUCKET_ID, Space};
 use crate::format::records::{Bucket, BucketState, Counter, DELETE_BUCKET, Outcome, Receipt};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
-use keelhaul_model::BucketId;
+use keelhaul_model::{BucketId, Stamp};
 
 pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Reply> {
     if let Break(reply) = admit(view, request)? {
@@ -37,17 +39,17 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
             Bucket { id: BucketId(id), ..Bucket::default() }
         }
     };
+    let refused_ms = view.get::<Counter>(&keys::refusal(name, None))?.map(|it| Stamp(it.value));
     view.put(
         Space::Bucket.key(name),
-        &Bucket { created_ms: view.sent_ms, has_feed: *has_feed, ..record },
+        &Bucket { created_ms: view.sent_ms, has_feed: *has_feed, refused_ms, ..record },
     );
     Ok(decide(view, name, key, request.creation(), Outcome::Done))
 }
 
 /// Counts a new name against its tenant. The count never falls, so a repeat meets the same refusal.
 fn count_name(view: &mut View<'_>, name: &[u8]) -> Result<()> {
-    let tenant = name.split_inclusive(|byte| *byte == 0).next().unwrap_or_default();
-    let key = Space::BucketNames.key(tenant);
+    let key = Space::BucketNames.key(keys::tenant_of(name));
     let used = view.count(&key)?;
     if used >= MAX_BUCKET_NAMES {
         return Err(Error::Invalid(format!(
@@ -56,6 +58,21 @@ fn count_name(view: &mut View<'_>, name: &[u8]) -> Result<()> {
     }
     view.put(key, &Counter { value: used + 1 });
     Ok(())
+}
+
+/// Gives the record of the bucket that was deleted, if there was one.
+pub(super) fn note_refusal(view: &mut View<'_>, note: &NoteRefusal) -> Result<Reply> {
+    let NoteRefusal { bucket, object, key } = note;
+    if view.has(&Space::Bucket.key(bucket)) {
+        return Ok(Reply::DECLINED);
+    }
+    let Stamp(value) = view.stamp_ms();
+    for row in [keys::refusal(bucket, None), keys::refusal(bucket, Some((object, &key.digest())))] {
+        if view.count(&row)? < value {
+            view.put(row, &Counter { value });
+        }
+    }
+    Ok(view.get(&Space::FormerBucket.key(bucket))?.map_or(Reply::DONE, Reply::Bucket))
 }
 
 /// Gives the delete's result, or else the bucket's record. If no delete has marked that, the sender

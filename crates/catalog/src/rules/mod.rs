@@ -88,6 +88,7 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::DecideBucketDelete(decide) => buckets::decide_delete(view, decide),
         Action::CloseBucket(marked) => buckets::close(view, &marked),
         Action::ReopenBucket(open) => buckets::reopen(view, &open),
+        Action::NoteRefusal(note) => buckets::note_refusal(view, &note),
         Action::Suspect(suspect) => Ok(collect::suspect(view, &suspect)),
         Action::Collect(collect) => Ok(collect::collect(view, collect)),
         Action::ExpireCheckpoint(expire) => checkpoints::expire(view, &expire),

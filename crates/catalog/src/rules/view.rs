@@ -112,7 +112,7 @@ impl<'a> View<'a> {
     pub(super) fn check_generation(&mut self, key: &WriteKey, at: &NamePosition) -> Result<()> {
         let Some(bound) = key.generation else { return Ok(()) };
         let found = self.generation(at)?;
-        if found == bound { Ok(()) } else { Err(Error::OtherGeneration(found)) }
+        if found == bound { Ok(()) } else { Err(Error::other_generation(found)) }
     }
 
     pub(super) fn bucket_state_key(&self, bucket_id: BucketId) -> Bytes {

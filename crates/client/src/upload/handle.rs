@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::PollSender;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Client, Error, Pages, PutOptions, Result, Source, Written};
+use crate::{Client, Error, Key, Pages, PutOptions, Result, Source, Written};
 
 /// The most that one `poll_write` copies.
 const MAX_WRITE_BYTES: usize = 16 * BLOCK_SIZE;
@@ -50,6 +50,7 @@ impl Client {
         let (sender, pieces) = mpsc::channel(1);
         let source = Pushed { pieces, size, current: Bytes::new(), has_ended: false };
         let (client, bucket, name) = (self.clone(), bucket.to_owned(), name.to_owned());
+        let options = PutOptions { key: options.key.map(Key::begun), ..options };
         let task = tokio::spawn(async move { client.put(&bucket, &name, source, options).await });
         Upload { pieces: PollSender::new(sender), task: AbortOnDropHandle::new(task), result: None }
     }

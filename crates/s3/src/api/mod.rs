@@ -17,9 +17,11 @@ use std::sync::Arc;
 use keelhaul_client::Key;
 use s3s::dto::{self, Initiator, Owner};
 use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use tokio::time::Instant;
 
 use crate::accounts::Account;
 use crate::clients::ClientLease;
+use crate::overwrites::Arrival;
 
 /// The most entries in a page of any list, and the default.
 const MAX_PAGE: usize = 1000;
@@ -39,8 +41,10 @@ impl Caller {
     fn of<T>(request: &S3Request<T>) -> S3Result<Self> {
         let account = request.extensions.get::<Arc<Account>>();
         let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
-        let key =
-            request.headers.get("idempotency-key").map(|key| Key::new(key.as_bytes().to_vec()));
+        let arrival = request.extensions.get::<Arrival>();
+        let began = arrival.map_or_else(Instant::now, |it| it.sent_by).into();
+        let key = request.headers.get("idempotency-key");
+        let key = key.map(|key| Key::new(key.as_bytes().to_vec()).begun_at(began));
         Ok(Self { client: Arc::new(account.lease()?), account, key })
     }
 

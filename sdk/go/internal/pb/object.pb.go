@@ -258,9 +258,12 @@ type Failure struct {
 	// With BucketNotFound, from a copy: the bucket is its source's, and this is its key's result.
 	FoundNothing bool `protobuf:"varint,3,opt,name=found_nothing,json=foundNothing,proto3" json:"found_nothing,omitempty"`
 	// With BucketNotFound: the bucket exists, with this generation, but the key is bound to another (O-72).
-	Generation    *uint64 `protobuf:"varint,4,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation *uint64 `protobuf:"varint,4,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// With `generation`, if the key may have been refused for want of that bucket: at least this much
+	// time has passed since then. A call that has been running for as long must not go on (O-74).
+	SinceRefusalMs *uint32 `protobuf:"varint,5,opt,name=since_refusal_ms,json=sinceRefusalMs,proto3,oneof" json:"since_refusal_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -317,6 +320,13 @@ func (x *Failure) GetFoundNothing() bool {
 func (x *Failure) GetGeneration() uint64 {
 	if x != nil && x.Generation != nil {
 		return *x.Generation
+	}
+	return 0
+}
+
+func (x *Failure) GetSinceRefusalMs() uint32 {
+	if x != nil && x.SinceRefusalMs != nil {
+		return *x.SinceRefusalMs
 	}
 	return 0
 }
@@ -4287,15 +4297,17 @@ const file_object_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x1b\n" +
 	"\x06origin\x18\n" +
 	" \x01(\x04H\x00R\x06origin\x88\x01\x01B\t\n" +
-	"\a_origin\"\xa0\x01\n" +
+	"\a_origin\"\xe4\x01\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12#\n" +
 	"\rfound_nothing\x18\x03 \x01(\bR\ffoundNothing\x12#\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04H\x00R\n" +
-	"generation\x88\x01\x01B\r\n" +
-	"\v_generation\"\xa0\n" +
+	"generation\x88\x01\x01\x12-\n" +
+	"\x10since_refusal_ms\x18\x05 \x01(\rH\x01R\x0esinceRefusalMs\x88\x01\x01B\r\n" +
+	"\v_generationB\x13\n" +
+	"\x11_since_refusal_ms\"\xa0\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +

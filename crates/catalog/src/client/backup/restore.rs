@@ -222,7 +222,9 @@ fn after_restore(
         Ok(Some(format::encode(&record)))
     } else if key[0] == Space::Bucket as u8 {
         // A delete that was under way has failed. The new ranges know of no generation but 0.
-        Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, ..format::decode(value)? })))
+        // And the new root has another clock, by which no old stamp can be read.
+        let old = format::decode(value)?;
+        Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, refused_ms: None, ..old })))
     } else if key[0] == Space::Settings as u8 {
         Ok(Some(value.clone()))
     } else {

@@ -106,7 +106,7 @@ impl Multiparts<'_> {
             })
         };
         let bucket = BucketName { tenant, name: &request.bucket };
-        match self.execute(bucket, &request.name, create).await? {
+        match self.execute(bucket, &request.name, &key, create).await? {
             Reply::Created(id) => Ok(Some(keys::upload_bytes(id))),
             Reply::Declined(()) => Ok(None),
             other => Err(other.unexpected()),
@@ -131,7 +131,7 @@ impl Multiparts<'_> {
     pub async fn abort(self, upload: MultipartName<'_>, key: WriteKey) -> Result<()> {
         let (id, key) = (parse_id(upload.id)?, key.derive(upload.id));
         let abort = |position| Action::AbortMultipart(AbortMultipart { position, key, id });
-        self.execute(upload.bucket, upload.name, abort).await?.is_done().map(drop)
+        self.execute(upload.bucket, upload.name, &key, abort).await?.is_done().map(drop)
     }
 
     /// Starts to read the parts of an upload that has not ended.
@@ -172,12 +172,13 @@ impl Multiparts<'_> {
         self,
         bucket: BucketName<'_>,
         name: &str,
+        key: &WriteKey,
         action: impl Fn(NamePosition) -> Action,
     ) -> Result<Reply> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
-        let (bucket, position) = buckets.locate_write(bucket, name, retry).await?;
-        buckets.execute_when_open(&bucket, &position, || action(position.clone()), retry).await
+        let (bucket, position) = buckets.locate_write(bucket, name, key, retry).await?;
+        buckets.execute_when_open(&bucket, &position, key, || action(position.clone()), retry).await
     }
 
     /// The upload's record, unless it has ended, and a router for the calls that rest on it.

@@ -8,7 +8,7 @@ mod plan;
 mod transfer;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
@@ -87,7 +87,8 @@ pub(super) struct Job {
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run(Args { job, idempotency_key, size }: Args) -> anyhow::Result<()> {
-    job.run(Mode::Copy, idempotency_key.map(Key::new), size.map(|size| size.0)).await
+    let key = idempotency_key.map(|key| Key::new(key).begun_at(Instant::now()));
+    job.run(Mode::Copy, key, size.map(|size| size.0)).await
 }
 
 impl Job {

@@ -1,0 +1,91 @@
+//! What lets a missing bucket be a certain failure, though it is no key's result (O-74).
+//!
+//! An earlier call with the same key may still be on its way, and would bind to a bucket that is made
+//! later. So the root notes when the key was last refused, and a call that asks for a generation is
+//! also told how long ago that was. It goes on only if it has been running for less.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelhaul_model::Stamp;
+use keelhaul_model::limits::FIRST_QUESTION;
+
+use super::buckets::{Buckets, Known};
+use super::retry::Retry;
+use super::router::Destination;
+use crate::format::commands::{Action, NoteRefusal};
+use crate::format::keys::{self, NamePosition};
+use crate::format::records::Counter;
+use crate::format::replies::Reply;
+use crate::format::{self, clock::Clock};
+use crate::transport::Query;
+use crate::{Error, Result, WriteKey};
+
+/// What the root had of a bucket when it was asked to note a refusal.
+#[derive(PartialEq)]
+pub(super) enum Found {
+    Nothing,
+    Former,
+    /// It exists, so nothing was noted.
+    Current,
+}
+
+impl Buckets<'_> {
+    /// Notes that a write of `object` is about to be refused, unless its bucket exists by now.
+    pub(super) async fn note_refusal(
+        self,
+        bucket: &[u8],
+        object: &str,
+        key: &WriteKey,
+        retry: &Retry,
+    ) -> Result<Found> {
+        let (bucket, object) = (Bytes::copy_from_slice(bucket), object.to_owned());
+        let note = Action::NoteRefusal(NoteRefusal { bucket, object, key: *key });
+        // Doubts about the note are not doubts about the caller's write.
+        let own = &mut Retry::new(retry.attempt());
+        own.history = retry.history;
+        match self.router.execute(Destination::Root, note, own).await {
+            Ok(Reply::Done(())) => Ok(Found::Nothing),
+            Ok(Reply::Bucket(_)) => Ok(Found::Former),
+            Ok(Reply::Declined(())) => Ok(Found::Current),
+            Ok(other) => Err(other.unexpected()),
+            Err(Error::Unknown(reason)) => Err(retry.failure(Error::Unavailable(reason))),
+            Err(error) => Err(retry.failure(error)),
+        }
+    }
+
+    /// A time that has surely passed since `key` was last refused, before its bucket got this
+    /// `generation`. It is `None` if the key never was.
+    pub(super) async fn since_refusal(
+        self,
+        (known, generation): (&Known, u64),
+        position: &NamePosition,
+        key: &WriteKey,
+        retry: &mut Retry,
+    ) -> Result<Option<Duration>> {
+        // What is cached is about any key, and grows stale. That nearly always does, and needs no root.
+        if key.generation == Some(FIRST_QUESTION)
+            && let Some(cached) = self.cache.get(&known.name, *known.history)
+            && cached.generation == generation
+        {
+            return Ok(cached.since_refusal);
+        }
+        self.refresh(&known.name, retry).await?;
+        let object = keys::owner_at(position.as_bytes())?.name;
+        let row = keys::refusal(&known.name, Some((&object, &key.digest())));
+        let answer = self.router.maps.root.shard.read(Query::keys([row]), retry).await?;
+        let noted = format::decode_value::<Counter>(&answer.values[0])?;
+        Ok(noted.map(|it| age(Stamp(it.value), answer.clock)))
+    }
+}
+
+/// At least this much time has passed since the root gave `stamp_ms`.
+pub(super) fn age(stamp_ms: Stamp, clock: Clock) -> Duration {
+    Duration::from_millis(clock.now_ms.saturating_sub(stamp_ms.0))
+}
+
+/// Whether a call that begins now can show that it is later than a refusal. The clock moves in
+/// steps, so that takes one period to spare, and another in case a step comes late.
+pub(super) fn is_past(stamp_ms: Stamp, clock: Clock) -> bool {
+    age(stamp_ms, clock) >= 2 * Duration::from_millis(clock.period_ms)
+}
