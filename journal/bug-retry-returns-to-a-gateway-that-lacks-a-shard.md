@@ -16,16 +16,24 @@ slow gateway for that reason stays there until its connection is replaced. If no
 waits up to a second for a dial or a ping. It still goes back if no other gateway answers in that second, or grants a slot in half
 of one, or if other calls are queueing for slots, since it must not hold those up.
 
-**Test.** `a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard` printed `20 of 20 calls that were retried have
-failed`, against none with the fix, and Go's
+A retry that has gone back, and has got no further, is moved as soon as another gateway has a slot for it. In Rust that does not
+cover a put that is sending its body or waiting for its commit. One whose commit was begun first asks for its checkpoint, which is covered.
+
+**Test.** `a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard` has the script's 300 copies, six clients and timeout of 10 s,
+with 300 heads beside them, and lets none fail. With no gateway remembered it printed `153 of 300 calls failed`. Go's
 `TestARetryPrefersASlowGatewayToOneThatLacksWhatItNeeds` printed `timed out: unavailable`. The script, unchanged, exited with 0
-in three runs of three, and has been deleted.
+in three runs of three, and has been deleted. Without the move, `a_retry_that_had_to_go_back_to_a_gateway_that_lacks_a_shard_leaves_it_when_it_can`
+printed `4 of 16 calls failed`, with `["gateway-1", "gateway-0", "gateway-0"]`, and Go's `TestARetryThatHadToGoBackToAGatewayLeavesItWhenItCan`,
+`context deadline exceeded`. Both Rust tests passed 36 times in 36, four at a time on two cores beside two busy loops.
 
 **Attempt to break it.** The Rust test's first form, which allowed no call to fail, failed in one run of six on two busy cores. A
-reading found that a retry which had to wait for a slot forgot which gateway to avoid, and that was mended. Both slow gateways may
-also seem silent there for over a second, so the test now spreads its calls out, and allows half of those that are retried to fail.
-In that form it passed 14 times in 14 on two busy cores, with no call failing, and Go's test 40 times in 40. By reading, a small call that
-has settled on a slow gateway, which is then paused, now waits until that connection is replaced or given up.
+reading found that a retry which had to wait for a slot forgot which gateway to avoid, and that was mended. The test was also made to
+allow half of the retried calls to fail, in case both slow gateways seemed silent for over a second. That was wrong twice over. With only
+that first mend, and no failure allowed, it passed 46 times in 46 on two busy cores, so the slot was most likely the cause. And a retry that
+went back after such a silence did fail, through the client's fault: it stayed there for 8 s though another gateway had
+returned. Hence the move. By reading, a small call that has settled on a slow gateway, which is then paused, waits until that
+connection is replaced or given up.
 
 **Cost.** While a part of the cluster is down for all, a retry may go to a slow gateway. While the other gateways do not answer
-either, it waits for up to a second, where the Rust client waited for half of one, and the Go client not at all.
+either, it waits for up to a second, where the Rust client waited for half of one, and the Go client not at all. A write that is moved
+is in doubt until it gets its result, and a client whose retry has gone back keeps dialling for another gateway, every few seconds.

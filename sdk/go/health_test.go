@@ -4,6 +4,7 @@ package keelhaul_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"slices"
 	"sync"
@@ -169,5 +170,38 @@ func TestARetryPrefersASlowGatewayToOneThatLacksWhatItNeeds(t *testing.T) {
 		if _, err := s.Stat(t.Context(), s.bucket, "a", nil); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestARetryThatHadToGoBackToAGatewayLeavesItWhenItCan(t *testing.T) {
+	var hasBegun atomic.Bool
+	var answers atomic.Int32
+	asleep, wake := context.WithCancel(t.Context())
+	defer wake()
+	s := newStore(t, func(c *keelhaul.Config) {
+		lacking := cluster.Relay(t, c.Gateways[0], func(fromClient bool, f *frame.Frame) bool {
+			if fromClient || f.Type != frame.Close || !hasBegun.Load() {
+				return true
+			}
+			f.A, f.Bytes = uint64(keelhaul.ErrUnavailable), nil
+			if answers.Add(1) > 1 { // it turns the first attempt down, and never answers the rest
+				f.Type, f.A = frame.Note, 0
+				wake()
+			}
+			return true
+		})
+		silent := cluster.Relay(t, c.Gateways[1], func(bool, *frame.Frame) bool {
+			<-asleep.Done()
+			return true
+		})
+		c.Gateways, c.NoDiscovery, c.Connections = []string{lacking, silent}, true, 2
+	})
+	s.put("a", nil)
+	hasBegun.Store(true)
+	// The client's own timeout, after which it would move anyway, is longer than this.
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := s.Copy(ctx, s.bucket, "b", s.bucket, "a", nil); err != nil {
+		t.Fatal(err)
 	}
 }

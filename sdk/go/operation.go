@@ -43,6 +43,7 @@ type operation struct {
 	stream       *mux.Stream  // the present attempt's
 	gateway      *gateway     // the last attempt's
 	lacking      *gateway     // the last that could not reach what this needs, since the last progress
+	stay         func()       // if the attempt has gone back to that one, ends the search for another
 	load         *health.Load // of its connection, while it is small and has no answer
 	failures     int          // since the last progress
 	failingSince time.Time
@@ -130,6 +131,11 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, 
 	}
 	opening.SettledForLess = avoid.lacking != nil && o.client.pool.isSlow(conn)
 	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
+	if conn.gateway == avoid.lacking {
+		ctx, stay := context.WithDeadline(o.ctx, since.Add(opening.Timeout-answerTime))
+		o.stay = stay
+		go o.client.pool.leaveForAnother(ctx, o.stream, avoid, opening.Small)
+	}
 	if o.key != nil {
 		o.doubt.attempts++
 	}
@@ -164,6 +170,7 @@ func (o *operation) hangUp(turnedDown bool) {
 		return
 	}
 	o.stopTiming()
+	o.stopSearching()
 	o.stream.Close()
 	open, end := o.stream.Sent()
 	o.stream = nil
@@ -173,7 +180,17 @@ func (o *operation) hangUp(turnedDown bool) {
 }
 
 // progressed renews the operation's time and its backoff.
-func (o *operation) progressed() { o.failures = 0 }
+func (o *operation) progressed() {
+	o.failures = 0
+	o.stopSearching()
+}
+
+func (o *operation) stopSearching() {
+	if o.stay != nil {
+		o.stay()
+		o.stay = nil
+	}
+}
 
 // excuse leaves the time since start, which was spent on the caller's source, out of the timeout.
 func (o *operation) excuse(start time.Time) { o.failingSince = o.failingSince.Add(time.Since(start)) }

@@ -143,6 +143,31 @@ func (p *pool) expectsOtherThan(g *gateway) bool {
 		slices.ContainsFunc(p.open, func(c *connection) bool { return c.gateway != g && c.status == silent && c.State().Usable })
 }
 
+// leaveForAnother gives up a stream that has gone back to a gateway which lacks what it needs, as soon
+// as another can take it. That gateway would hold it for seconds.
+func (p *pool) leaveForAnother(ctx context.Context, stream *mux.Stream, avoid avoidance, small bool) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.life.Done():
+			return
+		case <-time.After(pollPeriod):
+		}
+		p.mu.Lock()
+		best, _ := p.choose(avoid, small)
+		hasOther := best != nil && best.gateway != avoid.lacking && best.status <= slow && !isFull(best.State(), small)
+		if !hasOther {
+			p.grow(avoid.lacking)
+		}
+		p.mu.Unlock()
+		if hasOther && ctx.Err() == nil {
+			stream.GiveUp()
+			return
+		}
+	}
+}
+
 // isSlow reports whether c is late, and nothing worse.
 func (p *pool) isSlow(c *connection) bool {
 	p.mu.Lock()

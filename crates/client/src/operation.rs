@@ -1,22 +1,25 @@
 //! What every operation does around its attempts: open a stream, and recover from a fault.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use keelhaul_model::limits::{FIRST_QUESTION, SECOND_QUESTION};
 use keelhaul_model::object::{IdempotencyKey, Request, request};
 use keelhaul_model::{ErrorKind, time_left};
 use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open, Repeatable};
 use parking_lot::Mutex;
 use prost::Message;
-use tokio::time::timeout_at;
+use tokio::time::{sleep_until, timeout_at};
 
 use crate::doubt::{Doubt, NoEffect};
 use crate::error::{Error, Fault, Result};
 use crate::exchange::Exchange;
 use crate::pool::{Link, Route};
 use crate::retry::Retry;
+use crate::timing::ANSWER_TIME;
 use crate::{Client, Key};
 
 /// An operation's identity and history, which outlast its attempts.
@@ -34,6 +37,8 @@ pub(crate) struct Operation {
     avoid: Option<Arc<str>>,
     /// The gateway that has last been unable to reach what this needs, unless it has got further since.
     lacking: Option<Arc<str>>,
+    /// This attempt has gone back to that gateway, for want of another.
+    has_gone_back: bool,
 }
 
 enum Effect {
@@ -126,6 +131,7 @@ impl Operation {
             asks_again: false,
             avoid: None,
             lacking: None,
+            has_gone_back: false,
         }
     }
 
@@ -163,6 +169,7 @@ impl Operation {
         }
 
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
+        self.has_gone_back = self.lacking.as_ref() == Some(&link.gateway);
         // A retry that has chosen a slow gateway must not be taken from it for being slow.
         let has_settled_for_less = self.lacking.is_some() && link.is_slow();
         if opening.is_small && !has_settled_for_less {
@@ -241,9 +248,12 @@ impl Operation {
         what: &'static str,
         future: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Fault> {
-        match timeout_at(self.retry.limit(), future).await {
-            Ok(result) => result.map_err(Into::into),
-            Err(_) => Err(timed_out(what).into()),
+        tokio::select! {
+            biased;
+            result = timeout_at(self.retry.limit(), future) => {
+                result.map_err(|_| timed_out(what))?.map_err(Into::into)
+            }
+            Some(fault) = self.reason_to_leave() => Err(fault),
         }
     }
 
@@ -253,11 +263,29 @@ impl Operation {
         what: &'static str,
         future: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Fault> {
-        let result = match self.retry.deadline() {
-            Some(deadline) => timeout_at(deadline, future).await.map_err(|_| timed_out(what))?,
-            None => future.await,
+        tokio::select! {
+            biased;
+            result = future => result.map_err(Into::into),
+            Some(()) = OptionFuture::from(self.retry.deadline().map(sleep_until)) => {
+                Err(timed_out(what).into())
+            }
+            Some(fault) = self.reason_to_leave() => Err(fault),
+        }
+    }
+
+    /// A gateway holds a request that it cannot serve for seconds. So an attempt that has gone back to
+    /// one, and has got no further, ends as soon as another can take it, while there is time for that.
+    fn reason_to_leave(&self) -> OptionFuture<impl Future<Output = Fault>> {
+        let is_stuck = self.has_gone_back && self.retry.is_failing();
+        let leave = move |lacking| async move {
+            self.client.pool().until_room_beyond(lacking).await;
+            if self.retry.limit() <= tokio::time::Instant::now() + ANSWER_TIME {
+                pending::<()>().await;
+            }
+            Fault::Lost("it was left for a gateway that may reach more of the cluster".into())
         };
-        result.map_err(Into::into)
+        // Boxed, so that the many streams that never fail do not carry room for it.
+        self.lacking.as_deref().filter(|_| is_stuck).map(|it| Box::pin(leave(it))).into()
     }
 
     pub(crate) fn succeed(&self, exchange: Exchange) {

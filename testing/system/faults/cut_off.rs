@@ -342,6 +342,45 @@ async fn slow_proxy(gateway: String) -> String {
     address
 }
 
+/// Makes `count` calls at a steady rate, and fails if any does. Some must have been retried.
+async fn expect_no_failure(
+    clients: &[Client],
+    (count, gap): (u32, Duration),
+    call: impl AsyncFn(Client, u32) -> keelhaul_client::Result<()>,
+) {
+    let calls = (0..count).map(async |number| {
+        tokio::time::sleep(number * gap).await;
+        let tried = Arc::<Gateways>::default();
+        let client = clients[number as usize % clients.len()].with_observer(tried.clone());
+        (call(client, number).await, tried.0.lock().clone())
+    });
+    let calls = join_all(calls).await;
+    let failed = Vec::from_iter(calls.iter().filter(|(result, _)| result.is_err()));
+    assert!(failed.is_empty(), "{} of {count} calls failed: {:?}", failed.len(), failed[0]);
+    let is_retried = |tried: &[Arc<str>]| tried.iter().rev().skip(1).any(|it| &**it == "gateway-0");
+    assert!(calls.iter().any(|(_, tried)| is_retried(tried)), "no call met the gateway");
+}
+
+const SOURCES: u32 = 47;
+
+async fn put_sources(client: &Client) {
+    let put = async |number: u32| {
+        let (source, body) = (number.to_string(), Bytes::from("1"));
+        client.put("calls", &source, body, Default::default()).await.expect("a source");
+    };
+    join_all((0..SOURCES).map(put)).await;
+}
+
+async fn copy_a_source(client: Client, number: u32) -> keelhaul_client::Result<()> {
+    let (source, name) = ((number % SOURCES).to_string(), format!("copy-{number}"));
+    let options = CopyOptions { key: Some(Key::new("k")), ..CopyOptions::default() };
+    client.copy("calls", &source, "calls", &name, options).await.map(drop)
+}
+
+async fn look_at_a_source(client: Client, number: u32) -> keelhaul_client::Result<()> {
+    client.head("calls", &(number % SOURCES).to_string(), None).await.map(drop)
+}
+
 #[test]
 fn a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard() {
     Lab::run(Cluster::builder().gateways(3).storage(3).catalog_shards(2), |lab| {
@@ -351,37 +390,50 @@ fn a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard() {
         let gateways = vec![lab.node("gateway-0").address, slow("gateway-1"), slow("gateway-2")];
         let usual = Config::load(lab.client_config()).expect("a config");
         let config = Config { gateways, discover: false, connections: 3, ..usual };
-        let client = runtime.block_on(async { Client::new(config) }).expect("a client");
-        runtime.block_on(client.ready()).expect("three connections");
-        let put = async |number: usize| {
-            let (client, body) = (client.on_connection(number % 3), Bytes::from(vec![7; 1 << 20]));
-            client.put("calls", &number.to_string(), body, Default::default()).await.expect("a put")
-        };
-        runtime.block_on(join_all((0..16).map(put)));
+        let clients = [(); 6].map(|()| {
+            let client = runtime.block_on(async { Client::new(config.clone()) }).expect("a client");
+            runtime.block_on(client.ready()).expect("three connections");
+            client
+        });
+        runtime.block_on(put_sources(&clients[0]));
+        let within =
+            |seconds| clients.clone().map(|it| it.with_timeout(Duration::from_secs(seconds)));
 
-        // There is time for one wait of 8 s, but not for two.
-        let hasty = client.with_timeout(Duration::from_secs(15));
-        let call = async |is_copy: bool, number: u64| {
-            tokio::time::sleep(Duration::from_millis(600 * number)).await;
-            let (source, name) = (number.to_string(), format!("copy-{number}"));
-            let tried = Arc::<Gateways>::default();
-            let client = hasty.with_observer(tried.clone());
-            let has_failed = match is_copy {
-                true => {
-                    client.copy("calls", &source, "calls", &name, <_>::default()).await.is_err()
-                }
-                false => client.head("calls", &source, None).await.is_err(),
-            };
-            (has_failed || tried.0.lock().len() > 1).then_some(has_failed)
-        };
         cut_off_from_a_shard(lab, "gateway-0");
-        let calls = |is_copy| join_all((0..16).map(move |number| call(is_copy, number)));
-        let (heads, copies) = runtime.block_on(futures::future::join(calls(false), calls(true)));
-        // A retry rightly goes back if a busy machine makes both of the others seem silent just then.
-        let retried = Vec::from_iter(heads.into_iter().chain(copies).flatten());
-        let failed = retried.iter().filter(|has_failed| **has_failed).count();
-        println!("{failed} of {} calls that were retried have failed", retried.len());
-        assert!(2 * failed <= retried.len());
+        // There is time for one wait of 8 s, but not for two. A copy has only to begin again in time.
+        let (for_copies, for_heads, gap) = (within(10), within(15), Duration::from_secs(1) / 15);
+        runtime.block_on(futures::future::join(
+            expect_no_failure(&for_copies, (300, gap), copy_a_source),
+            expect_no_failure(&for_heads, (300, gap), look_at_a_source),
+        ));
+    });
+}
+
+/// On a busy machine the other gateways can all seem silent for a moment, as this one does for longer.
+#[test]
+fn a_retry_that_had_to_go_back_to_a_gateway_that_lacks_a_shard_leaves_it_when_it_can() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+        lab.run(&["mb", "kh://calls"]);
+        let runtime = Runtime::new().expect("a runtime");
+        let gateways = Vec::from(["gateway-0", "gateway-1"].map(|name| lab.node(name).address));
+        let usual = Config::load(lab.client_config()).expect("a config");
+        let config = Config { gateways, discover: false, connections: 2, ..usual };
+        let client = runtime.block_on(async { Client::new(config) }).expect("a client");
+        runtime.block_on(put_sources(&client));
+        // There is no time for the second wait of 8 s to end, a second after the first.
+        let clients = [client.with_timeout(Duration::from_secs(16))];
+
+        cut_off_from_a_shard(lab, "gateway-0");
+        lab.pause("gateway-1");
+        let wake = async {
+            tokio::time::sleep(Duration::from_millis(9500)).await;
+            lab.resume("gateway-1");
+        };
+        runtime.block_on(futures::future::join3(
+            expect_no_failure(&clients, (16, Duration::ZERO), copy_a_source),
+            expect_no_failure(&clients, (16, Duration::ZERO), look_at_a_source),
+            wake,
+        ));
     });
 }
 

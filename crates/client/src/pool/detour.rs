@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::monitor::Status;
 use super::{Link, Pool};
 use crate::retry::at_least;
-use crate::timing::{ANSWER_TIME, SETTLE_TIME};
+use crate::timing::{ANSWER_TIME, POLL_PERIOD, SETTLE_TIME};
 
 /// How long a retry waits for another gateway: a slow one's handshake and its welcome. Longer would
 /// delay every retry while the others are down.
@@ -40,21 +40,37 @@ impl Pool {
         let limit = Instant::now() + PATIENCE;
         loop {
             let changed = self.changed.notified();
-            let links = self.links().chain(self.detour.link());
-            let (own, others): (Vec<_>, Vec<_>) = links.partition(|it| *it.gateway == *gateway);
-            let Some(own) = own.first() else { return };
+            let Some(others) = self.links_beyond(gateway) else { return };
             if others.iter().any(|link| link.status() != Status::Silent)
-                || self.directory.gateways.lock().any_but(&own.address).is_none()
+                || timeout_at(limit, changed).await.is_err()
             {
                 return;
             }
-            if others.is_empty() {
-                self.detour.wanted.send_replace(own.subchannel);
-            }
-            if timeout_at(limit, changed).await.is_err() {
-                return;
-            }
         }
+    }
+
+    /// Waits until a retry would be given a slot at another gateway than `gateway`.
+    pub(crate) async fn until_room_beyond(&self, gateway: &str) {
+        let has_room =
+            |link: &Arc<Link>| link.status() <= Status::Slow && link.connection.free_slots() > 0;
+        // One that has to queue cannot choose its gateway.
+        let is_queue_empty = || [&self.queue, &self.small_queue].iter().all(|it| it.is_empty());
+        while !(self.links_beyond(gateway).iter().flatten().any(has_room) && is_queue_empty()) {
+            sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// The connections to other gateways than `gateway`, unless it is the only one that is known. If
+    /// there is none yet, this asks for one.
+    fn links_beyond(&self, gateway: &str) -> Option<Vec<Arc<Link>>> {
+        let links = self.links().chain(self.detour.link());
+        let (own, others): (Vec<_>, Vec<_>) = links.partition(|it| *it.gateway == *gateway);
+        if others.is_empty() {
+            let own = own.first()?;
+            self.directory.gateways.lock().any_but(&own.address)?;
+            self.detour.wanted.send_replace(own.subchannel);
+        }
+        Some(others)
     }
 }
 

@@ -63,6 +63,12 @@ struct Queue {
     waiting: AtomicUsize,
 }
 
+impl Queue {
+    fn is_empty(&self) -> bool {
+        self.waiting.load(Relaxed) == 0
+    }
+}
+
 /// One of the pool's connections, over time: a task keeps it connected, to one gateway after another.
 #[derive(Default)]
 struct Subchannel {
@@ -239,7 +245,7 @@ impl Pool {
 
     /// The connection to try without waiting, if that would pass nobody in the queue.
     fn best_link(&self, route: Route<'_>) -> Option<Arc<Link>> {
-        if route.subchannel.is_none() && self.queue(route).waiting.load(Relaxed) > 0 {
+        if route.subchannel.is_none() && !self.queue(route).is_empty() {
             return None;
         }
         let links = self.links_for(route).filter(|(_, delay)| delay.is_zero());
@@ -283,8 +289,7 @@ impl Pool {
         let (subchannel, queue, began) = (route.subchannel, self.queue(route), Instant::now());
         // An attempt that has a connection of its own waits in that connection's queue. So does one
         // that would rather wait than go back to a gateway, if it passes nobody by that.
-        let waits_apart =
-            subchannel.is_some() || (route.lacking.is_some() && queue.waiting.load(Relaxed) == 0);
+        let waits_apart = subchannel.is_some() || (route.lacking.is_some() && queue.is_empty());
         let _waiting = (!waits_apart).then(|| Waiting::join(&queue.waiting));
         let _head = if waits_apart { None } else { Some(queue.head.lock().await) };
         // The queue's first attempt does not hold up the rest for a reason that they do not share.

@@ -159,6 +159,13 @@ func (s *Stream) Withdraw() bool {
 	return true
 }
 
+// GiveUp cancels the stream unless it has ended. To its holder it looks as if the connection was lost.
+func (s *Stream) GiveUp() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.cancel(&Lost{errGivenUp}, codeCancelled)
+}
+
 // Send returns when the blocks have been copied for the socket. More is how many are ready to
 // follow them, which helps the gateway to size its window.
 func (s *Stream) Send(blocks []Block, more uint64) error {
