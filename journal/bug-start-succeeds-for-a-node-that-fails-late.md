@@ -12,4 +12,8 @@ still opening its folder, and leave it running.
 **Test.** `starting_a_node_fails_though_it_takes_long_to_refuse_its_folder` printed ``it has refused its folder, and
 `cluster start` succeeded``. The script passed unchanged on a debug build, and has been deleted.
 
+**Attempt to break it.** No start hung or failed wrongly: of an empty member or storage node, of either with the root down, of a node that was
+draining, of `serve`, or of one machine of five. A sound folder that took 25 s was waited for, and a damaged one failed after 25 s, or after 20 s for
+`machine up`. But a node that was paused while it opened its folder counted as having accepted it, and `cluster start` exited with 0.
+
 **Cost.** The commands wait for up to three minutes for a node's recovery, and fail for a sound node that takes longer.

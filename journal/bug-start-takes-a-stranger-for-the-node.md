@@ -17,3 +17,10 @@ in two runs of three before that fix, and every time with it.
 who may not look at a node's open files never saw it as ready. So `cluster up`, by an ordinary user on a running cluster that root had
 started, was still waiting after 100 s. Such a user now goes by the answer alone, as before the fix. Without that,
 `another_users_process_is_not_said_to_lack_its_socket` printed `it would be waited for in vain`.
+
+That change was attacked in its turn. Another user's `cluster up`, `start` and `status` returned at once, and a user who started
+the node beside a stranger got an error. The same user [with another group](bug-up-waits-in-vain-for-another-group.md) still waited in vain.
+
+**Still open.** A user who cannot look into the process is told that the node has started, if someone else has just started it and
+it is waiting for a port on which a stranger answers.
+[Its test](../testing/known-bugs/clients/start-by-another-user-takes-a-stranger-for-the-node.py) is expected to fail. No fix has been tried.

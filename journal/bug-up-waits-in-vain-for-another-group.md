@@ -10,4 +10,7 @@ The command dropped those errors, and concluded that the node had no socket.
 
 **Test.** `a_process_whose_files_can_only_be_counted_is_not_said_to_lack_its_socket` printed `it would be waited for in vain`.
 
+**Attempt to break it.** `cluster up` and `cluster start` under another group, and `cluster up` by root with no capabilities, now returned
+within a second.
+
 **Cost.** For such a user, as for any other who cannot look, another program's answer on the node's port counts.

@@ -18,6 +18,7 @@
 package khblob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,6 @@ import (
 	"net/url"
 	"runtime"
 	"strings"
-	"sync"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/driver"
@@ -75,18 +75,15 @@ type bucket struct {
 	client     *keelhaul.Client
 	name       string
 	ownsClient bool
-
-	mu sync.Mutex
-	// How many calls of Open have failed to look for each name, and have yet to list its folder.
-	failedLooks map[string]int
 }
 
 func (b *bucket) Attributes(ctx context.Context, key string) (*driver.Attributes, error) {
 	info, err := b.client.Stat(ctx, b.name, key, nil)
 	if err != nil {
-		// A token for a folder alone may not look for the object of its name.
+		// Open would drop the error, and take the name for a folder. So it is told to go on and read the
+		// object, which gives the truth or an error. But a token for a folder alone may not look for one.
 		if !errors.Is(err, keelhaul.ErrNotFound) && !errors.Is(err, keelhaul.ErrForbidden) && isForOpen() {
-			b.noteFailedLook(key)
+			return &driver.Attributes{}, nil
 		}
 		return nil, err
 	}
@@ -110,9 +107,6 @@ func (b *bucket) Attributes(ctx context.Context, key string) (*driver.Attributes
 }
 
 func (b *bucket) ListPaged(ctx context.Context, opts *driver.ListOptions) (*driver.ListPage, error) {
-	key := strings.TrimSuffix(opts.Prefix, "/")
-	isOpening := len(opts.PageToken) == 0 && opts.Prefix != "" && isForOpen()
-	hasLookFailed := isOpening && b.takeFailedLook(key)
 	options := &keelhaul.ListOptions{Prefix: opts.Prefix, Delimiter: opts.Delimiter, PageSize: opts.PageSize, Cursor: opts.PageToken}
 	if err := before(opts.BeforeList, options); err != nil {
 		return nil, err
@@ -122,8 +116,8 @@ func (b *bucket) ListPaged(ctx context.Context, opts *driver.ListOptions) (*driv
 		options.Cursor = page.Next
 		page, err = b.client.ListPage(ctx, b.name, options)
 	}
-	if err == nil && isOpening && (len(page.Entries) == 0 || hasLookFailed) {
-		err = b.expectAbsent(ctx, key)
+	if err == nil && len(page.Entries) == 0 && len(opts.PageToken) == 0 && opts.Prefix != "" && isForOpen() {
+		err = b.expectAbsent(ctx, strings.TrimSuffix(opts.Prefix, "/"))
 	}
 	if err != nil {
 		return nil, err
@@ -137,41 +131,35 @@ func (b *bucket) ListPaged(ctx context.Context, opts *driver.ListOptions) (*driv
 	return result, nil
 }
 
-// isForOpen reports whether the caller serves the CDK's Open, of io/fs. That drops the error of its
-// look for an object, and then takes an empty list of the folder of that name for an absence. Only
-// the stack tells its list from any other.
+// isForOpen reports whether the CDK's Open, of io/fs, has called the method that asks. Open drops the
+// error of its look for an object, and then takes an empty list of the folder of that name for an
+// absence. Only the stack tells its calls from any other.
 func isForOpen() bool {
-	var callers [16]uintptr
-	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
+	callers := make([]uintptr, 16)
+	const ours = 3 // Callers, this function and that method
+	for runtime.Callers(ours, callers) == len(callers) {
+		callers = make([]uintptr, 2*len(callers))
+	}
+	frames := runtime.CallersFrames(callers)
 	for {
-		frame, more := frames.Next()
-		if isOpen := strings.HasSuffix(frame.Function, "gocloud.dev/blob.(*Bucket).Open"); isOpen || !more {
-			return isOpen
+		frame, _ := frames.Next()
+		// A callback of the application's may make calls of its own within an Open.
+		if !strings.Contains(frame.Function, "gocloud.dev/blob") {
+			return false
+		}
+		if strings.HasSuffix(frame.Function, "gocloud.dev/blob.(*Bucket).Open") {
+			return true
 		}
 	}
 }
 
-func (b *bucket) noteFailedLook(key string) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.failedLooks == nil {
-		b.failedLooks = map[string]int{}
+// expectNoFolder fails unless the cluster says that no name is under key.
+func (b *bucket) expectNoFolder(ctx context.Context, key string) error {
+	page, err := b.ListPaged(ctx, &driver.ListOptions{Prefix: key + "/", PageSize: 1})
+	if err == nil && len(page.Objects) > 0 {
+		return fmt.Errorf("%w: %s is a folder, but the first look for it did not show that", keelhaul.ErrUnavailable, key)
 	}
-	b.failedLooks[key]++
-}
-
-// takeFailedLook reports whether an Open has been left in doubt about the object of that name. It would
-// take a folder that has entries for the answer.
-func (b *bucket) takeFailedLook(key string) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	count := b.failedLooks[key]
-	if count > 1 {
-		b.failedLooks[key]--
-	} else {
-		delete(b.failedLooks, key)
-	}
-	return count > 0
+	return err
 }
 
 // expectAbsent fails unless the cluster says that there is no such object.
@@ -208,6 +196,9 @@ func (b *bucket) NewRangeReader(ctx context.Context, key string, offset, length 
 			r.Close()
 			return b.NewRangeReader(ctx, key, offset, length, opts)
 		}
+	}
+	if errors.Is(err, keelhaul.ErrNotFound) && isForOpen() {
+		err = cmp.Or(b.expectNoFolder(ctx, key), err)
 	}
 	if err != nil {
 		return nil, err

@@ -138,6 +138,55 @@ func TestP4aOpenDoesNotTakeAnObjectForTheFolderOfItsName(t *testing.T) {
 	}
 }
 
+func TestP4aAFailedLookGivesNoWrongAnswerBesideAnotherOpenOrInADeepFolder(t *testing.T) {
+	h, deep := newHarness(t), strings.Repeat("in/", 20)
+	b := OpenBucket(h.client, h.bucket)
+	for _, name := range []string{"a", "a/inside", deep + "a"} {
+		if err := b.WriteAll(t.Context(), name, []byte("here"), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	for _, depth := range []int{0, 20} {
+		view, hasLooked := blob.PrefixedBucket(b, ""), false
+		for range depth {
+			view = blob.PrefixedBucket(view, "in/")
+		}
+		// Only the look runs out of time, and another Open comes before any list.
+		view.SetIOFSCallback(func() (context.Context, *blob.ReaderOptions) {
+			if !hasLooked {
+				hasLooked = true
+				return expired, nil
+			}
+			if _, err := fs.ReadDir(blob.PrefixedBucket(b, "a/"), "."); err != nil {
+				t.Errorf("another Open has failed: %v", err)
+			}
+			return t.Context(), nil
+		})
+		if info, err := fs.Stat(view, "a"); err == nil && info.IsDir() || errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("at depth %d an object is said to be a folder, or not to exist: %v", depth, err)
+		}
+	}
+}
+
+func TestP4aOpenDoesNotDenyAFolderWhenItFindsNoObjectToRead(t *testing.T) {
+	h := newHarness(t)
+	b := OpenBucket(h.client, h.bucket)
+	for _, name := range []string{"a", "a/inside"} {
+		if err := b.WriteAll(t.Context(), name, []byte("here"), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	remove := func(func(any) bool) error { return OpenBucket(h.client, h.bucket).Delete(t.Context(), "a") }
+	b.SetIOFSCallback(func() (context.Context, *blob.ReaderOptions) {
+		return t.Context(), &blob.ReaderOptions{BeforeRead: remove}
+	})
+	if _, err := b.Open("a"); errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a folder is said not to exist: %v", err)
+	}
+}
+
 // shrinking can seek, and ends before the end that it has shown.
 type shrinking struct{ io.ReadSeeker }
 

@@ -1,10 +1,13 @@
 """fsspec's own suite, and what it leaves out."""
 
+import asyncio
+import ctypes
 import gzip
 import os
 import pickle
 import posixpath
 import re
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from operator import contains
 
@@ -291,6 +294,50 @@ def test_a_depth_or_a_pattern_leaves_no_file_out_in_silence(fs, bucket, tmp_path
     fs.put(f"{tmp_path}/in/", f"{bucket}/up/", recursive=True, maxdepth=1)
     fs.put(f"{tmp_path}/in/h*/*.ts", f"{bucket}/up/")
     assert fs.find(f"{bucket}/up") == [f"{bucket}/up/{number}.ts" for number in range(3)]
+
+
+@pytest.mark.parametrize(("source", "shut", "mode"), [("in", "in/hd", 0o444), ("in/*/*", "far", 0)])
+def test_a_folder_that_is_partly_shut_is_not_passed_over(fs, bucket, tmp_path, source, shut, mode):
+    def drop_capabilities():
+        # Then modes bind root too, on this thread alone.
+        version_3 = (ctypes.c_uint32 * 2)(0x20080522, 0)
+        assert ctypes.CDLL(None).capset(version_3, (ctypes.c_uint32 * 6)()) == 0
+
+    for name in ["in/hd/1", "far/sd/2"]:
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(name)
+    if shut == "far":
+        (tmp_path / "in/sd").symlink_to("../far/sd")
+    (tmp_path / shut).chmod(mode)
+    put = fs._put(f"{tmp_path}/{source}", f"{bucket}/up/", recursive=True)
+    with ThreadPoolExecutor(1, initializer=drop_capabilities) as pool:
+        error = pool.submit(asyncio.run, put).exception()
+    (tmp_path / shut).chmod(0o755)
+    assert isinstance(error, PermissionError)
+
+
+@pytest.mark.parametrize("method", ["put", "get", "copy", "mv"])
+def test_a_name_with_brackets_is_not_left_out_in_silence(fs, bucket, tmp_path, method):
+    for name in ["a[1]", "b"]:
+        (tmp_path / name).write_text(name)
+        fs.pipe_file(f"{bucket}/{name}", b"")
+    source = tmp_path if method == "put" else bucket
+    dest = f"{tmp_path if method == 'get' else bucket}/to/"
+    with pytest.raises(ValueError, match="pattern"):
+        getattr(fs, method)([f"{source}/a[1]", f"{source}/b"], dest)
+    getattr(fs, method)([f"{source}/a[[]1]", f"{source}/[b]"], dest)
+    arrived = (tmp_path / "to").iterdir() if method == "get" else fs.find(dest)
+    assert sorted(map(str, arrived)) == [f"{dest}a[1]", f"{dest}b"]
+
+
+def test_a_name_with_brackets_does_not_remove_another(fs, bucket):
+    names = [f"{bucket}/in/a1", f"{bucket}/in/a[1]"]
+    fs.pipe(dict.fromkeys(names, b""))
+    with pytest.raises(ValueError, match="pattern"):
+        fs.rm(names[1])
+    assert fs.find(bucket) == names
+    fs.rm(f"{bucket}/in/*", recursive=True)
+    assert fs.find(bucket) == []
 
 
 def test_p4_e_all_the_ranges_of_one_call_are_of_one_version(client, fs, bucket):

@@ -116,6 +116,14 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
     async def _isfile(self, path):
         return await self._type(path) == "file"
 
+    async def _expand_path(self, path, *arguments, **options):
+        async def exists(pattern):
+            return not has_magic(self._split(pattern)[0]) and await self._exists(pattern)
+
+        if not options.get("assume_literal"):
+            await _expect_no_name_is_a_pattern(path, exists)
+        return await super()._expand_path(path, *arguments, **options)
+
     async def _ls(self, path, detail=True, **_):
         bucket, name = self._split(path)
         if bucket:
@@ -214,6 +222,11 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         async def is_file(path):
             return not os.path.isdir(path)
 
+        async def exists(path):
+            return os.path.exists(LocalFileSystem._strip_protocol(path))
+
+        if not (isinstance(lpath, list) and isinstance(rpath, list)):
+            await _expect_no_name_is_a_pattern(lpath, exists)
         await _expect_own_places(lpath, rpath, expand, is_file)
         if recursive or not isinstance(rpath, list):
             for source in [lpath] if isinstance(lpath, str | os.PathLike) else lpath:
@@ -563,6 +576,15 @@ def _describe(bucket, entry):
     return {"name": name, "size": info.size, "type": "file"} | details
 
 
+async def _expect_no_name_is_a_pattern(sources, exists):
+    """The base class takes `a[1].ts` for a pattern, which leaves out the file of that name."""
+    for source in map(str, [sources] if isinstance(sources, str | os.PathLike) else sources):
+        if "[" in source and not fnmatchcase(source, source) and await exists(source):
+            raise ValueError(
+                f"{source} would be taken for a pattern, and left out: write each [ as [[]"
+            )
+
+
 async def _expect_own_places(sources, dest, expand, is_file):
     """Fails if the base class would drop one of a list of `sources`, or write over its copy."""
     if isinstance(sources, str | os.PathLike):
@@ -622,15 +644,17 @@ class _LocalSearch(LocalFileSystem):
         with suppress(FileNotFoundError):
             self.expand_path(self._source, recursive=recursive, maxdepth=maxdepth)
         for link in sorted(self._links - self._entered):
-            if os.listdir(link):
-                raise ValueError(f"{link} is a link to a folder, whose files would be left out")
+            with suppress(FileNotFoundError, NotADirectoryError):
+                if os.listdir(link):
+                    raise ValueError(f"{link} is a link to a folder, whose files would be left out")
 
     def walk(self, path, maxdepth=None, *arguments, **options):
         """The base class calls this again for each folder, with the depth that is left."""
         if self._may_have_sources(path := self._strip_protocol(path)):
             self._entered.add(path)
-            with suppress(FileNotFoundError, NotADirectoryError), os.scandir(path) as entries:
-                links = [it.path for it in entries if it.is_symlink() and os.path.isdir(it)]
+            # As the base class lists it: a folder may give its names, and nothing else about them.
+            with suppress(FileNotFoundError, NotADirectoryError):
+                links = [it["name"] for it in self.ls(path, detail=True) if it["islink"]]
                 self._links.update(filter(self._may_have_sources, links if maxdepth != 1 else []))
         return super().walk(path, maxdepth, *arguments, **options)
 
