@@ -423,6 +423,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bug-fsspec-leaves-files-out.md)
 - [fsspec's `put` with a depth or a pattern left files out](bug-fsspec-put-with-a-depth-leaves-files-out.md)
 - [fsspec took a name with brackets for a pattern](bug-fsspec-takes-a-name-for-a-pattern.md)
+- [An fsspec mapping took a key for a pattern](bug-fsspec-mapping-takes-a-key-for-a-pattern.md)
 - [A mapping from `fsspec.get_mapper` took an outage for an absence](bug-fsspec-mapping-takes-an-outage-for-an-absence.md)
 - [Behind one of fsspec's caches, `exists` took an outage for an absence](bug-fsspec-cache-takes-an-outage-for-an-absence.md)
 - [A Python writer that another thread closed saved half a job](bug-python-close-from-another-job.md)

@@ -14,7 +14,8 @@ how to write the name. Calls that expand nothing, such as `put_file` or a transf
 **Test.** All four cases of `test_a_name_with_brackets_is_not_left_out_in_silence` printed `DID NOT RAISE ValueError`, and so did
 `test_a_name_with_brackets_does_not_remove_another`.
 
-**Attempt to break it.** None has been made yet.
+**Attempt to break it.** Folders with brackets and stars in their names were copied, fetched, moved and removed whole, and by a pattern, and nothing
+was left out. Single such names were refused, also through a cache and a `DirFileSystem`. But [a mapping took its keys for patterns](bug-fsspec-mapping-takes-a-key-for-a-pattern.md).
 
 **Cost.** A few more requests for each pattern with brackets, which is refused if something has that very name. A recursive transfer
 still passes over a listed source that does not exist, as fsspec does everywhere.

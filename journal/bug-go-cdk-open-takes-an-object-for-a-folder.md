@@ -18,6 +18,8 @@ and an `Open` of the root of a prefixed bucket could take that note. With 16 gor
 calls of 8,000 took the object for a folder, and 65 sound ones were refused. And behind ten calls of `fs.Sub`, `Open` was beyond the 16 frames that the driver
 searched, so an error was an absence again. The fix above keeps no note, and searches all the CDK's frames: the same runs gave no wrong answer or refusal.
 Without it, `TestP4aAFailedLookGivesNoWrongAnswerBesideAnotherOpenOrInADeepFolder` printed `an object is said to be a folder, or not to exist` for both, and
-`TestP4aOpenDoesNotDenyAFolderWhenItFindsNoObjectToRead` printed `a folder is said not to exist`. Nobody has tried to break this second fix yet.
+`TestP4aOpenDoesNotDenyAFolderWhenItFindsNoObjectToRead` printed `a folder is said not to exist`. The second fix then held in 19,200 calls of `fs.Stat`
+by 12 goroutines, with and without a prefix, with two thirds of the requests given under 2 ms. An object, a folder, a name that was both and one
+that was neither each got the right answer or an error.
 
 **Cost.** `Open` of a folder fails if its look for an object has failed. A token that may not read the object still gets the folder.

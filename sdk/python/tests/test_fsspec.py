@@ -364,6 +364,22 @@ def test_touch_does_not_empty_what_is_written_meanwhile(client, fs, bucket, monk
     assert fs.cat(fs.find(bucket)) == {f"{bucket}/a": b"just written", f"{bucket}/new": b""}
 
 
+@pytest.mark.parametrize("key", ["a*", "a?", "a[1]"])
+def test_a_mappings_key_is_no_pattern(fs, bucket, key):
+    mapping = fs.get_mapper(f"{bucket}/m")
+    mapping.setitems({key: b"its own", "a1": b"another's"})
+    assert mapping[key] == b"its own"
+    assert mapping.getitems([key, "a1"]) == {key: b"its own", "a1": b"another's"}
+    mapping.delitems([key])
+    assert dict(mapping) == {"a1": b"another's"} and mapping.get(key) is None
+    assert mapping.getitems([key], on_error="omit") == {}
+    assert isinstance(mapping.getitems([key], on_error="return")[key], KeyError)
+
+    fs.pipe({f"{bucket}/{key}/x": b"", f"{bucket}/a1/x": b""})
+    fs.get_mapper(f"{bucket}/{key}").clear()
+    assert fs.find(bucket) == [f"{bucket}/a1/x", f"{bucket}/m/a1"]
+
+
 def test_a_mapping_does_not_take_an_outage_for_an_absence(fs, unreachable, bucket):
     mapping = fsspec.filesystem("kh", config=unreachable, timeout=0.1).get_mapper(f"{bucket}/m")
     for call in [mapping.clear, lambda: mapping.__delitem__("a")]:

@@ -11,8 +11,8 @@ from collections import Counter
 from contextlib import aclosing, suppress
 from fnmatch import fnmatchcase
 from functools import partial
-from glob import has_magic
-from itertools import dropwhile, takewhile
+from glob import escape, has_magic
+from itertools import dropwhile, filterfalse, takewhile
 from pathlib import Path
 
 from fsspec import asyn
@@ -434,11 +434,45 @@ class _File(AbstractBufferedFile):
 
 
 class _Mapping(FSMap):
-    """The base class takes every error of a removal for an absence."""
+    """The base class takes every error of a removal for an absence, and some keys for patterns."""
 
     def clear(self):
         with suppress(FileNotFoundError):
-            self.fs.rm(self.root, recursive=True)
+            self.fs.rm(escape(self.root), recursive=True)
+
+    def _is_plain(self, key):
+        return not has_magic(self._key_to_str(key))
+
+    def __getitem__(self, key, default=None):
+        if self._is_plain(key):
+            return super().__getitem__(key, default)
+        try:
+            return self.fs.cat_file(self._key_to_str(key))
+        except self.missing_exceptions as error:
+            if default is None:
+                raise KeyError(key) from error
+            return default
+
+    def getitems(self, keys, on_error="raise"):
+        keys = list(keys)
+        plain = [it for it in keys if self._is_plain(it)]
+        found = super().getitems(plain, on_error) if plain else {}
+        for key in filterfalse(self._is_plain, keys):
+            try:
+                found[key] = self[key]
+            except (KeyError, OSError) as error:
+                if on_error == "raise":
+                    raise
+                if on_error == "return":
+                    found[key] = error
+        return {key: found[key] for key in keys if key in found}
+
+    def delitems(self, keys):
+        keys = list(keys)
+        if plain := [it for it in keys if self._is_plain(it)]:
+            super().delitems(plain)
+        for key in filterfalse(self._is_plain, keys):
+            self.fs.rm_file(self._key_to_str(key))
 
     def __delitem__(self, key):
         try:
