@@ -23,12 +23,24 @@ Two more ways to the same loss were found by reading, and closed. Neither has a 
 
 **Tests.** Without the fix, `p1_h_a_forgotten_shard_is_not_believed_by_a_gateway_that_is_cut_off_with_a_storage_node` printed "a shard that the root has
 forgotten serves puts and reads", 18 of 32 each. `p4_a_a_shard_that_was_added_serves_without_the_root_and_one_failure_domain` guards what must still work.
-The script passed unchanged, and has been deleted. The simulator's gateways follow no eras, so it does not run this check.
+Both passed 21 times in 21, seven of them on two busy cores. The script passed unchanged, and has been deleted. The simulator's gateways follow no eras, so it does not run this check.
+
+In the audit's fault `override-beside-a-cut-off-storage-node`, 27 later puts were lost without the fix, and none with it. In both runs promise 131 was broken:
+the shard that had given the keys away did not serve what the old map says it has.
 
 **Cost.** It falls on the ranges outside the root shard that have been moved, split or restored. Each gateway that is using them keeps one more read of the root
 under way, for which their requests wait. If the root falls silent they wait up to 40 ms, once, and from then on every storage node is asked in its place. While the root
 is down they fail, reads too, if storage nodes in two domains are also down, or have restarted since. An override also waits if all the storage nodes that answer are in one domain.
 Storage nodes must be upgraded before gateways. No stored format has changed.
+
+These are release builds in turn, three runs each, with objects of 4 KiB and half of the names on an added shard. The machine was very busy with other work.
+
+| | Before | After |
+|---|---|---|
+| Puts a second, 128 streams | 13,420, 10,459, 11,958 | 10,210, 9,128, 12,357 |
+| Gets a second, 128 streams | 42,117, 34,958, 37,598 | 36,262, 33,844, 46,063 |
+| Median put, one stream, ms | 4.01, 4.25, 3.10 | 3.98, 3.58, 3.97 |
+| Median get, one stream, ms | 0.61, 0.62, 0.48 | 0.69, 0.82, 0.61 |
 
 ## What is left
 

@@ -96,6 +96,8 @@ fn p1_h_a_request_that_waits_to_be_sent_while_its_bucket_is_lost_is_refused() {
     }
 
     change_folders(&cluster, 0, exchange);
+    // A keeper may have changed the map since the copy, and then accepts nothing until it restarts.
+    cluster.names("keeper").iter().for_each(|keeper| cluster.restart(keeper));
     cluster.wait_status("it is noticed", |it| has_problem(it, "shard 0 has gone back"));
     cluster.run(&["admin", "resume-collection"]);
     runtime.block_on(async {

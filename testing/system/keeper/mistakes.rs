@@ -362,6 +362,8 @@ fn p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write() 
     runtime.block_on(client.create_bucket("lost")).unwrap();
     (0..20).for_each(|n| assert!(put(n).is_ok()));
     change_folders(&cluster, 0, exchange);
+    // A keeper may have changed the map since the copy, and then accepts nothing until it restarts.
+    cluster.names("keeper").iter().for_each(|keeper| cluster.restart(keeper));
     cluster.wait_status("it is noticed", |it| has_problem(it, "shard 0 has gone back"));
     cluster.run(&["admin", "resume-collection"]);
     cluster.wait_healthy();
