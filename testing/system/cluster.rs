@@ -123,6 +123,20 @@ fn starting_a_node_that_refuses_its_folder_fails_though_it_could_not_have_served
 
 #[test]
 fn starting_a_node_fails_though_it_takes_long_to_refuse_its_folder() {
+    start_on_a_slow_and_damaged_folder(|_| {});
+}
+
+#[test]
+fn starting_a_node_fails_though_it_is_paused_before_it_refuses_its_folder() {
+    start_on_a_slow_and_damaged_folder(|cluster| {
+        wait_until("it has started", || cluster.node("storage-0").pid.is_some());
+        cluster.pause("storage-0");
+        std::thread::sleep(std::time::Duration::from_secs(15));
+        cluster.resume("storage-0");
+    });
+}
+
+fn start_on_a_slow_and_damaged_folder(meanwhile: impl FnOnce(&Cluster) + Send) {
     // Whoever opens a leased file waits, as on a slow disk.
     const EMPTY_AND_LEASE: &str = "
 import fcntl, os, signal, sys, time
@@ -139,7 +153,10 @@ with open(sys.argv[1], 'wb') as file:
     holder.args(["-c", EMPTY_AND_LEASE]).arg(superblock).stdout(Stdio::piped());
     let mut holder = holder.spawn().unwrap();
     holder.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("the file cannot be leased");
-    let has_succeeded = cluster.try_start_node("storage-0");
+    let has_succeeded = std::thread::scope(|scope| {
+        scope.spawn(|| meanwhile(&cluster));
+        cluster.try_start_node("storage-0")
+    });
     holder.wait().unwrap();
     cluster.wait_stopped("storage-0");
     assert!(!has_succeeded, "it has refused its folder, and `cluster start` succeeded");

@@ -239,11 +239,10 @@ impl Unit {
         }
     }
 
-    /// `None` if it does not run.
+    /// `None` if it has stopped.
     fn listens_at(&self, address: &str) -> Option<bool> {
         let port = address.rsplit(':').next()?.parse().ok()?;
-        let State::Running(pid) = self.pid.state() else { return None };
-        let listens = listens(pid, port);
+        let listens = listens(self.pid.pid()?, port);
         // A process that has ended meanwhile cannot be looked into either.
         self.pid.pid().map(|_| listens)
     }
