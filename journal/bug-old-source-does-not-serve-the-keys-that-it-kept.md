@@ -16,7 +16,8 @@ map, and still matched every message from the past. The command that called a mo
 The storage nodes were asked about the root only after a pardon of the root.
 
 **Fix.** The check now gives the guard the map's epoch, as the move would have done, and records the epoch that it *skipped* from.
-If the range is another shard's, or the copy lacks its rows or is from before a restore, the guard gets an epoch that no map has.
+The map says since when a shard has had a range without a break. If the copy is older than that, or the range is another shard's,
+the guard gets an epoch that no map has.
 The check always asks the storage nodes first.
 
 No row is removed. Those of the part that moved are outside the shard's ranges, and requests, the collector and the audit
@@ -43,11 +44,20 @@ the map is written anew first, so that no earlier mover can publish.
 before it too. The script passed unchanged on a debug build, and has been deleted. Three older tests
 [were changed](changing-fault-tests.md).
 
+**Attempt to break it.** It found two bugs in the first form of the fix, which went by the copy alone to tell whether it had a range's rows.
+
+- A copy from while a range was away still had its stale rows. Once the range had come back, it served them, and denied objects that
+  were older than the copy. `p1_h_a_copy_from_before_a_sweep_does_not_deny_objects_that_are_older_than_it` printed "objects from before
+  the copy are denied", of 19 in 40, and `p1_h_a_copy_with_a_vacated_guard_does_not_deny_objects_that_are_older_than_it` of 9. Hence the map's new field.
+- A mover that had slept through the end of its move cleared rows that the old copy served, with confirmed puts among them. Such rows
+  are no longer served, and a mover now reads the map again before it clears any: `p1_h_a_mover_that_wakes_does_not_clear_the_rows_of_an_old_copy`.
+
+160 random moves held, with 246 pardons of sound shards, 54 old copies, and two gateways that checked at once.
+
 **Cost.** After an override or `resume-collection`, a shard other than the root serves only once more than half of the storage
 nodes answer. The stale rows take room until their keys move back, or the shard is removed. That now holds too for a source that
 has forgotten only the end of a move, which used to remove them. A move makes one more read of its destination. There are two new
-kinds of record, and old folders still open. A shard that an older program has put in doubt serves after the next `resume-collection`,
-by reading. A keeper of an older program cannot call a move off on upgraded members.
+kinds of record, the map has a new field, and old folders still open. A keeper of an older program cannot call a move off on upgraded members.
 
 ## What is left
 
@@ -55,5 +65,6 @@ A shard on a copy from before it was *given* a range has no rows of it, and does
 `testing/known-bugs/promises/old-destination-does-not-serve-the-keys-that-it-was-given.py`. To serve it empty would
 deny objects that are far older than the copy, and have the collector delete chunks that a backup could still bring back.
 
-By reading, that does happen in one case. If an older program moved a whole range off a shard, the copy was taken then, and the
-range later came back, the guard cannot be told from one that has only forgotten a move.
+The same goes for a range that left the shard after the copy and has come back. A run showed that it does too for one that an older program
+split, whose map does not say since when the shard has had it. By reading, such a source then no longer serves on a copy from the
+middle of that move either, as it used to.

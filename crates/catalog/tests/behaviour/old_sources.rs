@@ -228,3 +228,67 @@ async fn p1_h_a_mover_that_wakes_does_not_publish_a_move_that_an_old_source_has_
     finish(&keeper).await;
     assert_nothing_is_lost(&world, "later").await;
 }
+
+/// The mover was about to make the first delivery of the move that brought the range back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_mover_that_wakes_does_not_clear_the_rows_of_an_old_copy() {
+    let (world, keeper) = start().await;
+    carry_out(&keeper, 12, SPARE).await;
+    carry_out(&keeper, 12, SOURCE).await;
+    take_copy(&world, SOURCE);
+    carry_out(&keeper, 12, SPARE).await;
+    plan(&keeper, 12, SOURCE).await;
+    advance_to(&keeper, Step::Marked).await;
+    let sleeper = world.gateway();
+    let mut pause = sleeper.tap.pause_at_scan_of(b'c');
+    let mut before = 0;
+    let meanwhile = async {
+        pause.reached().await;
+        finish(&keeper).await;
+        put_copy_back(&world, SOURCE);
+        accept_source(&world).await;
+        before = stored(&world, SOURCE).await;
+        pause.wake();
+    };
+    let step = tokio::join!(sleeper.moves().advance(), meanwhile).0;
+    assert_eq!(stored(&world, SOURCE).await, before, "rows are gone after {step:?}");
+}
+
+/// How many of the names are said not to exist. The others may be out of reach.
+async fn denied(world: &World, prefix: &str) -> usize {
+    let (reader, names) = (world.gateway_with_timeout(Duration::from_secs(3)), names(prefix));
+    let found = join_all(names.iter().map(|name| reader.objects().get(BUCKET, name))).await;
+    found.iter().filter(|it| matches!(it, Ok(None))).count()
+}
+
+/// The sweep waits for as long as a member of the destination is down.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_copy_from_before_a_sweep_does_not_deny_objects_that_are_older_than_it() {
+    let (world, keeper) = start().await;
+    plan(&keeper, 8, SPARE).await;
+    advance_to(&keeper, Step::Published).await;
+    put_all(&keeper, "away").await;
+    take_copy(&world, SOURCE);
+    finish(&keeper).await;
+    carry_out(&keeper, 8, SOURCE).await;
+    put_copy_back(&world, SOURCE);
+    accept_source(&world).await;
+    assert_eq!(denied(&world, "away").await, 0, "objects from before the copy are denied");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_copy_with_a_vacated_guard_does_not_deny_objects_that_are_older_than_it() {
+    let (world, keeper) = start().await;
+    carry_out(&keeper, 12, SPARE).await;
+    carry_out(&keeper, 12, SOURCE).await;
+    take_copy(&world, SOURCE);
+    carry_out(&keeper, 12, SPARE).await;
+    put_copy_back(&world, SOURCE);
+    accept_source(&world).await;
+    put_all(&keeper, "away").await;
+    take_copy(&world, SOURCE);
+    carry_out(&keeper, 12, SOURCE).await;
+    put_copy_back(&world, SOURCE);
+    accept_source(&world).await;
+    assert_eq!(denied(&world, "away").await, 0, "objects from before the copy are denied");
+}

@@ -123,7 +123,7 @@ pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
         let range = |(index, shard): (u32, &Shard)| {
             let partition = (index.saturating_mul(map.partitions) / shards) as u8;
             let start = if index == 0 { Vec::new() } else { vec![partition] };
-            KeyRange { start, shard: shard.id, epoch: Epoch(1) }
+            KeyRange { start, shard: shard.id, epoch: Epoch(1), kept_since: None }
         };
         map.ranges = (0..).zip(&map.shards).map(range).collect();
     }

@@ -44,8 +44,8 @@ impl MovingKeys {
         Self::states_of(&self.range)
     }
 
-    /// Goes with the removal of their rows. Otherwise a guard that is left at their start could later
-    /// pass for one that has only [forgotten](super::forgotten) a move.
+    /// Goes with the removal of their rows, so that no guard which is left at their start can
+    /// [skip](super::forgotten) back to them.
     pub(super) fn vacant_guard(&self) -> Entry {
         let guard = Guard { epoch: Guard::VACANT, ..Guard::default() };
         Entry::new(Space::Guard.key(&self.start), Some(&guard))
@@ -202,6 +202,11 @@ impl Mover<'_> {
         let mut answer = self.destination.read(query, &mut self.maps.retry()).await?;
         if answer.rows.is_empty() {
             return Ok(None);
+        }
+        // The rows may be served again if this mover has slept through the end of its move.
+        let map = self.maps.stored(&mut self.maps.retry()).await?;
+        if (&map.ranges, &map.range_move) != (&self.map.ranges, &self.map.range_move) {
+            return Err(Error::Conflict);
         }
         // From here on no earlier mover may sweep, and no guard may skip back over these keys.
         let mut removals = self.moving.on_destination();

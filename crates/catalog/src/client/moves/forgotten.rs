@@ -127,12 +127,11 @@ impl Check<'_> {
         Ok(swap)
     }
 
-    /// Whether the rows that the shard had at the epoch `from` will do for `range`. A range only ever
-    /// shrinks, except in a restore. One that is arriving is the move's to finish.
+    /// Whether the rows that the shard had at the epoch `from` will do for `range`. They will if it has
+    /// only shrunk since. If it has been away, or restored, they lack writes that the shard never had.
     fn has_rows_of(&self, range: &KeyRange, from: Epoch) -> bool {
-        let arrives = |it: &RangeMove| it.destination == self.id && it.start == range.start;
-        let is_arriving = self.map.range_move.as_ref().is_some_and(arrives);
-        from == range.epoch || range.shard == self.id && from.0 >= self.map.origin && !is_arriving
+        let is_kept = range.shard == self.id && range.kept_since.is_some_and(|it| it <= from.0);
+        from == range.epoch || is_kept
     }
 
     /// The departure that `guard` is to have, once it is that of `range`.

@@ -166,7 +166,7 @@ impl<'a> Mover<'a> {
                 || Error::Invalid(format!("a move names shard {id}, and the map does not"));
             routes.shard(id).cloned().ok_or_else(unknown)
         };
-        let KeyRange { start, shard: source, epoch } = plan.source.clone().unwrap_or_default();
+        let KeyRange { start, shard: source, epoch, .. } = plan.source.clone().unwrap_or_default();
         let end = routes.range_at(&plan.start).end.clone();
         Ok(Self {
             maps,
@@ -322,8 +322,9 @@ impl<'a> Mover<'a> {
         let mut map = self.map.clone();
         let at = map.ranges.partition_point(|range| range.start < self.source.start);
         let kept = map.ranges.drain(at..=at).next().filter(|old| old.start < start);
-        let kept = kept.map(|old| KeyRange { epoch, ..old });
-        let moved = KeyRange { start, shard: destination, epoch };
+        let since = |old: &KeyRange| old.kept_since.or(Some(old.epoch.0));
+        let kept = kept.map(|old| KeyRange { epoch, kept_since: since(&old), ..old });
+        let moved = KeyRange { start, shard: destination, epoch, kept_since: None };
         map.ranges.splice(at..at, kept.into_iter().chain([moved]));
         map::update(self.maps, map).await?;
         Ok(Step::Published)
