@@ -274,6 +274,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [An override forgot a new shard, or the move of a range](bug-cut-off-gateway-writes-to-a-lost-shard.md)
 - [An old copy of a shard forgot the move of a range](bug-old-copy-forgets-a-move.md)
 - [An old copy of a move's source did not serve the keys that it kept, and could be made to serve the others](bug-old-source-does-not-serve-the-keys-that-it-kept.md)
+- [A move's destination waited for `resume-collection`, and the status did not ask for it](bug-overridden-destination-waits-unasked.md)
 - [A gateway went on writing to a shard that the root and the storage nodes had forgotten](bug-old-root-passes-if-storage-is-as-old.md)
 - [So did a gateway that was cut off together with a storage node](bug-old-root-misses-a-gateway-cut-off-with-a-storage-node.md) (open if storage nodes were replaced)
 - [An override could go without a new era, and the status did not name the root's wait](bug-override-begins-no-new-era.md)

@@ -48,8 +48,8 @@ member of the root knows that it is empty. All three are mended. Eight moves und
 of `resume-collection` and killed keepers, lost nothing. Nor did overrides of the source and of the root in
 the middle of a move, after which the keys were moved back. After an override of the destination between
 its copy and the sweep, the range was not served until `resume-collection`, which the status did not ask for.
-Nothing was lost, and [the guide](../docs/operate/catalog.md#the-override) now says so. That is still open, and
-[its test](../testing/known-bugs/promises/overridden-destination-waits-unasked.py) is expected to fail. The removal of a forgetful
+Nothing was lost, and [the guide](../docs/operate/catalog.md#the-override) now says so. The status
+[now asks for it](bug-overridden-destination-waits-unasked.md). The removal of a forgetful
 source's stale rows was read, and seems sound. Mixed versions and a lost calling off were not run.
 
 **What is left.** [An old copy from before the move](bug-old-copy-forgets-a-move.md) has no trace of it, and needed a fix of its own.

@@ -123,6 +123,23 @@ fn p1_h_a_destination_that_has_forgotten_the_end_of_a_move_gets_the_range_again(
 }
 
 #[test]
+fn p1_h_the_status_asks_to_accept_a_destination_that_has_forgotten_the_end_of_a_move() {
+    let (cluster, _points) = about_to_move(1);
+    move_until(&cluster, Step::Frozen);
+    set_a_copy_aside(&cluster, 1);
+    move_until(&cluster, Step::Published);
+    cluster.fill("lost", 40);
+    cluster.delete("lost");
+    change_folders(&cluster, 1, exchange);
+    cluster.start_node("keeper-0");
+    cluster.wait_status("the way out is named", |it| has_problem(it, "shard 1 has gone back"));
+    wait_until("it is accepted", || {
+        cluster.command().args(["admin", "resume-collection"]).output().unwrap().status.success()
+    });
+    cluster.verify();
+}
+
+#[test]
 fn p1_h_no_keys_move_to_a_shard_that_an_override_could_forget() {
     let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
     cluster.fill("earlier", 40);

@@ -30,8 +30,8 @@ pub(super) async fn probe_ranges(keeper: &Keeper, shards: &mut [ShardReport]) ->
     join_all(led.map(probe)).await.into_iter().flatten().collect()
 }
 
-/// Why a shard that serves cannot be taken to have all the writes that it has committed, or to give
-/// them to gateways.
+/// Why a shard that has a leader cannot be taken to have all the writes that it has committed, or to
+/// give them to gateways.
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(super) enum WatermarkProblem {
     #[error(
@@ -69,8 +69,9 @@ pub(super) async fn watermark_problems(
         let (reached, marks) = if is_excused { (0, Vec::new()) } else { known };
         compare_watermark(shard, reached, keeper.catalog.watermarks().read(shard.id, &marks)).await
     };
-    let serves = |id| shards.iter().any(|report| report.shard == id && report.serves);
-    let compared = with_keys(&survey.map).filter(|shard| serves(shard.id));
+    // One that does not serve its keys may be waiting for the very acceptance that this asks for.
+    let is_led = |id| shards.iter().any(|report| report.shard == id && report.leader.is_some());
+    let compared = with_keys(&survey.map).filter(|shard| is_led(shard.id));
     let mut problems = Vec::from_iter(join_all(compared.map(compare)).await.into_iter().flatten());
     let is_held = problems.contains(&WatermarkProblem::Unannounced);
     problems.extend(move_problem(keeper, survey, is_held).await.map(WatermarkProblem::Move));
