@@ -446,6 +446,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A slow upload from a file was refused as too old](bug-go-slow-file-outlives-its-key.md)
 - [`cp -r` of many large files failed behind its own uploads](bug-cp-of-many-large-files-times-out-behind-itself.md)
 - [A client stayed with a gateway that had lost a shard](bug-client-stays-with-a-gateway-that-lost-a-shard.md)
+- [A call with a short timeout spent all of it at a gateway that lacked a shard](bug-short-timeout-ends-at-a-gateway-that-lacks-a-shard.md) (open in part)
 - [Running Go clients never used a gateway that had been added](bug-go-clients-never-use-a-new-gateway.md)
 - [No client left a gateway that was already slow when it was dialled](bug-clients-stay-on-a-gateway-that-was-slow-when-dialled.md)
 - [An earlier call's attempt could commit after its resend had failed for certain](bug-late-attempt-commits-after-a-definite-resend.md)

@@ -20,5 +20,5 @@ otherwise only read.
 **Cost.** A call for that shard still loses 8 s to its first attempt. While a part of the cluster is
 down for all, a client whose connections are all to one gateway dials another every few seconds at most.
 
-**Still open.** A shorter `timeout` than that leaves no time for a retry. With 5 s, 7 reads of 40 failed, against promises 85 and 86.
-[Its test](../testing/known-bugs/promises/short-timeout-ends-at-a-gateway-that-lacks-a-shard.py) is expected to fail.
+A shorter `timeout` than that left no time for a retry. With 5 s, 7 reads of 40 failed, against promises 85 and 86.
+That has since been [fixed for small operations](bug-short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).

@@ -51,7 +51,7 @@ func (o *operation) bind(err error) bool {
 func (c *Client) bindPut(ctx context.Context, bucket, name string, key *pb.IdempotencyKey, began time.Time) error {
 	put := &pb.Put{Bucket: bucket, Name: name, Key: key, Resume: true}
 	question := c.begin(ctx, "put", bucket, name, &pb.Request{Operation: &pb.Request_Put{Put: put}}).writing(key)
-	question.began = began
+	question.began, question.onlyAsks = began, true
 	if !question.isUnbound() {
 		return nil
 	}

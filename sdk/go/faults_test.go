@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -375,6 +376,25 @@ func TestP2eACallWhoseFirstRequestIsHeldUpDoesNotGoOnAfterItsResendHasFailed(t *
 	expectToMeetALaterBucket(t, errorOf(earlier.PutBytes(ctx, bucket, "a", nil, options)))
 	expectFailure(t, errorOf(s.Stat(ctx, bucket, "a", nil)), keelhaul.ErrNotFound)
 	must(earlier.PutBytes(ctx, bucket, "a", nil, options))
+}
+
+func TestO75TheQuestionThatBindsAKeySaysHowLongItWillWait(t *testing.T) {
+	var timeLeftMs atomic.Uint32
+	s := newStore(t, func(c *keelhaul.Config) {
+		relay := cluster.Relay(t, c.Gateways[0], func(fromClient bool, f *frame.Frame) bool {
+			var request pb.Request
+			if fromClient && f.Type == frame.Open && proto.Unmarshal(f.Bytes, &request) == nil &&
+				request.GetPut().GetKey().GetGeneration() == math.MaxUint64 {
+				timeLeftMs.Store(request.TimeLeftMs)
+			}
+			return true
+		})
+		c.Gateways, c.NoDiscovery = []string{relay}, true
+	})
+	must(s.PutBytes(t.Context(), s.bucket, "a", nil, &keelhaul.PutOptions{Key: keelhaul.Key{ID: "k"}}))
+	if timeLeftMs.Load() == 0 {
+		t.Error("a gateway that lacks its shard would hold it for all of a short timeout")
+	}
 }
 
 func TestP2eAnObstacleThatCanPassSaysNothingOfAnEarlierCall(t *testing.T) {

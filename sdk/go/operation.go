@@ -38,6 +38,7 @@ type operation struct {
 	verb, bucket, name string
 	request            *pb.Request
 	key                *pb.IdempotencyKey // the one in request; nil for a read
+	onlyAsks           bool               // it is a put that will have no body
 	began              time.Time
 
 	stream       *mux.Stream  // the present attempt's
@@ -120,7 +121,7 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, 
 		*o.waitMs = uint32((opening.Wait + time.Millisecond - 1).Milliseconds())
 	}
 	o.request.TimeLeftMs = 0
-	if o.request.GetPut() == nil || opening.Trailer != nil { // any other put goes at its own pace
+	if o.request.GetPut() == nil || opening.Trailer != nil || o.onlyAsks { // any other put goes at its own pace
 		o.request.TimeLeftMs = o.timeLeftMs()
 	}
 	if opening.Request, err = proto.Marshal(o.request); err != nil {

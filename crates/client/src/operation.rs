@@ -61,11 +61,13 @@ pub(crate) struct Opening {
     /// The stream is expected to end soon whatever the application does, so it may take a slot
     /// that is reserved for small operations (P5.m).
     pub(crate) is_small: bool,
+    /// No body will follow, though the stream is not ended.
+    pub(crate) only_asks: bool,
 }
 
 impl Opening {
     pub(crate) fn without_body(expects_body: bool, is_small: bool) -> Self {
-        Self { body: Vec::new(), end: Some(Bytes::new()), expects_body, is_small }
+        Self { end: Some(Bytes::new()), expects_body, is_small, ..Self::default() }
     }
 }
 
@@ -229,6 +231,7 @@ impl Operation {
             limit,
             body: opening.body.clone(),
             end: opening.end.clone(),
+            is_whole: opening.end.is_some() || opening.only_asks,
             expects_body: opening.expects_body,
             read_ahead: self.client.read_ahead,
         }))
@@ -358,6 +361,8 @@ struct FirstFrame {
     limit: tokio::time::Instant,
     body: Vec<Block>,
     end: Option<Bytes>,
+    /// Nothing will be sent after it.
+    is_whole: bool,
     expects_body: bool,
     read_ahead: Option<u32>,
 }
@@ -372,7 +377,7 @@ impl FirstFrame {
         }
         // While a body is still to be sent, its progress restarts the clock (O-75).
         let time_left = self.limit.saturating_duration_since(Instant::now().into());
-        request.time_left_ms = if self.end.is_some() { time_left::encode(time_left) } else { 0 };
+        request.time_left_ms = if self.is_whole { time_left::encode(time_left) } else { 0 };
         Open {
             request: request.encode_to_vec().into(),
             body: self.body.clone(),

@@ -1,5 +1,6 @@
 //! Decides a request's tenant, priority and deadline. Every later step is told them.
 
+use keelhaul_model::limits::SECOND_QUESTION;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::{Priority, time_left};
 use keelhaul_queue::{RequestContext, Tenant};
@@ -25,6 +26,10 @@ pub(crate) fn of(
         Some(Operation::Watch(watch)) => watch.wait_ms > 0,
         _ => false,
     };
-    let time_left = time_left::decode(time_left_ms).filter(|_| priority.is_small() && !waits);
+    // A put that only asks for its bucket's generation has no size, and no body either (O-72).
+    let only_asks = matches!(operation, Some(Operation::Put(put))
+        if put.key.as_ref().is_some_and(|key| key.generation >= Some(SECOND_QUESTION)));
+    let is_brief = (priority.is_small() || only_asks) && !waits;
+    let time_left = time_left::decode(time_left_ms).filter(|_| is_brief);
     RequestContext { id, tenant, priority, deadline: time_left.map(|left| Instant::now() + left) }
 }

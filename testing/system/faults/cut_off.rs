@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_client::{Attempt, Client, Config, CopyOptions, ErrorKind, Key, Observer};
+use keelhaul_client::{Attempt, Client, Config, CopyOptions, ErrorKind, Key, Observer, PutOptions};
 use keelhaul_lab::faults::{Plan, Suite};
 use keelhaul_lab::{Cluster, Lab, keelhaul, wait_until};
 use parking_lot::Mutex;
@@ -406,6 +406,26 @@ fn a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard() {
             expect_no_failure(&for_copies, (300, gap), copy_a_source),
             expect_no_failure(&for_heads, (300, gap), look_at_a_source),
         ));
+    });
+}
+
+#[test]
+fn o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+        let runtime = Runtime::new().expect("a runtime");
+        let (client, tried) = client_with_one_connection(lab, &runtime);
+        runtime.block_on(put_sources(&client));
+        let hasty = client.with_timeout(Duration::from_secs(8));
+        let call = async |number: u32| {
+            let (name, body) = (format!("new-{number}"), Bytes::from("1"));
+            let key = number.is_multiple_of(3).then(|| Key::new("k"));
+            let options = PutOptions { key, ..PutOptions::default() };
+            match number % 3 {
+                0 | 1 => _ = hasty.put("calls", &name, body, options).await.expect("a put"),
+                _ => look_at_a_source(hasty.clone(), number).await.expect("a head"),
+            }
+        };
+        without_a_shard(lab, &tried, || _ = runtime.block_on(join_all((0..48).map(call))));
     });
 }
 

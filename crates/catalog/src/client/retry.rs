@@ -12,6 +12,8 @@ use crate::{Error, Result};
 
 pub(crate) struct Retry {
     pub(crate) deadline: Instant,
+    /// When half of the time has gone for which the call's client would wait, if that is sooner.
+    pub(crate) halfway: Option<Instant>,
     tenant: Tenant,
     pause: Duration,
     /// Some command of this call may have been applied, or may yet be.
@@ -27,7 +29,8 @@ impl Retry {
 
     /// For another call with the same tenant and deadline. It is tied to no history yet.
     pub(crate) fn new(AttemptContext { tenant, deadline, .. }: AttemptContext) -> Self {
-        Self { deadline, tenant, pause: 2 * ROUND_TRIP, in_doubt: false, history: None }
+        let pause = 2 * ROUND_TRIP;
+        Self { deadline, halfway: None, tenant, pause, in_doubt: false, history: None }
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {

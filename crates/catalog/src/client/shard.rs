@@ -22,7 +22,7 @@ impl Shard {
     pub(crate) async fn try_read(&self, query: Query, retry: &mut Retry) -> Result<Option<Answer>> {
         match self.0.read(query, retry.attempt()).await {
             Ok(answer) => Ok(Some(answer)),
-            Err(fault) => retry.pause(fault).await.map(|()| None),
+            Err(fault) => self.pause(fault, retry).await.map(|()| None),
         }
     }
 
@@ -66,7 +66,7 @@ impl Shard {
             Ok(answer) => answer,
             Err(fault) => {
                 retry.in_doubt |= matches!(fault, Fault::Unknown(_));
-                return retry.pause(fault).await.map(|()| None);
+                return self.pause(fault, retry).await.map(|()| None);
             }
         };
         match Reply::from_bytes(&answer) {
@@ -85,6 +85,15 @@ impl Shard {
                 return Ok(reply);
             }
         }
+    }
+
+    /// This process may be alone in having no way to the leader. It then leaves its client half of the
+    /// time, in which to try another (O-75).
+    async fn pause(&self, fault: Fault, retry: &mut Retry) -> Result<()> {
+        if retry.halfway.is_some_and(|it| Instant::now() >= it) && !self.0.reaches_leader() {
+            return Err(retry.failure(Error::Unavailable(fault.to_string())));
+        }
+        retry.pause(fault).await
     }
 
     /// Says whether the checks held. They may have failed because an earlier attempt of this very

@@ -36,7 +36,7 @@ impl Client {
         };
         let mut question = Operation::put(&self.unobserved(), key);
         while question.key().is_some_and(Key::needs_binding) {
-            let opening = Opening { is_small: true, ..Opening::default() };
+            let opening = Opening { is_small: true, only_asks: true, ..Opening::default() };
             let exchange = question.open(&request, opening).await?;
             match question.wait("the bucket's generation", exchange.stream.head()).await {
                 // The key has a result, which the real put will get.

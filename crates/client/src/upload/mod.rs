@@ -325,7 +325,7 @@ impl<S: Source> Body<S> {
         let (body, end) = whole.map_err(|fault| operation.give_up(fault))?;
         operation.retry.excuse(since);
         *is_small = true;
-        let opening = Opening { body, end, is_small: true, expects_body: false };
+        let opening = Opening { body, end, is_small: true, ..Opening::default() };
         Ok((operation.open(&request, opening).await?, None))
     }
 

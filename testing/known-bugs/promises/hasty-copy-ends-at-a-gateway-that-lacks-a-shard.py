@@ -1,7 +1,7 @@
-"""A call whose timeout is under 8 s spends all of it at a gateway that is cut off from its shard,
+"""A copy whose timeout is under 8 s spends all of it at a gateway that is cut off from its shard,
 and fails, though two other gateways could serve it.
 
-With --control the timeout is the default, and every call succeeds.
+With --control the timeout is the default, and every copy succeeds.
 """
 
 import sys
@@ -18,9 +18,9 @@ async def scene(farm):
     farm.cut([farm.nodes["gateway-0"]], farm.shard(1))
     timeout = "--timeout=30s" if "--control" in sys.argv else "--timeout=5s"
     with ThreadPoolExecutor(8) as pool:
-        reads = list(pool.map(lambda it: farm.run("stat", it, timeout), NAMES))
-    if failed := [it for it in reads if it.returncode]:
-        return f"{len(failed)} of {len(NAMES)} reads failed: {failed[0].stderr.strip()}"
+        copies = list(pool.map(lambda it: farm.run("cp", it, f"{it}-copy", timeout), NAMES))
+    if failed := [it for it in copies if it.returncode]:
+        return f"{len(failed)} of {len(NAMES)} copies failed: {failed[0].stderr.strip()}"
 
 
 main(scene)
