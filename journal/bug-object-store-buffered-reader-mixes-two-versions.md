@@ -21,5 +21,10 @@ a range of a version that it has not described. But any `head` or list would hav
 would then mix versions as now. Never to lift it breaks P1.f. A patched `object_store` would not reach the programs that
 use this crate. P4.e expects separate ranges to straddle an overwrite, and asks for a way to pin them, which is `if_match`.
 
+**Two attempts** wrapped the store, and ran on a real node. The first pins each bare range to the version that `head` last
+described. The reader then got an error in place of the new byte. But so did the program with its own `get_range`, and after one more `head` the
+reader mixed two versions again. The second pins only if the call stack names `BufReader`'s source file. In the tests' optimised
+build it never did, so the reader mixed them as now. Neither was kept.
+
 **Test.** `testing/known-bugs/clients/object-store-buffered-reader-mixes-two-versions.py`, which runs both programs,
 and is expected to fail.

@@ -43,6 +43,11 @@ search might close a part there. That was not built. It would walk the whole hea
 that a native library keeps would refuse them all. The proof is thus about a writer whose `close()` saves, which is a
 choice. To give that up would end this bug, and with it every save through a library.
 
+**Two more attempts** ran the twins on Python 3.11, with a stand-in for the writer. Hooks set by `sys.settrace` and
+`sys.setprofile` saw the same 46 events in both. The other counted the references to every class of exception at the open
+and at the close, since the class that is set aside has one more. That did tell the twins apart. But it refused a sound job
+that imported `csv`, and passed a failed one that had let go of a reference to `ValueError`. Neither was kept.
+
 A program is safe if it enters the writer itself in its `with` statement, and detaches its wrappers before the end.
 
 **Test.** `testing/known-bugs/clients/python-saves-after-an-exception-it-cannot-see.py`, which is
