@@ -52,7 +52,13 @@ before it too. The script passed unchanged on a debug build, and has been delete
 - A mover that had slept through the end of its move cleared rows that the old copy served, with confirmed puts among them. Such rows
   are no longer served, and a mover now reads the map again before it clears any: `p1_h_a_mover_that_wakes_does_not_clear_the_rows_of_an_old_copy`.
 
-160 random moves held, with 246 pardons of sound shards, 54 old copies, and two gateways that checked at once.
+Random moves among three shards of one member held, with pardons of sound shards at any step, copies from before the move,
+and two gateways that checked at once: 160 moves on the first form, and 332 on the second. On both forms, a whole cluster's source
+was overridden on an old copy after later puts and deletes. Gets, lists, the feed and a backup's count agreed, only the names that
+it had kept went back, and a bucket could be removed over its stale rows. Nothing changed after collection, when the keys moved back,
+or when the source was removed. Gateways and members were killed just after each of eight acceptances, though not at a chosen point
+of the check. A sound source that an older program had split served after an upgrade and `resume-collection`.
+`--forget-moves` was run only by the tests, and receipts were not tried.
 
 **Cost.** After an override or `resume-collection`, a shard other than the root serves only once more than half of the storage
 nodes answer. The stale rows take room until their keys move back, or the shard is removed. That now holds too for a source that
