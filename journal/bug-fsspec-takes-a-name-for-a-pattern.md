@@ -16,6 +16,7 @@ how to write the name. Calls that expand nothing, such as `put_file` or a transf
 
 **Attempt to break it.** Folders with brackets and stars in their names were copied, fetched, moved and removed whole, and by a pattern, and nothing
 was left out. Single such names were refused, also through a cache and a `DirFileSystem`. But [a mapping took its keys for patterns](bug-fsspec-mapping-takes-a-key-for-a-pattern.md).
+A second attempt put, fetched and copied files and folders of eighteen awkward names, as strings and as paths. Each arrived, or was refused.
 
 **Cost.** A few more requests for each pattern with brackets, which is refused if something has that very name. A recursive transfer
 still passes over a listed source that does not exist, as fsspec does everywhere.

@@ -20,6 +20,6 @@ searched, so an error was an absence again. The fix above keeps no note, and sea
 Without it, `TestP4aAFailedLookGivesNoWrongAnswerBesideAnotherOpenOrInADeepFolder` printed `an object is said to be a folder, or not to exist` for both, and
 `TestP4aOpenDoesNotDenyAFolderWhenItFindsNoObjectToRead` printed `a folder is said not to exist`. The second fix then held in 19,200 calls of `fs.Stat`
 by 12 goroutines, with and without a prefix, with two thirds of the requests given under 2 ms. An object, a folder, a name that was both and one
-that was neither each got the right answer or an error.
+that was neither each got the right answer or an error. So they did in someone else's 8,000 calls of `Open`, half of them behind 40 calls of `fs.Sub`.
 
 **Cost.** `Open` of a folder fails if its look for an object has failed. A token that may not read the object still gets the folder.

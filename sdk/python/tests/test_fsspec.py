@@ -380,6 +380,19 @@ def test_a_mappings_key_is_no_pattern(fs, bucket, key):
     assert fs.find(bucket) == [f"{bucket}/a1/x", f"{bucket}/m/a1"]
 
 
+@pytest.mark.parametrize("folder", ["a*", "a?", "a[1]"])
+def test_the_folder_beneath_a_mapping_is_no_pattern(fs, bucket, folder):
+    mapping = fsspec.filesystem("dir", path=f"{bucket}/{folder}", fs=fs).get_mapper("m")
+    others = {f"{bucket}/a1/m/{key}": b"another's" for key in "xy"}
+    fs.pipe(others)
+    mapping.setitems({"x": b"", "y": b"its own"})
+    mapping.delitems(["x"])
+    assert fs.cat(fs.find(f"{bucket}/a1")) == others
+    assert dict(mapping) == {"y": b"its own"}
+    mapping.clear()
+    assert fs.cat(fs.find(bucket)) == others
+
+
 def test_a_mapping_does_not_take_an_outage_for_an_absence(fs, unreachable, bucket):
     mapping = fsspec.filesystem("kh", config=unreachable, timeout=0.1).get_mapper(f"{bucket}/m")
     for call in [mapping.clear, lambda: mapping.__delitem__("a")]:

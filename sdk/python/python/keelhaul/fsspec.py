@@ -437,11 +437,13 @@ class _Mapping(FSMap):
     """The base class takes every error of a removal for an absence, and some keys for patterns."""
 
     def clear(self):
+        fs, root = _beneath(self.fs, self.root)
         with suppress(FileNotFoundError):
-            self.fs.rm(escape(self.root), recursive=True)
+            fs.rm(escape(root), recursive=True)
 
     def _is_plain(self, key):
-        return not has_magic(self._key_to_str(key))
+        _, path = _beneath(self.fs, self._key_to_str(key))
+        return not has_magic(path)
 
     def __getitem__(self, key, default=None):
         if self._is_plain(key):
@@ -656,11 +658,16 @@ def _expect_block_ended_well(frames):
         raise RuntimeError(_UNVOUCHED)
 
 
+def _beneath(fs, path=""):
+    """The file system under any caches and folders, and what `path` is called there."""
+    while isinstance(fs, CachingFileSystem | DirFileSystem):
+        fs, path = fs.fs, fs._join(path) if isinstance(fs, DirFileSystem) else path
+    return fs, path
+
+
 def _is_ours(fs):
     """Whether it is our file system, or a cache or a folder on top of that."""
-    while isinstance(fs, CachingFileSystem | DirFileSystem):
-        fs = fs.fs
-    return isinstance(fs, KeelhaulFileSystem)
+    return isinstance(_beneath(fs)[0], KeelhaulFileSystem)
 
 
 class _LocalSearch(LocalFileSystem):
