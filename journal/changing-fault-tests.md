@@ -102,5 +102,5 @@ Each was made with the fix that it links to, and checked by someone else.
 | `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result` and the script of [the late attempt](bug-late-attempt-commits-after-a-definite-resend.md) give way to `p2_e_a_call_that_waits_in_a_paused_gateway_…` | The old test required the bug: that the earlier call commits. The new one has its scene, and requires that the resend fails for certain, that the earlier call has no effect, and that repeats through both gateways get one result. Go has a test of its own. The script passes unchanged. No second reader has seen this yet. |
 | Three tests in `client/doubt.rs`, and Go's `TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound`, expect a call whose bucket is made again under it to end as unknown | They expected a certain failure, which `p2_e_a_call_that_outlives_its_bucket_…` shows to be a wrong answer. They still require the cause, that the resend fails for certain, and that nothing is written, which Go's now looks at too. In `p2_e_an_attempt_in_a_paused_gateway_…` the earlier call has one connection: the pause now lasts for seconds, and with more the attempt was taken back, which the test refuses. No second reader has seen this yet. |
 | `a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard` lets no call fail | **It had been laxer** than [the script that it replaced](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md): half of the retried calls could fail. It now has the script's clients, copies, keys, rate and timeout, and as many heads beside them. The slow gateways are behind a fixed delay, where the script stopped them in turns. The silence that those turns could cause has a new test of its own. No second reader has seen this yet. |
-| `p1_h_a_request_that_waits_to_be_sent_while_its_bucket_is_lost_is_refused` and `p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write` restart the keepers once the root is on its old copy | The first failed once on a busy machine. A keeper had changed the map just after the copy was taken, and so rightly refused `resume-collection` with "the root shard has lost the cluster map that this node has: restart it". The second sets the same scene. Both are about gateways, which do not restart, and no check has changed. |
+| `p1_h_a_request_that_waits_to_be_sent_while_its_bucket_is_lost_is_refused` and `p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write` restart the keepers once the root is on its old copy | The first failed once on a busy machine. A keeper had changed the map just after the copy was taken, and so rightly refused `resume-collection` with "the root shard has lost the cluster map that this node has: restart it". The second sets the same scene. Both are about gateways, which do not restart, and no check has changed. A second reader agrees: the loss must still be noticed, and every assertion, limit and workload is as before. Both passed three times in three on busy cores. |
 | The script of [the short timeout](bug-short-timeout-ends-at-a-gateway-that-lacks-a-shard.md) gives way to `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another` | The script passes unchanged. The test has puts as well as heads, all at the gateway that is cut off, and lets none fail. Its timeout is 8 s where the script's was 5, which is the longest that still shows the bug, so that a busy machine cannot fail it. The script lives on with copies in place of heads. No second reader has seen this yet. |
