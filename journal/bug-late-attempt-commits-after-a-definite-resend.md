@@ -76,6 +76,12 @@ did. Chosen keys met no false refusal with the root shard paused, with a narrow 
 generations of a bucket with two shards added, or after 1,500 deletes that raced the bucket's
 deletion.
 
+**Attempt to break the note.** Of 28 kinds of call that were held in a paused gateway, two still took effect. fsspec's `put` first asks whether
+its destination is a folder, and its age counted only from its write. Its `put`, `copy` and `pipe` now count from their start. And the resend of
+`cp -r` within the missing bucket exited with 3 from its list, so nothing was noted. Under a key, a search that finds no source now leaves the outcome
+unknown, in that command and in fsspec's `copy`. Without these, `test_p2_e_a_call_that_looks_first_…` and `test_o_14_a_source_that_is_not_found_…`
+failed, and `o_14_a_tree_that_is_not_found_says_nothing_of_its_key` got exit code 3.
+
 **Cost.** The first use of a chosen key on a full cluster now reads "the outcome is unknown", followed by
 the cause, and through S3 it is a 500. A put, a copy, a delete or the start of an upload that has a
 chosen key makes one more round trip, to its own shard. Writes with the library's keys make none. The

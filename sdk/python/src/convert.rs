@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keelhaul_client::{
     Change, ChangeKind, Condition, Error, Key, Metadata, ObjectInfo, PutOptions, Written,
@@ -14,6 +14,8 @@ use tokio::task::JoinError;
 #[derive(FromPyObject)]
 pub(crate) struct Options {
     idempotency_key: Option<String>,
+    /// In seconds.
+    age: f64,
     if_absent: bool,
     if_version: Option<u64>,
     content_type: Option<String>,
@@ -26,7 +28,9 @@ impl Options {
     }
 
     pub(crate) fn key(&self) -> Option<Key> {
-        self.idempotency_key.clone().map(|key| Key::new(key).begun_at(Instant::now()))
+        let (id, now) = (self.idempotency_key.clone()?, Instant::now());
+        let age = Duration::try_from_secs_f64(self.age).unwrap_or_default();
+        Some(Key::new(id).begun_at(now.checked_sub(age).unwrap_or(now)))
     }
 
     pub(crate) fn condition(&self) -> Option<Condition> {

@@ -508,3 +508,35 @@ def test_p2_c_an_archive_is_not_left_to_a_finalizer(fs, bucket):
         archive.close()
     with fsspec.open(f"zip://a::kh://{bucket}/a") as file:
         assert file.read() == b"new"
+
+
+@pytest.mark.parametrize("verb", ["put", "copy"])
+def test_p2_e_a_call_that_looks_first_does_not_go_on_after_its_resend_has_failed(
+    fs, client, bucket, tmp_path, verb
+):
+    late, key = f"{bucket}-late", {"idempotency_key": "k"}
+    (tmp_path / "a").write_bytes(b"1")
+    client.put(bucket, "a", b"1")
+    source = {"put": str(tmp_path / "a"), "copy": f"{bucket}/a"}[verb]
+
+    class Delayed(type(fs)):
+        async def _isdir(self, path):
+            if late not in client.list_buckets():
+                with pytest.raises(keelhaul.NotFound):
+                    client.put(late, "z", b"1", **key)
+                client.create_bucket(late)
+            return await super()._isdir(path)
+
+    with pytest.raises(keelhaul.OutcomeUnknown):
+        getattr(Delayed(), verb)(source, f"{late}/z", **key)
+    assert not fs.exists(f"{late}/z")
+    getattr(fs, verb)(source, f"{late}/z", **key)
+
+
+def test_o_14_a_source_that_is_not_found_says_nothing_of_its_key(fs, bucket):
+    fs.pipe(f"{bucket}/x/a", b"1")
+    copy = partial(fs.copy, f"{bucket}/x", f"{bucket}/y", recursive=True, idempotency_key="k")
+    copy()
+    fs.rm(f"{bucket}/x/a")
+    with pytest.raises(keelhaul.OutcomeUnknown):
+        copy()

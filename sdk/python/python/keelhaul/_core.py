@@ -4,6 +4,7 @@ import errno
 import io
 import os
 import secrets
+import time
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -145,6 +146,22 @@ class Options:
             raise ValueError("if_absent and if_version cannot both hold")
         if self.attributes is not None:
             self.attributes = dict(self.attributes)
+
+    @property
+    def age(self) -> float:
+        """For how many seconds the call has been running already."""
+        return self.idempotency_key.age() if isinstance(self.idempotency_key, BegunKey) else 0.0
+
+
+class BegunKey(str):
+    """The key of a call that begins now, and may wait for other things before it writes (O-74)."""
+
+    def __init__(self, _key: str) -> None:
+        self._began = time.monotonic(), time.time()
+
+    def age(self) -> float:
+        # The monotonic clock stops while a machine sleeps.
+        return max(time.monotonic() - self._began[0], time.time() - self._began[1])
 
 
 @dataclass(slots=True)

@@ -25,9 +25,10 @@ from fsspec.mapping import FSMap
 from fsspec.spec import AbstractBufferedFile
 
 from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound, Writer
-from ._core import Options, create_folder
+from ._core import BegunKey, Options, create_folder
 from ._native import AbortsOnError
 from ._unwinding import callers, finalizer, given_to_exit
+from .errors import _from_kind
 
 _WRITING = frozenset(Options.__slots__)
 _UNVOUCHED = (
@@ -188,6 +189,9 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         except BadRange:
             return b""
 
+    async def _pipe(self, path, value=None, batch_size=None, **options):
+        return await super()._pipe(path, value, batch_size, **_begun(options))
+
     async def _pipe_file(self, path, value, mode="overwrite", **options):
         await self.client.put(*self._split(path), value, **_writing(options, mode))
 
@@ -216,6 +220,8 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         maxdepth=None,
         **options,
     ):
+        options = _begun(options)
+
         async def expand():
             return LocalFileSystem().expand_path(lpath, recursive=recursive, maxdepth=maxdepth)
 
@@ -252,7 +258,14 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         batch_size=None,
         **options,
     ):
-        expand = partial(self._expand_path, path1, recursive, maxdepth)
+        options, expand = _begun(options), partial(self._expand_path, path1, recursive, maxdepth)
+        are_paired = isinstance(path1, list) and isinstance(path2, list)
+        if options.get("idempotency_key") is not None and not are_paired:
+            try:
+                await expand()
+            except FileNotFoundError as error:
+                reason = "there is no source, but an earlier call with this key may have found one"
+                raise _from_kind("OutcomeUnknown", reason, str(path1), False) from error
         await _expect_own_places(path1, path2, expand, self._isfile)
         await super()._copy(path1, path2, recursive, on_error, maxdepth, batch_size, **options)
 
@@ -735,6 +748,12 @@ def _heed(options, *heeded):
     if ignored := ours.keys() - set(heeded):
         raise ValueError(f"{' and '.join(sorted(ignored))} cannot be honoured here")
     return ours
+
+
+def _begun(options):
+    key = options.get("idempotency_key")
+    is_new = isinstance(key, str) and not isinstance(key, BegunKey)
+    return options | {"idempotency_key": BegunKey(key)} if is_new else options
 
 
 def _writing(options, mode):
