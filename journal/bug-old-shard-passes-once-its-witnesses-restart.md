@@ -40,7 +40,8 @@ check for forgotten moves.
 One loss can need two acceptances. A copy had lost an earlier `resume-collection`, and was accepted while the only
 node with later marks was down. When that node returned, the shard stopped again. A second `resume-collection`
 ended that, and every object saved since the first was still listed. If the copy had lost no acceptance, one was enough.
-That is still open, and [its test](../testing/known-bugs/promises/one-loss-needs-two-acceptances.py) is expected to fail.
+That [has been fixed](bug-old-shard-serves-until-a-keeper-compares-it.md#a-pardon-that-was-lost) if the copy had lost one acceptance. If it had lost more
+it is still open, and [its test](../testing/known-bugs/promises/one-loss-needs-two-acceptances.py) is expected to fail.
 
 **Cost.** Each write waits for one more round trip and one more sync, and up to three storage nodes
 sync. Small puts are [13 to 25% fewer](cost-of-the-fixes.md#marks-on-storage-nodes). An old copy
@@ -63,10 +64,8 @@ confirmed one of the writes still runs, and no watermark shows it. There is none
   [the gateways' comparisons](bug-old-shard-passes-if-no-storage-node-has-its-marks.md#marks-that-were-crowded-out) failed, as when a gateway dies at that moment.
 
 The loss is also noticed late if the nodes that have the mark are all down. The cluster is unhealthy
-meanwhile, but the old copy serves, and the keeper collects by it.
-[A test](../testing/known-bugs/promises/keeper-collects-by-an-old-shard.py) printed `the keeper has deleted the bytes of 15 of 100 saved objects`.
-So too, it serves until a keeper runs.
-[That test](../testing/known-bugs/promises/old-shard-serves-until-a-keeper-compares-it.py) printed `4 of 10 saved objects are said not to exist`.
+meanwhile, but the old copy serves. That [the keeper collected by it](bug-keeper-collects-by-an-old-shard.md), and that
+[it served until a keeper ran](bug-old-shard-serves-until-a-keeper-compares-it.md), have since been fixed.
 
 This is [a known issue](../README.md#known-issues). Its test is expected to fail:
 `testing/known-bugs/promises/old-shard-passes-if-storage-is-as-old.py`.

@@ -8,7 +8,7 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{KeepMarks, RecallMoves, Recollection, ShardMark};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::proto::Message;
-use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
+use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget, ShardId};
 use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
 use keelhaul_queue::RequestContext;
 use parking_lot::RwLock;
@@ -208,7 +208,17 @@ impl StorageClient {
 
     /// The last moves of key ranges that the node with this id has on its disk, and the root's era.
     pub async fn recall_moves(&self, node: NodeId) -> Result<Recollection, Error> {
-        self.recollect(node, Operation::RecallMoves(RecallMoves {})).await
+        self.recollect(node, Operation::RecallMoves(RecallMoves::default())).await
+    }
+
+    /// The marks of `shard` that the node with this id has.
+    pub async fn recall_marks(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+    ) -> Result<Vec<ShardMark>, Error> {
+        let operation = Operation::RecallMoves(RecallMoves { marks_of: Some(shard.0) });
+        Ok(self.recollect(node, operation).await?.marks)
     }
 
     async fn recollect(&self, node: NodeId, operation: Operation) -> Result<Recollection, Error> {

@@ -40,6 +40,7 @@ mod unnamed;
 mod validate;
 pub mod view;
 mod wait;
+mod witnesses;
 
 use std::sync::Arc;
 
@@ -107,7 +108,7 @@ pub async fn run(
     let storage_config = memory.lend_to(keelhaul_chunks::Config { links, ..config.storage() });
     let storage =
         StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), storage_config);
-    marks::lend_storage(&catalog, storage.clone());
+    marks::lend_storage(&catalog, storage.clone(), maps.clone());
     let metrics = Metrics::default();
     node.register(|registry| {
         metrics.register(registry);

@@ -5,6 +5,7 @@
 //! first of them, and what is written while a courier is away goes with its next request.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -15,11 +16,12 @@ use keelhaul_model::chunk::{Recollection, ShardMark};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{NodeId, Priority, ShardId};
 use keelhaul_queue::RequestContext;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
+use crate::witnesses;
 
 const COURIERS: usize = 3;
 /// So many can wait. A courier brings one when a shard has a new leader.
@@ -29,8 +31,14 @@ const MAX_COMPARISONS: usize = 256;
 /// up to this. Longer gets by with slower disks, and stays for longer with a node that is paused.
 const MAX_PATIENCE: Duration = PEER_TIMEOUT.saturating_mul(8);
 
-/// Lets `catalog` compare the root's map with the moves that storage nodes know of.
-pub(crate) fn lend_storage(catalog: &Catalog, storage: StorageClient) {
+/// Lets `catalog` compare the root's map with the moves that storage nodes know of, and each shard
+/// with their marks.
+pub(crate) fn lend_storage(
+    catalog: &Catalog,
+    storage: StorageClient,
+    maps: watch::Receiver<Arc<ClusterMap>>,
+) {
+    witnesses::lend(catalog, &storage, maps);
     catalog.recall_moves_with(move |node| {
         let context = RequestContext { priority: Priority::Small, ..RequestContext::default() };
         let storage = storage.for_request(context, Default::default());

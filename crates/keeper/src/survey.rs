@@ -50,6 +50,11 @@ impl Survey {
         self.statuses.get(&node)?.as_ref().ok()
     }
 
+    /// Whether those that answered would have the marks of any writes that a shard has lost.
+    pub(crate) fn has_enough_witnesses(&self) -> bool {
+        self.map.are_enough_witnesses(|node| self.status(node).is_some())
+    }
+
     /// The moves of key ranges that each node which answered has on its disk.
     pub(crate) fn last_moves(&self) -> Vec<(NodeId, LastMoves)> {
         let moves = |&node| Some((node, self.status(node)?.last_moves.clone()?));

@@ -16,6 +16,7 @@ pub mod proto;
 mod retry_budget;
 pub mod time_left;
 pub mod units;
+mod witnesses;
 
 pub use error::{Error, ErrorKind};
 pub use etag::etag_digest;

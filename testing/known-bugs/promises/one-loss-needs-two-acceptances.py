@@ -1,5 +1,5 @@
 """A shard stops again after `resume-collection`, with nothing more lost, when storage nodes return
-that were down meanwhile. The old copy had also lost an earlier acceptance, which their marks name.
+that were down meanwhile. The old copy had also lost two earlier acceptances, which their marks name.
 
 With --control it had lost none, and one acceptance is enough.
 """
@@ -28,6 +28,7 @@ async def scene(farm):
         node.snapshot()
     before = {it: marks(it) for it in storage}
     if "--control" not in sys.argv:
+        accept(farm)
         accept(farm)
     need(put_some(farm), "a put fails")
     for node in [gateway, *members]:

@@ -18,14 +18,14 @@ fn filled_cluster() -> Harness {
     cluster
 }
 
-fn edit_nodes(cluster: &Cluster, edit: impl FnOnce(&mut Vec<toml::Value>)) {
+pub(crate) fn edit_nodes(cluster: &Cluster, edit: impl FnOnce(&mut Vec<toml::Value>)) {
     let file = cluster.dir().join("topology.toml");
     let mut topology: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
     edit(topology["nodes"].as_array_mut().unwrap());
     fs::write(file, topology.to_string()).unwrap();
 }
 
-fn is_among(node: &toml::Value, names: &[&str]) -> bool {
+pub(crate) fn is_among(node: &toml::Value, names: &[&str]) -> bool {
     names.contains(&node["name"].as_str().unwrap())
 }
 

@@ -1,5 +1,7 @@
 //! No write is confirmed until a storage node has its mark (P1.h).
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use keelhaul_client::{DeleteOptions, ErrorKind};
@@ -7,6 +9,7 @@ use keelhaul_lab::farm::connect;
 use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
 use keelhaul_lab::{Cluster, Lab, wait_until};
 
+use crate::changes::{edit_nodes, is_among};
 use crate::mistakes::{change_folders, exchange, set_a_copy_aside};
 
 /// Has one object, and a copy of its only shard. Only the shard and the gateway still run.
@@ -89,6 +92,101 @@ fn p1_h_an_old_copy_does_not_crowd_out_the_marks_that_it_lacks_while_no_keeper_r
     assert!(is_refused, "the old copy has outlasted the marks that it lacks");
     cluster.start_node("keeper-0");
     cluster.wait_status("it is noticed", |it| has_problem(it, "shard 0 has gone back"));
+}
+
+/// Saves objects while no keeper runs, kills every node, and starts the only shard on a copy from before.
+/// Gives the storage nodes that have marks of those writes.
+fn lose_writes_and_kill_all(cluster: &Harness) -> Vec<String> {
+    cluster.stop_repair();
+    set_a_copy_aside(cluster, 0);
+    let marks = |it: &Path| ["marks-0", "marks-1"].map(|name| fs::read(it.join(name)).ok());
+    let storage = cluster.nodes().into_iter().filter(|node| node.role == "storage");
+    let before = Vec::from_iter(storage.map(|node| (marks(&node.data_dir), node)));
+    let witnesses = || {
+        let changed = before.iter().filter(|(old, node)| marks(&node.data_dir) != *old);
+        Vec::from_iter(changed.map(|(_, node)| node.name.clone()))
+    };
+    cluster.fill("lost", 40);
+    wait_until("the marks are in three domains", || witnesses().len() >= 3);
+    cluster.kill_all();
+    change_folders(cluster, 0, exchange);
+    witnesses()
+}
+
+/// Asks for a lost object until the gateway has refused that for `reason`.
+fn expect_only_refusals(cluster: &Harness, reason: &str) {
+    wait_until(reason, || {
+        let stat = ["stat", "kh://media/lost/0", "--timeout=3s"];
+        let output = cluster.command().args(stat).output().unwrap();
+        assert_ne!(output.status.code(), Some(3), "a saved object is said not to exist");
+        fs::read_to_string(cluster.node("gateway-0").log).unwrap().contains(reason)
+    });
+}
+
+#[test]
+fn p1_h_a_gateway_that_starts_hears_the_storage_nodes_before_it_believes_a_shard() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(1));
+    lose_writes_and_kill_all(&cluster);
+    cluster.start_node("gateway-0");
+    expect_only_refusals(&cluster, "too few storage nodes have answered");
+    cluster.start_node("storage-0");
+    expect_only_refusals(&cluster, "the shard has gone back in time");
+}
+
+#[test]
+fn p1_h_a_gateway_that_has_confirmed_nothing_hears_the_storage_nodes_when_a_shard_restarts() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(1));
+    lose_writes_and_kill_all(&cluster);
+    change_folders(&cluster, 0, exchange);
+    cluster.names("storage").iter().for_each(|node| cluster.start_node(node));
+    cluster.start_node("gateway-0");
+    cluster.run(&["stat", "kh://media/lost/0"]);
+    change_folders(&cluster, 0, exchange);
+    expect_only_refusals(&cluster, "the shard has gone back in time");
+}
+
+#[test]
+fn p1_h_nothing_is_collected_by_an_old_copy_while_the_nodes_that_have_its_marks_are_down() {
+    let builder = Cluster::builder().storage(6).catalog_shards(1);
+    let cluster =
+        Harness::start(builder.set("keeper.abandon_after=2s").set("keeper.dead_after=1h"));
+    let witnesses = lose_writes_and_kill_all(&cluster);
+    // If the couriers have changed nodes, the marks may be on all of them. It is then noticed at once.
+    let absent = &witnesses[..witnesses.len().min(5)];
+    let mut others = cluster.nodes();
+    others.retain(|node| node.pid.is_none() && !absent.contains(&node.name));
+    others.iter().for_each(|node| cluster.start_node(&node.name));
+    let rounds = || cluster.keeper_metric(r#"passes_total{task="watermarks"}"#);
+    wait_until("the keeper has gone round", || rounds() >= 10.0);
+    let deleted =
+        ["orphan", "collected"].map(|it| cluster.keeper_metric(&format!("{it}_chunks_total")));
+    assert_eq!(deleted, [0.0; 2], "the bytes of saved objects are deleted");
+
+    cluster.start_all();
+    cluster.wait_status("it is noticed", |it| has_problem(it, "shard 0 has gone back"));
+}
+
+#[test]
+fn p1_h_a_new_keeper_collects_with_one_domain_dead_and_with_more_once_they_are_drained() {
+    let cluster = Harness::start(Cluster::builder().storage(5).set("keeper.dead_after=1h"));
+    let restart_keepers_without = |node| {
+        cluster.stop_repair();
+        cluster.kill(node);
+        cluster.start_node("keeper-0");
+    };
+    let collects = || cluster.keeper_metric(r#"passes_total{task="sweep"}"#) > 0.0;
+    restart_keepers_without("storage-0");
+    wait_until("it collects with one node dead", collects);
+    restart_keepers_without("storage-1");
+    cluster.wait_status("it says why it waits", |it| has_problem(it, "start or drain those nodes"));
+    let dir = cluster.dir().to_str().unwrap();
+    edit_nodes(&cluster, |nodes| {
+        let node = nodes.iter_mut().find(|node| is_among(node, &["storage-1"])).unwrap();
+        node.as_table_mut().unwrap().insert("drain".into(), true.into());
+    });
+    cluster.run(&["generate", &format!("{dir}/topology.toml"), dir]);
+    cluster.run(&["admin", "apply", dir, "--no-wait"]);
+    wait_until("it collects once the second is written off", collects);
 }
 
 #[test]

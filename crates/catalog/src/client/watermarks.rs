@@ -27,6 +27,8 @@ pub struct Progress {
     /// A gateway has [shown](crate::transport::remote::lineage) that it lacks a confirmed write, or
     /// one of the marks that it was compared with shows that.
     pub has_gone_back: bool,
+    /// The id of its latest [reign](crate::transport::remote::lineage), if it has had one.
+    pub reign: Option<u64>,
     /// What it takes the [era](Lineage::era) to be.
     pub era: u64,
     /// What the era is, if this is the root.
@@ -43,8 +45,9 @@ impl Watermarks<'_> {
         let watermark = format::decode_value::<Counter>(&mark)?.unwrap_or_default().value;
         let lineage = Lineage::read(&stored)?;
         let own_era = lineage.own_era(self.0.maps.routes(retry).await?.origin);
-        let (Lineage { era, is_unannounced, .. }, has_gone_back) = (lineage, shown.has_gone_back);
-        Ok(Progress { watermark, has_gone_back, era, own_era, is_unannounced })
+        let (reign, has_gone_back) = (lineage.reign(), shown.has_gone_back);
+        let Lineage { era, is_unannounced, .. } = lineage;
+        Ok(Progress { watermark, has_gone_back, reign, era, own_era, is_unannounced })
     }
 
     /// Makes one attempt to have a shard record that it lacks one of `marks`, if it does, so that it

@@ -51,15 +51,15 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, place::Placement::new(observations.clone())),
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
+        run(keeper, reshard::Reshard::default()),
         while_trusted,
     );
 }
 
-/// The jobs that delete or move things on the catalog's word. If a shard had gone back in time,
+/// The jobs that delete things on the catalog's word. If a shard had gone back in time,
 /// they would destroy what its real folders could still bring back.
 async fn run_on_catalog(keeper: &Arc<Keeper>) {
     tokio::join!(
-        run(keeper, reshard::Reshard::default()),
         run(keeper, collect::Collect),
         run(keeper, collect::Expire),
         run(keeper, multipart::Multiparts),

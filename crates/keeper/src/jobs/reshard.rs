@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::Step;
 use keelhaul_model::chunk::{LastMoves, Status};
+use tokio::time::timeout;
 
 use super::{Job, crash_point};
 use crate::survey::Survey;
@@ -50,9 +51,25 @@ impl Reshard {
 impl Job for Reshard {
     const NAME: &str = "reshard";
 
-    /// Writers wait from one step to another, so there is no rest between those.
+    /// It moves nothing while the catalog is in doubt, but still says if storage nodes hold a move up.
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        check_earlier_moves(keeper).await?;
+        loop {
+            check_earlier_moves(keeper).await?;
+            tokio::select! {
+                biased;
+                () = keeper.watermarks.until_trust_is(false) => {}
+                rest = self.move_ranges(keeper) => return rest,
+            }
+            *self = Self::default();
+            self.leave_trace(keeper).await?;
+            let _ = timeout(ROUND, keeper.watermarks.until_trust_is(true)).await;
+        }
+    }
+}
+
+impl Reshard {
+    /// Writers wait from one step to another, so there is no rest between those.
+    async fn move_ranges(&mut self, keeper: &Keeper) -> Result<Duration, Error> {
         if is_new_shard_unreached(keeper).await || !keeper.catalog.moves().plan().await? {
             return Ok(ROUND / 2);
         }

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::Job;
 use super::watch::Observations;
+use crate::survey::Survey;
 use crate::timers::ROUND;
 use crate::watermarks::{LEAP, is_behind, watched, with_keys};
 use crate::{Error, Keeper};
@@ -27,6 +28,8 @@ pub(super) struct Watermarks {
     verdicts: Mutex<Verdicts>,
     /// How often each shard has answered this leader.
     answered: Mutex<BTreeMap<ShardId, u64>>,
+    /// The reign that each shard was in when it last answered.
+    reigns: Mutex<BTreeMap<ShardId, Option<u64>>>,
     /// As of the last read of the root.
     era: AtomicU64,
 }
@@ -43,10 +46,15 @@ enum Verdict {
 struct Verdicts(BTreeMap<ShardId, Verdict>);
 
 impl Verdicts {
-    /// Says whether that is news. Any shard seems current until a storage node is heard.
+    /// Says whether that is news. Any shard seems current until the nodes with its marks are heard.
     fn note(&mut self, shard: ShardId, verdict: Verdict, heard_storage: bool) -> bool {
         (heard_storage || verdict == Verdict::Behind)
             && self.0.insert(shard, verdict) != Some(verdict)
+    }
+
+    /// A new leader may be on old folders, so what was found under the last one does not hold for it.
+    fn doubt(&mut self, shard: ShardId) {
+        self.0.retain(|id, verdict| *id != shard || *verdict == Verdict::Behind);
     }
 
     /// A shard that is watched again later may be another one of the same number.
@@ -61,8 +69,8 @@ impl Verdicts {
 
 impl Watermarks {
     pub(super) fn new(observations: Observations) -> Self {
-        let (verdicts, answered, era) = Default::default();
-        Self { observations, verdicts, answered, era }
+        let (verdicts, answered, reigns, era) = Default::default();
+        Self { observations, verdicts, answered, reigns, era }
     }
 
     /// Says whether it raised the watermark. A shard that is not watched is only told the era.
@@ -71,12 +79,16 @@ impl Watermarks {
         keeper: &Keeper,
         shard: &Shard,
         is_watched: bool,
-        heard_storage: bool,
+        survey: &Survey,
     ) -> Result<bool, Error> {
         let (watermarks, id) = (keeper.catalog.watermarks(), shard.id);
         let (reached, marks) = (keeper.watermarks.reached(id), keeper.watermarks.marks(id));
         let progress = watermarks.read(id, &marks).await?;
-        let Progress { watermark: found, own_era, era, .. } = progress;
+        let Progress { watermark: found, reign, own_era, era, .. } = progress;
+        let has_witnesses = survey.has_enough_witnesses();
+        if self.reigns.lock().insert(id, reign) != Some(reign) && !has_witnesses {
+            self.verdicts.lock().doubt(id);
+        }
         if id == ShardId(0) {
             self.era.store(own_era, Relaxed);
         }
@@ -87,20 +99,21 @@ impl Watermarks {
             return Ok(false);
         } else if is_behind(shard, &progress, reached) {
             keeper.watermarks.set_trust(false);
-            if self.verdicts.lock().note(id, Verdict::Behind, heard_storage) {
+            if self.verdicts.lock().note(id, Verdict::Behind, has_witnesses) {
                 tracing::error!(shard = %id, found, reached, "a shard has gone back in time");
             }
             // Otherwise it would go on taking writes, whose marks would crowd out the evidence.
             watermarks.show(id, &marks).await?;
             return Ok(false);
         }
-        self.verdicts.lock().note(id, Verdict::Current, heard_storage);
+        self.verdicts.lock().note(id, Verdict::Current, has_witnesses);
         let answers = *self.answered.lock().entry(id).and_modify(|it| *it += 1).or_insert(1);
         if answers <= WITNESS_ROUNDS && found > 0 && !shard.is_new {
             return Ok(false);
         }
         let next = found.max(reached).saturating_add(if shard.is_new { LEAP } else { 1 });
         // With nobody to compare it with, an old shard would be raised until it passed.
+        let heard_storage = survey.statuses.values().any(Result::is_ok);
         let is_raised = heard_storage && watermarks.raise(id, found, next).await?;
         // Nothing is remembered of a shard for as long as a copy of it could still pass for new.
         if !shard.is_new {
@@ -116,11 +129,10 @@ impl Job for Watermarks {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let (seen, map) = (self.observations.next().await, keeper.map());
         keeper.watermarks.hear(&seen.survey);
-        let heard_storage = seen.survey.statuses.values().any(Result::is_ok);
         let compare = async |shard: &Shard| {
             let is_watched = watched(&map).any(|it| it.id == shard.id);
             let raised =
-                timeout(2 * ROUND, self.compare(keeper, shard, is_watched, heard_storage)).await;
+                timeout(2 * ROUND, self.compare(keeper, shard, is_watched, &seen.survey)).await;
             (shard.is_new && matches!(raised, Ok(Ok(true)))).then_some(shard.id)
         };
         let leapt =

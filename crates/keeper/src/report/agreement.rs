@@ -46,6 +46,11 @@ pub(super) enum WatermarkProblem {
          gateway has told every other shard; if this lasts, start or remove those that are down"
     )]
     Unannounced,
+    #[error(
+        "too many storage nodes are silent to tell whether a shard lacks writes that were saved, so \
+         collection and expiry wait after any election; start or drain those nodes"
+    )]
+    Unwitnessed,
     #[error(transparent)]
     Move(MoveProblem),
 }
@@ -73,6 +78,7 @@ pub(super) async fn watermark_problems(
     let is_led = |id| shards.iter().any(|report| report.shard == id && report.leader.is_some());
     let compared = with_keys(&survey.map).filter(|shard| is_led(shard.id));
     let mut problems = Vec::from_iter(join_all(compared.map(compare)).await.into_iter().flatten());
+    problems.extend((!survey.has_enough_witnesses()).then_some(WatermarkProblem::Unwitnessed));
     let is_held = problems.contains(&WatermarkProblem::Unannounced);
     problems.extend(move_problem(keeper, survey, is_held).await.map(WatermarkProblem::Move));
     problems

@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use keelhaul_catalog::transport::Fault;
-use keelhaul_catalog::transport::remote::lineage::{Lineage, Mark, UNCHECKED};
+use keelhaul_catalog::transport::remote::lineage::{Lineage, Mark, Tip, UNCHECKED};
 use keelhaul_catalog::transport::remote::protocol::{Execute, Operation, Query, Read, Request};
 use keelhaul_model::defect::Defect;
 use keelhaul_model::{ShardId, Term};
@@ -23,7 +23,7 @@ const UNANNOUNCED: &str = "the root shard may have lost writes, and waits until 
                            every other shard of that";
 
 impl<E: Engine> Run<E> {
-    /// Comes before each read or write. It checks the caller's mark, and begins a reign if one is due.
+    /// Comes before each read or write. It checks the caller's marks, and begins a reign if one is due.
     pub(super) async fn vet(&self, request: &Request, deadline: Instant) -> Result<Lineage, Fault> {
         let is_write = matches!(request.operation, Some(Operation::Execute(_)));
         let shown = request.mark;
@@ -52,13 +52,13 @@ impl<E: Engine> Run<E> {
                 return Err(Fault::Unavailable(UNANNOUNCED.into()));
             }
             let last_write = status.applied.last_write;
-            let own = shown.filter(|mark| mark.creation == self.creation.digest());
-            let own = own.filter(|_| !Defect::OldDiskVotes.is_planted());
+            let marks = shown.iter().flat_map(|own| request.recalled.iter().chain([own])).copied();
+            let lacked =
+                lineage.lacked(marks, Tip { creation: self.creation.digest(), last_write });
+            let lacked = lacked.filter(|_| !Defect::OldDiskVotes.is_planted());
             // Until a gateway has written, there is no mark that another's write could hide.
             let is_marked = shown.is_some() || lineage.term > Term::NONE;
-            let next = match own
-                .filter(|mark| !lineage.has_gone_back && lineage.lacks(mark, last_write))
-            {
+            let next = match lacked.filter(|_| !lineage.has_gone_back) {
                 Some(mark) => lineage.behind(&mark),
                 None if told > lineage.era && !request.is_for_map => lineage.in_era(told),
                 None if is_write && is_marked && lineage.term < status.term => {

@@ -126,7 +126,9 @@ impl StorageService {
             return Err(Error::new(ErrorKind::Unavailable, "this node has yet to read the map"));
         }
         let fading = self.store.unless_hung(self.store.keep_marks(marks)).await??;
-        Ok(Recollection { moves: None, era: self.era(), fading }.encode_to_vec().into())
+        Ok(Recollection { era: self.era(), fading, ..Recollection::default() }
+            .encode_to_vec()
+            .into())
     }
 
     /// Opens a bulk link to another storage node.
@@ -204,11 +206,13 @@ impl Service for StorageService {
                 stream.send_head(bytes.clone());
                 return stream.finish(Code::OK, bytes);
             }
-            Ok(Request { operation: Some(Operation::RecallMoves(_)), .. })
+            Ok(Request { operation: Some(Operation::RecallMoves(asked)), .. })
                 if caller.role == Role::Gateway =>
             {
                 let moves = Some(self.store.upkeep().last_moves());
-                let answer = Recollection { moves, era: self.era(), fading: Vec::new() };
+                let marks =
+                    Vec::from_iter(asked.marks_of.iter().flat_map(|it| self.store.marks_of(*it)));
+                let answer = Recollection { moves, era: self.era(), fading: Vec::new(), marks };
                 return stream.finish(Code::OK, answer.encode_to_vec().into());
             }
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {

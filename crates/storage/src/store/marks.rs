@@ -62,6 +62,11 @@ impl Store {
         let save = move || core.marks.save(&*core.files.disk, number);
         self.marks_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed)).map(|()| fading)
     }
+
+    /// It needs no disk.
+    pub(crate) fn marks_of(&self, shard: u32) -> Vec<ShardMark> {
+        self.core.marks.latest.lock().marks.iter().filter(|it| it.shard == shard).copied().collect()
+    }
 }
 
 impl Marks {

@@ -8,19 +8,27 @@ use keelhaul_mux::task;
 use keelhaul_queue::{FairQueue, Permit, RequestContext};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
+use super::lineage::Testimony;
 use super::members::{Members, Route};
 use super::protocol::Request;
+use crate::timers::SILENT_AFTER;
 use crate::transport::{AttemptContext, Fault};
 
 /// A batch is closed once it has this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
+const UNHEARD: &str = "too few storage nodes have answered to tell whether the shard lacks writes \
+                       that were saved";
+
 /// One kind of operation, and how a batch of them is sent.
 pub(super) trait Kind: Send + Sync + 'static {
     type Input: prost::Message + 'static;
     type Output: Send + 'static;
+
+    /// There is one if this process keeps marks.
+    fn testimony(&self) -> Option<&Testimony>;
 
     /// Gives an output for each input. `request` lacks only its operation.
     fn send(
@@ -87,7 +95,10 @@ impl<K: Kind> Batcher<K> {
         input: K::Input,
         AttemptContext { tenant, deadline, era }: AttemptContext,
     ) -> Result<K::Output, Fault> {
-        let unsent = || self.members.unavailable("a shard did not take the request in time");
+        let unsent = || match self.members.hearsay.is_asking() {
+            true => Fault::Unavailable(UNHEARD.into()),
+            false => self.members.unavailable("a shard did not take the request in time"),
+        };
         let request = RequestContext { tenant, ..RequestContext::default() };
         let permit = timeout_at(deadline, self.admission.acquire(&request, 1)).await;
         let permit = permit.map_err(|_| unsent())?;
@@ -117,7 +128,7 @@ impl<K: Kind> Batcher<K> {
     /// A batch is closed before it is sent, so no read shares a request that left before it began.
     async fn send_batches(self: Arc<Self>) {
         loop {
-            let route = self.members.route().await;
+            let route = self.route().await;
             let batch = self.next_batch();
             let Some(deadline) = batch.iter().map(|operation| operation.deadline).max() else {
                 return;
@@ -136,6 +147,22 @@ impl<K: Kind> Batcher<K> {
         }
     }
 
+    /// A gateway first [hears](super::hearsay) the storage nodes, but not for the map, which names them.
+    async fn route(&self) -> Result<Route, Fault> {
+        let hearsay = &self.members.hearsay;
+        let may_go_on = |it: &Testimony| {
+            it.deposits.inquire.get().is_none_or(|inquire| hearsay.settle(inquire)) || it.is_for_map
+        };
+        loop {
+            let route = self.members.route().await?;
+            if self.kind.testimony().is_none_or(may_go_on) {
+                return Ok(route);
+            } else if timeout(SILENT_AFTER, hearsay.until_news()).await.is_err() {
+                return Err(Fault::Unavailable(UNHEARD.into()));
+            }
+        }
+    }
+
     async fn send(
         &self,
         route: Route,
@@ -145,8 +172,13 @@ impl<K: Kind> Batcher<K> {
     ) -> Result<Vec<K::Output>, Fault> {
         let time_left = deadline.saturating_duration_since(Instant::now());
         let time_left_ms = u32::try_from(time_left.as_millis()).unwrap_or(u32::MAX);
-        let request = Request { time_left_ms, relay: route.is_relay, era, ..Request::default() };
-        self.members.supervise(route, deadline, self.kind.send(route, inputs, request)).await
+        let mut request =
+            Request { time_left_ms, relay: route.is_relay, era, ..Request::default() };
+        let (members, kind) = (&self.members, &self.kind);
+        let edition = members.hearsay.show(&mut request);
+        let outputs = members.supervise(route, deadline, kind.send(route, inputs, request)).await?;
+        edition.inspect(|edition| members.hearsay.was_shown(*edition));
+        Ok(outputs)
     }
 
     /// Its operations are all of one era. If it is empty, the task that asked must end.

@@ -7,12 +7,15 @@
 //! cut off from the root learns of a loss there, if it writes to a shard that the root has forgotten.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
+use futures::future::BoxFuture;
 use keelhaul_model::chunk::ShardMark;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use super::hearsay::{Inquire, Inquiry};
 use crate::transport::Fault;
 
 const OUTDATED: &str = "the root shard has lost writes since this gateway last read it";
@@ -25,6 +28,7 @@ pub struct Deposits {
     given: watch::Sender<Given>,
     kept: watch::Sender<Kept>,
     rumour: Mutex<Rumour>,
+    pub(super) inquire: OnceLock<Inquire>,
 }
 
 /// What storage nodes have said of the root's era.
@@ -54,6 +58,15 @@ impl Deposits {
     /// From now on, writes wait for [`Self::confirm`].
     pub fn begin(&self) {
         self.confirm(0);
+    }
+
+    /// From now on, a shard that may have restarted is asked for no key until `inquire` has
+    /// [concluded](Inquiry::conclude).
+    pub fn inquire_with(
+        &self,
+        inquire: impl Fn(Inquiry) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) {
+        self.inquire.get_or_init(|| Box::new(inquire));
     }
 
     /// Waits until there is a mark with a number above `number`.

@@ -6,8 +6,11 @@
 //! to a write has a [`Mark`], which a gateway shows with each later request. If the lineage does not
 //! pass through the mark, the leader records that, and refuses gateways until the loss is *pardoned*.
 //!
-//! A gateway also [deposits](super::Deposits) its marks on storage nodes, where a keeper finds them.
+//! A gateway also [deposits](super::Deposits) its marks on storage nodes, where a keeper and
+//! [other gateways](super::Inquiry) find them.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -46,11 +49,24 @@ pub struct Mark {
     /// The index of the last entry that had changed any key.
     #[prost(uint64, tag = "4")]
     last_write: u64,
+    /// The [date](Lineage::date_ms) of the lineage, or 0 from an older program.
+    #[prost(uint64, tag = "5")]
+    date_ms: u64,
+}
+
+impl Mark {
+    /// Leaves only the last mark of each reign, and of those the `most` that are furthest on.
+    pub(super) fn keep_latest(marks: &mut Vec<Self>, most: usize) {
+        marks.sort_by_key(|mark| Reverse((mark.pardons, mark.last_write)));
+        let mut reigns = BTreeSet::new();
+        marks.retain(|mark| reigns.insert((mark.creation, mark.reign)));
+        marks.truncate(most);
+    }
 }
 
 impl From<&ShardMark> for Mark {
-    fn from(&ShardMark { creation, pardons, reign, last_write, .. }: &ShardMark) -> Self {
-        Self { creation, pardons, reign, last_write }
+    fn from(&ShardMark { creation, pardons, reign, last_write, date_ms, .. }: &ShardMark) -> Self {
+        Self { creation, pardons, reign, last_write, date_ms }
     }
 }
 
@@ -108,6 +124,12 @@ pub struct Lineage {
     /// that it gave a range away. Any shard but the root serves no gateway meanwhile.
     #[prost(bool, tag = "12")]
     pub is_unchecked: bool,
+    /// When the last reign began or the last pardon was given, by the wall clock. It never falls.
+    #[prost(uint64, tag = "14")]
+    date_ms: u64,
+    /// What that was at the last pardon.
+    #[prost(uint64, tag = "15")]
+    pardoned_ms: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -143,6 +165,9 @@ impl Lineage {
     pub fn lacks(&self, mark: &Mark, last_write: u64) -> bool {
         if mark.pardons != self.pardons {
             return mark.pardons > self.pardons;
+        } else if (1..self.pardoned_ms).contains(&mark.date_ms) {
+            // It follows another pardon of the same number, which had been lost when this one was given.
+            return false;
         }
         let end = match self.reigns.iter().position(|reign| reign.id == mark.reign) {
             Some(at) => self.reigns.get(at + 1).map_or(last_write, |next| next.after),
@@ -155,12 +180,17 @@ impl Lineage {
     /// The same as if the shard had been shown each of `marks`, which must be its own, and from
     /// before `tip` was read. An older program gives no tip.
     pub(crate) fn shown(self, marks: &[ShardMark], tip: Option<Tip>) -> Self {
-        let Some(Tip { creation, last_write }) = tip else { return self };
-        let own = marks.iter().map(Mark::from).filter(|mark| mark.creation == creation);
-        match own.filter(|mark| self.lacks(mark, last_write)).max_by_key(|mark| mark.pardons) {
+        let Some(tip) = tip else { return self };
+        match self.lacked(marks.iter().map(Mark::from), tip) {
             Some(mark) => self.behind(&mark),
             None => self,
         }
+    }
+
+    /// Of the `marks` that a shard at `tip` lacks, the one whose pardon would void them all.
+    pub fn lacked(&self, marks: impl Iterator<Item = Mark>, tip: Tip) -> Option<Mark> {
+        let own = marks.filter(|mark| mark.creation == tip.creation);
+        own.filter(|mark| self.lacks(mark, tip.last_write)).max_by_key(|mark| mark.pardons)
     }
 
     /// A number that changes when the shard is found to have gone back, and when it is pardoned.
@@ -187,7 +217,10 @@ impl Lineage {
     /// For a shard that an operator has accepted as it is.
     #[must_use]
     pub fn pardoned(self) -> Self {
+        let date_ms = self.date_ms.max(now_ms());
         Self {
+            date_ms,
+            pardoned_ms: date_ms,
             has_gone_back: false,
             pardons: self.pardons.saturating_add(1),
             last_pardon: rand::random(),
@@ -238,7 +271,7 @@ impl Lineage {
     pub fn with_reign(mut self, term: Term, last_write: u64) -> Self {
         self.reigns.push(Reign { id: rand::random(), after: last_write });
         self.reigns.drain(..self.reigns.len().saturating_sub(MAX_REIGNS));
-        Self { term, ..self }
+        Self { term, date_ms: self.date_ms.max(now_ms()), ..self }
     }
 
     /// The id of the latest reign.
@@ -250,7 +283,7 @@ impl Lineage {
     /// caller would forget how far the real one had come.
     pub fn mark(&self, creation: u64, last_write: u64) -> Option<Mark> {
         let reign = self.reign().filter(|_| !self.has_gone_back)?;
-        Some(Mark { creation, pardons: self.pardons, reign, last_write })
+        Some(Mark { creation, pardons: self.pardons, reign, last_write, date_ms: self.date_ms })
     }
 }
 
@@ -308,10 +341,14 @@ impl Testimony {
     /// Answers may overtake each other.
     pub(super) fn note(&self, mark: Mark) {
         let (mut latest, order) = (self.latest.lock(), |it: Mark| (it.pardons, it.last_write));
-        if latest.is_none_or(|old| old.creation != mark.creation || order(old) < order(mark)) {
+        let is_older = |old: Mark| {
+            order(old) < order(mark) || old.pardons == mark.pardons && old.date_ms < mark.date_ms
+        };
+        if latest.is_none_or(|old| old.creation != mark.creation || is_older(old)) {
             *latest = Some(mark);
-            let (shard, Mark { creation, pardons, reign, last_write }) = (self.shard.0, mark);
-            self.deposits.add(ShardMark { shard, creation, pardons, reign, last_write });
+            let Mark { creation, pardons, reign, last_write, date_ms } = mark;
+            let shard = self.shard.0;
+            self.deposits.add(ShardMark { shard, creation, pardons, reign, last_write, date_ms });
         }
     }
 
@@ -336,6 +373,20 @@ mod tests {
         assert!(!copy.lacks(&before, 1000));
         assert!(copy.lacks(&after, 1000) && copy.lacks(&next_reign, 1000));
         assert!(!copy.behind(&after).pardoned().lacks(&after, 1000));
+    }
+
+    #[test]
+    fn a_pardon_voids_the_marks_that_follow_a_lost_one_but_no_later_marks() {
+        let copy = Lineage::default().with_reign(Term(1), 0);
+        let lost = copy.clone().pardoned().with_reign(Term(2), 10);
+        let ahead_ms = lost.date_ms + 3_600_000;
+        let accepted = Lineage { date_ms: ahead_ms, ..copy }.pardoned();
+        assert!(!accepted.lacks(&lost.mark(7, 20).unwrap(), 10));
+
+        // The clock has been put right by then.
+        let later = accepted.clone().with_reign(Term(2), 10);
+        let revived = Lineage { date_ms: ahead_ms + 1, ..lost }.with_reign(Term(3), 20);
+        assert!([later, revived].iter().all(|it| accepted.lacks(&it.mark(7, 30).unwrap(), 10)));
     }
 
     #[test]

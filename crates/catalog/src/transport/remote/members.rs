@@ -16,6 +16,7 @@ use prost::Message;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::hearsay::Hearsay;
 use super::protocol::{Hello, Request, Response, Status, explain};
 use crate::timers::{POLL, SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
@@ -30,6 +31,7 @@ pub(super) struct Members {
     hello: Bytes,
     pub(super) all: Vec<Member>,
     route: watch::Sender<Option<Route>>,
+    pub(super) hearsay: Hearsay,
 }
 
 pub(super) struct Member {
@@ -80,7 +82,8 @@ impl Members {
         };
         let (all, hello) =
             (addresses.iter().map(member).collect(), Hello { shard }.encode_to_vec());
-        Arc::new(Self { dialer, hello: hello.into(), all, route: watch::Sender::default() })
+        let (route, hearsay) = (watch::Sender::default(), Hearsay::new(shard));
+        Arc::new(Self { dialer, hello: hello.into(), all, route, hearsay })
     }
 
     /// How many members the shard has, by the word of one. The list of addresses may have others.
@@ -183,6 +186,7 @@ impl Members {
                     self.learn(index, None);
                     Fault::Unavailable(why)
                 })?;
+                self.hearsay.doubt();
                 *member.connection.lock() = Some(connection);
             }
             self.send(index, &Request::default()).await.map(|response| response.status)
@@ -217,7 +221,7 @@ impl Members {
         *known = status.cloned();
         drop(known);
         self.route.send_if_modified(|route| {
-            let best = self.choose();
+            let best = self.choose().inspect(|best| self.hearsay.follow(best.term));
             std::mem::replace(route, best) != best
         });
     }

@@ -2,6 +2,7 @@
 
 mod batcher;
 mod deposits;
+mod hearsay;
 pub mod lineage;
 mod members;
 pub mod protocol;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::batcher::{Batcher, Kind, Limits};
 pub use self::deposits::Deposits;
+pub use self::hearsay::Inquiry;
 use self::lineage::Testimony;
 use self::members::{Members, Route};
 use self::protocol::{Execute, Operation, Request, Status};
@@ -397,6 +399,10 @@ struct Executor {
 impl Kind for Executor {
     type Input = Bytes;
     type Output = Bytes;
+
+    fn testimony(&self) -> Option<&Testimony> {
+        self.testimony.as_ref()
+    }
 
     async fn send(
         &self,

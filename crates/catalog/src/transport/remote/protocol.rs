@@ -68,6 +68,9 @@ pub struct Request {
     /// The [era](super::lineage::Lineage::era) of the caller's cached buckets. A later shard refuses it.
     #[prost(uint64, optional, tag = "12")]
     pub era: Option<u64>,
+    /// Marks that the caller has heard from storage nodes. They count only beside `mark`, and as it does.
+    #[prost(message, repeated, tag = "13")]
+    pub recalled: Vec<Mark>,
 }
 
 /// What a request asks for.

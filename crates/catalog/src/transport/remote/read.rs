@@ -30,6 +30,10 @@ impl Kind for Reader {
     type Input = Query;
     type Output = Found;
 
+    fn testimony(&self) -> Option<&Testimony> {
+        self.testimony.as_ref()
+    }
+
     async fn send(
         &self,
         route: Route,
