@@ -365,6 +365,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [After a restore, clocks decided which writes were refused](bug-slow-gateway-refuses-writes-after-a-restore.md)
 - [Fast monotonic clocks on most members forgot a chosen key early](bug-fast-clocks-forget-a-chosen-key.md)
+- [Fast monotonic clocks made an expiry rule delete early](bug-fast-clocks-expire-an-object-early.md)
 - [The repeat of an S3 part could lack its checksum](bug-repeated-part-lacks-its-checksum.md)
 - [A queue of status calls took over a minute](bug-queued-status-calls-take-minutes.md)
 - [A stranger at a metrics port could take all of a node's memory](bug-abandoned-scrapes-fill-memory.md)

@@ -15,8 +15,7 @@ possible. Take a run with right clocks in which a key is reused after `retention
 as new, and play it with every clock, disk and link twice as fast. Each node sees the same events at the
 same readings, so it applies the retry, although half the time has passed.
 
-Other waits, such as an expiry rule's, still go by the shard's clock alone. To add the wall clocks there
-would let one gateway that is a year ahead keep objects for a year, which is the likelier fault.
+An expiry rule [now heeds the wall clocks too](bug-fast-clocks-expire-an-object-early.md). Other waits still go by the shard's clock alone.
 
 **Test.** `p3_g_fast_monotonic_clocks_alone_do_not_purge_the_result_of_a_chosen_key` runs the keeper's
 real command against a shard's real keys, with the shard's clock far ahead. Without the fix it printed
@@ -27,6 +26,3 @@ real command against a shard's real keys, with the shard's clock far ahead. With
 
 **Cost.** Those receipts, and the ones of failed conditions, take 7 bytes more. A gateway whose clock
 is ahead has them kept for so much longer, as it had those of puts.
-
-**Still open.** With every member's monotonic clock four times as fast, a rule of 60 s deleted an object after 23 s, against promise 67.
-[Its test](../testing/known-bugs/promises/fast-clocks-expire-an-object-early.py) is expected to fail.

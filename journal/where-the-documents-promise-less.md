@@ -22,7 +22,7 @@ each but X5 and X16.
 
 | | Closed | What is left, and why |
 |---|---|---|
-| X1 | [One fast clock](bug-fast-leader-forgets-receipts.md) takes about two seconds off a wait at most. [No number of fast clocks](bug-fast-clocks-forget-a-chosen-key.md) purges a receipt early while the wall clocks are right. | Fast clocks on most members, or on a single server, shorten the other waits, and a receipt's if wall clocks are wrong too. That entry shows that no node can tell a run in which all clocks are fast from a right one. |
+| X1 | [One fast clock](bug-fast-leader-forgets-receipts.md) takes about two seconds off a wait at most. [No number of fast clocks](bug-fast-clocks-forget-a-chosen-key.md) purges a receipt early, or [expires an object](bug-fast-clocks-expire-an-object-early.md), while the wall clocks are right. | Fast clocks on most members, or on a single server, shorten the other waits, and those two if wall clocks are wrong too. That entry shows that no node can tell a run in which all clocks are fast from a right one. |
 | X2 | [A slow clock on the machine that restores](bug-restore-with-a-slow-clock.md) is refused. [A library's key names its restore](bug-slow-gateway-refuses-writes-after-a-restore.md), so no clock lets it apply twice. | A restore undoes later writes, and the receipts of chosen keys, because it is told to. Versions still rest on its clock. Restore one backup twice, on empty members whose clocks all show the same time as before: the second restore has exactly the inputs of the first, so it cannot number its versions above those that followed the first. The same goes for the dates of keys that name no origin. |
 | X3 | [A crowded machine](bug-one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bug-two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
 | X5 | A member that is restored with its memory [is noticed](bug-member-restored-with-its-memory-votes.md) wherever another has heard from it since its snapshot. | That entry shows why no fix is possible otherwise. |

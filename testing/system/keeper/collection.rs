@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::StreamExt;
 use keelhaul_client::{ErrorKind, GetOptions, Key, PutOptions};
@@ -15,6 +15,39 @@ use serde_json::Value;
 /// More than one chunk, so that an upload of it has sealed one before it ends.
 const LONG: usize = 40 * MIB;
 const ABANDON_AFTER: Duration = Duration::from_secs(12);
+
+#[test]
+fn an_expiry_rule_deletes_no_sooner_if_every_member_has_a_fast_monotonic_clock() {
+    const AFTER: Duration = Duration::from_secs(15);
+    let builder = Cluster::builder().storage(3).catalog_shards(1);
+    let cluster = Harness::start(builder.set("catalog.election_timeout=2s"));
+    let [source, library] = ["clock.c", "clock.so"].map(|name| cluster.dir().join(name));
+    fs::write(&source, include_str!("../shard/errors.c")).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-D_GNU_SOURCE", "-shared", "-fPIC", "-o"]).args([&library, &source]);
+    assert!(compiler.arg("-ldl").status().unwrap().success());
+    for member in cluster.names("catalog") {
+        cluster.set_env(&member, "LD_PRELOAD", library.to_str().unwrap());
+        // The first two ask for no other trouble.
+        for (name, value) in [("DATA_DIR", ""), ("TROUBLE", ""), ("CLOCK_SPEED", "3")] {
+            cluster.set_env(&member, name, value);
+        }
+        cluster.kill(&member);
+    }
+    cluster.names("catalog").iter().for_each(|member| cluster.revive(member));
+    let expire = ["admin", "expire", "kh://media/", &format!("--after={}s", AFTER.as_secs())];
+    wait_until("the rule is set", || {
+        cluster.command().args(expire).output().unwrap().status.success()
+    });
+    let began = SystemTime::now();
+    cluster.fill("young", 1);
+    wait_until("it has expired", || {
+        let head = cluster.runtime.block_on(cluster.client.head(BUCKET, "young/0", None));
+        head.is_err_and(|error| error.kind() == ErrorKind::NotFound)
+    });
+    let age = began.elapsed().unwrap();
+    assert!(age >= AFTER, "an object is deleted after {age:?}");
+}
 
 #[test]
 fn p4_d_a_replaced_version_lasts_for_the_grace_time_and_then_its_space_is_free() {

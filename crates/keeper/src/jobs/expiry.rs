@@ -1,6 +1,7 @@
 //! Deletes the objects that an expiry rule says are too old.
 //!
-//! An object's age is by the catalog's own clock, so no wall clock can make it go early.
+//! An object must be too old both by the catalog's own clock and by its date, so neither wrong wall
+//! clocks nor fast monotonic ones can make it go early.
 //!
 //! Each delete is conditional on the version that was seen to be old. So an object that is written
 //! again meanwhile is spared, however long the keeper is paused.
@@ -23,7 +24,7 @@ use tokio::time::Instant;
 
 use super::{Job, pause_point, rest_after_scan, rest_for};
 use crate::timers::{RETRY_AFTER, ROUND};
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, now_ms};
 
 /// More expires objects sooner, and clients' commands wait behind more of them.
 const PARALLEL_DELETES: usize = 64;
@@ -153,13 +154,19 @@ async fn apply(
     }
     pause_point("ExpiryListed").await;
     let entries = page.entries.into_iter().zip(ages);
-    let objects = entries.filter_map(|(it, age)| Some((it.name, it.object?.version, age)));
+    let objects = entries.filter_map(|(it, age)| Some((it.name, it.object?, age)));
     let (old, young): (Vec<_>, Vec<_>) =
-        objects.partition(|(.., age)| *age >= Duration::from_millis(rule.after_ms));
+        objects.partition(|(_, object, age)| is_due(rule, *age, object.modified_ms, now_ms()));
     let deletes =
-        futures::stream::iter(old).map(|(name, version, _)| delete(keeper, rule, name, version));
+        futures::stream::iter(old).map(|(name, it, _)| delete(keeper, rule, name, it.version));
     deletes.buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
     Ok((young.len() as u64, page.next))
+}
+
+/// A date that is further ahead than the rule is long shows only that a wall clock is wrong. It is
+/// passed over, or a gateway that was a year ahead would have its objects kept for a year.
+fn is_due(rule: &ExpiryRule, age: Duration, modified_ms: u64, now_ms: u64) -> bool {
+    age >= Duration::from_millis(rule.after_ms) && now_ms.abs_diff(modified_ms) >= rule.after_ms
 }
 
 /// An owner's rule, which has an id, may have stayed in the map after its bucket's settings lost it.
@@ -200,6 +207,13 @@ async fn delete(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_date_far_ahead_does_not_keep_an_object() {
+        let rule = &ExpiryRule { after_ms: 1000, ..ExpiryRule::default() };
+        let is_due = |modified_ms| is_due(rule, Duration::from_secs(1), modified_ms, 5000);
+        assert_eq!([4000, 4001, 5001, 6000].map(is_due), [true, false, false, true]);
+    }
 
     #[test]
     fn s_7_a_tenants_many_rules_share_one_pace_and_slow_nobody_elses() {
