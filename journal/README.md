@@ -328,6 +328,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Files that were replaced under a running storage node went unnoticed](bug-files-replaced-under-running-node.md)
 - [A `.small` file that was cut short still counted as good copies](bug-short-segment-passes-the-audit.md)
 - [A restart turned a known loss into healthy](bug-restart-forgets-known-loss.md)
+- [A full disk forgot damage that it had found](bug-full-disk-forgets-known-damage.md)
 - [Under fast writes the scrubber never left its first group](bug-scrubber-chases-new-chunks.md)
 - [One tenant's cancelled puts stopped other tenants' large uploads](bug-cancelled-puts-fill-the-open-chunks.md)
 - [A full disk of small objects stayed full after deletions](bug-full-disk-keeps-deleted-space.md)

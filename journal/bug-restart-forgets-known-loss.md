@@ -19,6 +19,4 @@ grow, so the restart remembered only 142 as lost, but the report was still unhea
 **Cost.** A start reads the chunks that were damaged. The superblock has a new field, and old
 folders open as before.
 
-**Still open.** Once the objects that such nodes remembered had been deleted, the cluster was healthy with 529 of 600
-that it had known to be lost, against promise 94.
-[Its test](../testing/known-bugs/promises/full-disk-forgets-known-damage.py) is expected to fail.
+What did not fit in the list was forgotten, which [has since been fixed](bug-full-disk-forgets-known-damage.md).

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
+use crate::config::default_scrub_rate;
 use crate::service::StorageService;
 use crate::store::{Error, Store};
 
@@ -90,6 +91,14 @@ pub(crate) async fn until_files_are_lost(store: &Store) {
 /// Returns only if scrubbing is off.
 pub(crate) async fn scrub(store: &Store, config: &Config) {
     let bytes_a_second = config.scrub_rate.0;
+    // The cluster is unhealthy until such a pass has ended, so it is made at once, and in any case.
+    while store.has_forgotten_damage() {
+        let rate = if bytes_a_second == 0 { default_scrub_rate().0 } else { bytes_a_second };
+        if let Err(error) = scrub_once(store, rate).await {
+            tracing::warn!(%error, "cannot finish looking for damage that was known");
+            sleep(TIDY_EVERY).await;
+        }
+    }
     if bytes_a_second == 0 {
         return;
     }

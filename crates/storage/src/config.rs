@@ -62,7 +62,7 @@ impl Config {
 }
 
 /// A terabyte in a day and a half.
-fn default_scrub_rate() -> Rate {
+pub(crate) fn default_scrub_rate() -> Rate {
     Rate(8_000_000)
 }
 

@@ -35,6 +35,8 @@ use crate::{Keeper, gateways, roster};
 const AUDIT_PATIENCE: Duration = Duration::from_secs(4);
 
 const NO_LEADER: &str = "no keeper leads, so nothing is repaired or audited";
+const FORGOTTEN_DAMAGE: &str = "it had found more damage than it could record before its restart, \
+                                and is reading all its chunks again at its `scrub_rate`";
 
 /// An audit follows every start, so a sound cluster would be called unhealthy just after it had said
 /// that it serves. So a report that lacks nothing but the audit's verdict waits a little for that.
@@ -138,6 +140,9 @@ fn check_nodes(
     nodes.extend(survey.map.storage_nodes.iter().map(|node| storage_report(node, survey)));
     problems
         .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
+    let has_forgotten = |id| survey.status(id).is_some_and(|it| it.has_forgotten_damage);
+    let forgetful = survey.map.storage_nodes.iter().filter(|node| has_forgotten(node.id));
+    problems.extend(forgetful.map(|node| format!("{}: {FORGOTTEN_DAMAGE}", node.name)));
     if !nodes.iter().any(|node| node.leads) {
         problems.push(NO_LEADER.to_owned());
     }

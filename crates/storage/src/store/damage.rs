@@ -1,6 +1,10 @@
 //! Keeps what is known of damage through restarts, so that a loss never turns back into health (P1.h).
+//!
+//! The superblock lists the damaged chunks. If it has no room for them all, it says so, and the next
+//! process has *forgotten* damage until it has read every chunk again. The cluster is unhealthy meanwhile.
 
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::Damage;
@@ -11,8 +15,7 @@ use super::read::is_lost;
 use super::{Core, Error, Store};
 use crate::disk::Reach;
 
-/// The superblock names at most this many damaged chunks, in about 300 KiB. While any of them is left,
-/// the cluster is unhealthy, and the list is filled up again as they are dealt with.
+/// The superblock names at most this many damaged chunks, in about 300 KiB.
 const MAX_DAMAGE_SAVED: usize = 10_000;
 
 const READ_BLOCKS: usize = 16;
@@ -24,13 +27,29 @@ impl Store {
 
     pub(crate) async fn save_damage(&self) -> Result<(), Error> {
         self.blocking(|core| {
-            core.edit_superblock(|next| next.damage = core.index.read().damage(MAX_DAMAGE_SAVED))
+            core.edit_superblock(|next| {
+                let has_forgotten = core.has_forgotten_damage.load(SeqCst);
+                next.damage = core.index.read().damage(MAX_DAMAGE_SAVED);
+                next.has_unlisted_damage = has_forgotten || next.damage.len() == MAX_DAMAGE_SAVED;
+            })
         })
         .await
+    }
+
+    /// It must be asked before the index is, since a scrub marks chunks there and then ends this.
+    pub(crate) fn has_forgotten_damage(&self) -> bool {
+        self.core.has_forgotten_damage.load(SeqCst)
     }
 }
 
 impl Core {
+    /// For the end of a whole pass of the scrubber.
+    pub(super) fn note_all_checked(&self) {
+        if self.has_forgotten_damage.swap(false, SeqCst) {
+            self.damage_found.notify_one();
+        }
+    }
+
     /// Reads again the chunks that an earlier process found damaged. The error may have passed, or
     /// the chunk have been mended since.
     pub(super) fn check_known_damage(&self) -> io::Result<()> {

@@ -60,6 +60,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -179,6 +180,8 @@ struct Core {
     write_buffers: WriteBuffers,
     /// Told when a chunk is marked as damaged.
     damage_found: Notify,
+    /// An earlier process knew of more [`damage`] than it could list, and no scrub has ended since.
+    has_forgotten_damage: AtomicBool,
     /// The damaged records that have been replaced, and whose entries could not yet be killed.
     superseded: Mutex<BTreeMap<(ColumnId, ChunkKey), Sealed>>,
     witnesses: Mutex<tampering::Witnesses>,
@@ -231,6 +234,7 @@ impl Store {
             access,
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
             watermarks: Mutex::new(superblock.watermarks.clone()),
+            has_forgotten_damage: superblock.has_unlisted_damage.into(),
             superblock: Mutex::new(superblock),
             superblock_stamp: Mutex::new(Some(disk.stamp(SUPERBLOCK)?)),
             marks: Marks::load(&*disk),

@@ -47,6 +47,7 @@ impl Store {
             while blocks < STEP_BLOCKS {
                 let Some(checked) = pass.advance(core, &mut buffers)? else {
                     core.metrics.scrub_passes.inc();
+                    core.note_all_checked();
                     return Ok(None);
                 };
                 blocks += checked;

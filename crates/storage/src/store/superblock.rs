@@ -51,6 +51,9 @@ pub(super) struct Superblock {
     /// The latest moves of key ranges that a keeper has told of.
     #[prost(message, optional, tag = "8")]
     pub(super) last_moves: Option<LastMoves>,
+    /// More chunks may have been known to be damaged than `damage` names.
+    #[prost(bool, tag = "9")]
+    pub(super) has_unlisted_damage: bool,
 }
 
 impl Superblock {
@@ -103,14 +106,29 @@ impl Superblock {
         Ok(found)
     }
 
-    /// Replaces the superblock, durably and all at once.
+    /// Replaces the superblock, durably and all at once. If the disk is full, the list of damage is
+    /// cut to fit.
     pub(super) fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        let half = wrap(FORMAT, &self.encode_to_vec());
-        match replace(disk, &half) {
+        match replace(disk, &wrap(FORMAT, &self.encode_to_vec())) {
             Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
-                overwrite(disk, half).map_err(|_| error)
+                overwrite(disk, self).map_err(|_| error)
             }
             replaced => replaced,
+        }
+    }
+
+    /// A half of no more than `length` bytes.
+    fn fit(&self, length: u64) -> io::Result<Vec<u8>> {
+        let mut cut = self.clone();
+        loop {
+            let half = wrap(FORMAT, &cut.encode_to_vec());
+            if half.len() as u64 <= length {
+                return Ok(half);
+            } else if cut.damage.is_empty() {
+                return Err(StorageFull.into());
+            }
+            cut.damage.truncate(cut.damage.len() / 2);
+            cut.has_unlisted_damage = true;
         }
     }
 }
@@ -125,12 +143,10 @@ fn replace(disk: &dyn Disk, half: &[u8]) -> io::Result<()> {
 
 /// Needs no free block, and a node that has none must save an epoch before it may drop a group. The
 /// halves are written in turn, so one of them is whole at every moment.
-fn overwrite(disk: &dyn Disk, mut half: Vec<u8>) -> io::Result<()> {
+fn overwrite(disk: &dyn Disk, superblock: &Superblock) -> io::Result<()> {
     let file = disk.open(NAME, Mode::Existing)?;
     let length = file.size()? / 2;
-    if half.len() as u64 > length {
-        return Err(StorageFull.into());
-    }
+    let mut half = superblock.fit(length)?;
     half.resize(length as usize, 0);
     let is_first_whole = file.read_vec(0, half.len(), Reach::PastCache);
     let is_first_whole = is_first_whole.is_ok_and(|first| unwrap(&first).is_some());

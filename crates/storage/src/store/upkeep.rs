@@ -41,7 +41,7 @@ pub(crate) struct Upkeep<'a>(pub(super) &'a Store);
 impl Upkeep<'_> {
     /// The store's part of a node's status, but for the digests.
     pub(crate) fn status(self) -> NodeStatus {
-        let core = &self.0.core;
+        let (core, has_forgotten_damage) = (&self.0.core, self.0.has_forgotten_damage());
         let (digests, damage, live_bytes): (Vec<_>, _, _) = {
             let index = core.index.read();
             let digests = index.columns().into_iter().map(|column| index.digest(column, 0..0));
@@ -73,6 +73,7 @@ impl Upkeep<'_> {
             damage,
             health: health.into(),
             index_is_full,
+            has_forgotten_damage,
             scrub_passes: core.metrics.scrub_passes.get(),
             unreadable_files: core.metrics.unreadable_files.get(),
             ..NodeStatus::default()

@@ -318,3 +318,32 @@ async fn p1_h_an_old_copy_that_is_written_over_a_segment_is_noticed_though_commi
     Sample::new(5, KIB).put(&store, Epoch(1)).await.unwrap();
     assert!(store.has_lost_files().await.unwrap());
 }
+
+#[tokio::test]
+async fn p1_h_damage_that_a_full_disk_cannot_list_counts_after_restarts_until_it_is_found_again() {
+    const DAMAGED: u64 = 300;
+    let (disk, store) = fresh();
+    for sample in (1..=DAMAGED).map(|number| Sample::new(number, KIB)) {
+        sample.put(&store, Epoch(1)).await.unwrap();
+    }
+    drop(store);
+    let mut store = open(&disk);
+    for sample in (1..=DAMAGED).map(|number| Sample::new(number, KIB)) {
+        flip_near(&disk, &sample.blocks[0].0[..32], 100);
+    }
+    disk.set_capacity(disk.used_bytes());
+    scrub(&store).await;
+    assert_eq!(counts(&store), (0, DAMAGED));
+
+    for _ in 0..2 {
+        let _ = store.save_damage().await;
+        store = cut_power(&disk, store);
+        let status = store.upkeep().status();
+        assert!(status.has_forgotten_damage, "only {} are remembered", status.damaged_chunks);
+    }
+    disk.set_capacity(u64::MAX);
+    scrub(&store).await;
+    store.save_damage().await.unwrap();
+    let store = cut_power(&disk, store);
+    assert_eq!((counts(&store), store.has_forgotten_damage()), ((0, DAMAGED), false));
+}
