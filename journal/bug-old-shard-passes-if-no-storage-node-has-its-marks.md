@@ -35,8 +35,8 @@ kills and power cuts of all members, a gateway and a storage node, with no keepe
 
 **Cost.** While a gateway reaches no storage node that can sync a mark, its deletes, empty puts, changes of buckets and
 resends end as unknown, after the client's whole timeout. A node leaves 64 MiB of its disk free, so a full cluster still
-deletes. It may not if other programs have filled every disk, and the marks need another block: that is still open, and
-[its test](../testing/known-bugs/promises/full-disks-leave-deletes-unknown.py) is expected to fail. Changes of the policy take effect, but are reported
+deletes. It did not if other programs had filled every disk, and the marks needed another block, which
+[has since been fixed](bug-full-disks-leave-deletes-unknown.md). Changes of the policy take effect, but are reported
 as unknown. Each costs one more command. Storage nodes must be upgraded before gateways, which is the usual order.
 
 ## Marks that were crowded out

@@ -250,6 +250,9 @@ fn open_store(
         tuning,
     };
     let store = Store::open(disk, &options)?;
+    if let Err(error) = store.reserve_room_for_marks() {
+        tracing::warn!(%error, "cannot set room aside for the catalog's marks");
+    }
     let status = store.upkeep().status();
     let (chunks, used_bytes, took) = (status.chunks, status.used_bytes, started.elapsed());
     tracing::info!(chunks, used_bytes, ?took, "opened the data folder");

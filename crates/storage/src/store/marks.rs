@@ -63,6 +63,20 @@ impl Store {
         self.marks_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed)).map(|()| fading)
     }
 
+    /// Gives the files all the room that they can need. A delete waits for its mark, and deletes are
+    /// what a full disk needs most. This blocks, and must come before any mark.
+    pub(crate) fn reserve_room_for_marks(&self) -> io::Result<()> {
+        for name in NAMES {
+            let file = open(&*self.core.files.disk, name)?;
+            let size = file.size()?;
+            if size < MAX_FILE_BYTES {
+                file.write_slice(&vec![0; (MAX_FILE_BYTES - size) as usize], size)?;
+                file.sync()?;
+            }
+        }
+        Ok(())
+    }
+
     /// It needs no disk.
     pub(crate) fn marks_of(&self, shard: u32) -> Vec<ShardMark> {
         self.core.marks.latest.lock().marks.iter().filter(|it| it.shard == shard).copied().collect()
