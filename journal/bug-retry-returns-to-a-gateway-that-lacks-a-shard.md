@@ -34,6 +34,9 @@ went back after such a silence did fail, through the client's fault: it stayed t
 returned. Hence the move. By reading, a small call that has settled on a slow gateway, which is then paused, waits until that
 connection is replaced or given up.
 
+The move then held against someone else. One gateway of three was cut off from a shard, while the other two were paused together for half
+of every 3 s. With a timeout of 12 s, none of 96 heads, copies, deletes and conditional puts by Python failed, and none was applied twice.
+
 **Cost.** While a part of the cluster is down for all, a retry may go to a slow gateway. While the other gateways do not answer
 either, it waits for up to a second, where the Rust client waited for half of one, and the Go client not at all. A write that is moved
 is in doubt until it gets its result, and a client whose retry has gone back keeps dialling for another gateway, every few seconds.

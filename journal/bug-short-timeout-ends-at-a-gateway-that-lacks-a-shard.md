@@ -20,5 +20,10 @@ which costs time, but has a timeout of its own.
 **Test.** With a gateway from before the fix, `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another` printed
 `a put: Error { kind: TimedOut, is_in_doubt: true, ...`. The script that showed the bug exits with 0, unchanged, and has been deleted.
 
+**Attempt to break it.** Python made 96 calls of six kinds with a timeout of 5 s, and 96 with 12 s, in each of four scenes. None failed while one
+gateway was cut off from the root, or while a shard's leaders were paused in turn for 4 s. With a gateway cut off from another shard, three hasty
+copies failed, as above, and one put with a chosen key, whose library was from before the fix. With the other gateways also paused for half of the time,
+21 hasty writes failed, and no head or delete. No write was applied twice, or after a certain failure.
+
 **Cost.** While a shard has no leader, a call whose timeout is under 16 s makes a few more attempts. With a longer one, only its
 last attempts are cut short. A gateway needs a second or two to notice the loss, so a timeout of about that length still ends there.

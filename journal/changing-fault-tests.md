@@ -99,8 +99,8 @@ Each was made with the fix that it links to, and checked by someone else.
 | That check gains a fault with short calls while a gateway lacks a shard, and two of its claims say more | They only add: one now quotes the first error, and the other counts the blocks that came meanwhile. What they require is the same. |
 | `p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_read` and `p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up` read every object from the old source. The gateway that the first and `p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept` stand in for is told that storage nodes know of no later move | The first two required that the old source does not serve, which was [the bug](bug-old-source-does-not-serve-the-keys-that-it-kept.md). Their other checks are as they were. A shard's check now always asks the storage nodes, to which that stand-in has no connection. The root is sound in those tests, and another test has a real gateway and an old root. A second reader agrees that they are as strict, and ran them on the first form of the fix with a check that changes no guard. The first then printed "a confirmed put cannot be read", and the second failed to read an object. With a check that never skips back, the second had not ended after four minutes. The third has lost no assertion, and passes without the check's help. `mistakes.rs` still requires the status that the first no longer waits for. |
 | `test_another_thread_can_still_save` opens its native writer as Arrow does | It opened it from any Python function, and a `close` from another native thread [is now refused for those](bug-python-close-between-native-threads-saves-half-a-job.md). It still requires the same five objects, and a new test requires the refusal. A second reader agrees: the case that was dropped is the bug itself, and no check changed. The test only imitates Arrow, by a function's name, so real pyarrow was run by hand, and saved every row. |
-| `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result` and the script of [the late attempt](bug-late-attempt-commits-after-a-definite-resend.md) give way to `p2_e_a_call_that_waits_in_a_paused_gateway_…` | The old test required the bug: that the earlier call commits. The new one has its scene, and requires that the resend fails for certain, that the earlier call has no effect, and that repeats through both gateways get one result. Go has a test of its own. The script passes unchanged. No second reader has seen this yet. |
-| Three tests in `client/doubt.rs`, and Go's `TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound`, expect a call whose bucket is made again under it to end as unknown | They expected a certain failure, which `p2_e_a_call_that_outlives_its_bucket_…` shows to be a wrong answer. They still require the cause, that the resend fails for certain, and that nothing is written, which Go's now looks at too. In `p2_e_an_attempt_in_a_paused_gateway_…` the earlier call has one connection: the pause now lasts for seconds, and with more the attempt was taken back, which the test refuses. No second reader has seen this yet. |
-| `a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard` lets no call fail | **It had been laxer** than [the script that it replaced](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md): half of the retried calls could fail. It now has the script's clients, copies, keys, rate and timeout, and as many heads beside them. The slow gateways are behind a fixed delay, where the script stopped them in turns. The silence that those turns could cause has a new test of its own. No second reader has seen this yet. |
+| `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result` and the script of [the late attempt](bug-late-attempt-commits-after-a-definite-resend.md) give way to `p2_e_a_call_that_waits_in_a_paused_gateway_…` | The old test required the bug: that the earlier call commits. The new one has its scene, and requires that the resend fails for certain, that the earlier call has no effect, and that repeats through both gateways get one result. Go has a test of its own. The script passes unchanged. A second reader agrees, and ran the script too. It had the command and S3 as well, which the new test lacks, but the rule is in the client that they share. The `p2_e` tests of `client/doubt.rs` passed 12 times in 12 on three busy cores. |
+| Three tests in `client/doubt.rs`, and Go's `TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound`, expect a call whose bucket is made again under it to end as unknown | They expected a certain failure, which `p2_e_a_call_that_outlives_its_bucket_…` shows to be a wrong answer. They still require the cause, that the resend fails for certain, and that nothing is written, which Go's now looks at too. In `p2_e_an_attempt_in_a_paused_gateway_…` the earlier call has one connection: the pause now lasts for seconds, and with more the attempt was taken back, which the test refuses. A second reader agrees: each still requires one exact error and its cause, and the paused attempt must still have waited whole. `p2_e_no_earlier_run_of_a_command_…`, one of the three, now checks only exit code 1 and that nothing is written. Go's test passed 12 times in 12 on busy cores. |
+| `a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard` lets no call fail | **It had been laxer** than [the script that it replaced](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md): half of the retried calls could fail. It now has the script's clients, copies, keys, rate and timeout, and as many heads beside them. The slow gateways are behind a fixed delay, where the script stopped them in turns. The silence that those turns could cause has a new test of its own. A second reader agrees that it is stricter than before, and as strict as the script, which passed unchanged. Both tests passed 10 times in 10 on three busy cores. |
 | `p1_h_a_request_that_waits_to_be_sent_while_its_bucket_is_lost_is_refused` and `p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write` restart the keepers once the root is on its old copy | The first failed once on a busy machine. A keeper had changed the map just after the copy was taken, and so rightly refused `resume-collection` with "the root shard has lost the cluster map that this node has: restart it". The second sets the same scene. Both are about gateways, which do not restart, and no check has changed. A second reader agrees: the loss must still be noticed, and every assertion, limit and workload is as before. Both passed three times in three on busy cores. |
-| The script of [the short timeout](bug-short-timeout-ends-at-a-gateway-that-lacks-a-shard.md) gives way to `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another` | The script passes unchanged. The test has puts as well as heads, all at the gateway that is cut off, and lets none fail. Its timeout is 8 s where the script's was 5, which is the longest that still shows the bug, so that a busy machine cannot fail it. The script lives on with copies in place of heads. No second reader has seen this yet. |
+| The script of [the short timeout](bug-short-timeout-ends-at-a-gateway-that-lacks-a-shard.md) gives way to `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another` | The script passes unchanged. The test has puts as well as heads, all at the gateway that is cut off, and lets none fail. Its timeout is 8 s where the script's was 5, which is the longest that still shows the bug, so that a busy machine cannot fail it. The script lives on with copies in place of heads. A second reader finds it stricter in its calls, but **laxer in its timeout:** a gateway that always gave up after 6 s would pass it, and fail the script. The script passed unchanged for that reader too, and the test 10 times in 10 on three busy cores. |
