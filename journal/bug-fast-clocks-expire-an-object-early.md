@@ -16,3 +16,6 @@ far ahead shows only that a clock is wrong, so it keeps nothing.
 `multipart_expiry` and `feed_retention` still go by the shard's clock alone. What they end early is then refused with an error.
 
 **Cost.** A wrong wall clock can keep an object for longer, by up to twice the rule's time.
+
+**Attempt to break it.** With the members' monotonic clocks four times as fast and a rule of 30 s, a copy of an older object, an overwrite and an upload that
+had been open for 4 s each went 33 s after its commit. The test passed three times in three on busy cores.

@@ -14,3 +14,5 @@ at once, even if scrubbing is off, and the cluster is unhealthy until it has. An
 
 **Cost.** After such a restart the cluster is unhealthy for a whole scrub, which is a day and a half for a terabyte at the default
 `scrub_rate`. The superblock and a node's status have a new field. Old folders still open, and an old program ignores it.
+
+**Attempt to break it.** The script still passed with scrubbing off, the disks left full, and a second kill 1.5 s after the first restart.

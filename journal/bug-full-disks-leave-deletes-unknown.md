@@ -11,3 +11,6 @@ and grown only when a mark came.
 
 **Cost.** Each storage folder takes 512 KiB more. Old folders still open. By reading, it does not help on a filesystem that
 copies on write, nor on a disk that was already full when this program first started on it.
+
+**Attempt to break it.** Folders of the old program were opened by the new one, and the disks then filled. Deletes were confirmed, also after a power cut and a
+start on the full disks. The marks in the padded files still had a shard on old copies refused. That build set the room aside a moment earlier in the start than this one does.

@@ -22,3 +22,7 @@ This is part of [a known issue](bug-old-shard-serves-until-a-keeper-compares-it.
 
 **Cost.** If storage nodes of two failure domains are silent when a keeper takes the lead or a shard has an election, then
 collection, expiry and moves of key ranges wait until all but one domain's are back or being drained. Repair goes on.
+
+**Attempt to break it.** The keepers kept running, cut off from the shard and from the nodes with the marks. Those nodes then died, and the shard came back on
+a copy from the very reign that the keeper had last seen. In three runs no chunk was deleted within 25 s, with `abandon_after` at 5 s. By reading, the keeper trusts such a copy
+until its own next write there has begun a reign, which takes a round or two. The two tests passed three times in three on busy cores.

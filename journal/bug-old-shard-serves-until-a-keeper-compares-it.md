@@ -23,6 +23,11 @@ paused or cut off, and 3 s, once, if two domains are down. A gateway that starts
 until one is up, where it used to answer heads and lists. Two messages have new fields, so nothing is compared until storage nodes,
 members and gateways are all upgraded. Old folders still open.
 
+**Attempt to break it.** With two of the three nodes that had the marks paused, the old copy was refused. With all three paused, 14 saved objects
+were said not to exist until those resumed, which is [what is left](#what-is-left). No request failed while members restarted in turn under load, with none, one or two
+storage nodes silent, and the longest took 3.2 s. A power cut of all members and storage nodes raised no false alarm, nor did an upgrade role by role in either order.
+Gateways that started with every storage node dead still took an `admin apply` that replaced them, and then served. The two tests passed three times in three on busy cores.
+
 ## A pardon that was lost
 
 The fix first made `p1_h_an_override_that_loses_an_earlier_one_begins_another_era` fail: the root stopped straight after its override.
