@@ -34,8 +34,8 @@ refusal, which has to succeed (P3.d). Only the caller knows which it is, by how 
 - Before a bound key is refused, the root stamps two rows by its logical clock: one for the bucket's name, and one for the
   write. A tenant has 65,536 rows, which are shared by hash and never purged, so refusals cannot fill the root. A caller with no
   right to the name is turned away before that.
-- A bucket's record takes its name's stamp when it is made. With a generation, a gateway tells how old that stamp was when
-  it cached the record. A call that has been running for as long asks again, and is told the age of its own write's stamp, from the root.
+- A bucket's record takes its name's stamp when it is made. With a generation, a gateway tells how old that stamp is:
+  the root's figure when it cached the record, and the time since by the slower of its own two clocks. A call that has been running for as long asks again, and is told the age of its own write's stamp, from the root.
 - A call that has been running for that long too ends as unknown, with no effect. Its resend succeeds.
 - So does a call that is bound to a bucket which has since been made again. It was told that it had failed for certain, though
   nothing stopped an earlier call from binding to the new one.
@@ -82,6 +82,12 @@ its destination is a folder, and its age counted only from its write. Its `put`,
 unknown, in that command and in fsspec's `copy`. Without these, `test_p2_e_a_call_that_looks_first_…` and `test_o_14_a_source_that_is_not_found_…`
 failed, and `o_14_a_tree_that_is_not_found_says_nothing_of_its_key` got exit code 3.
 
+The same attempt found two false refusals. The cached age did not grow, so with the root paused, three calls of three that had been held up for 3.5 s
+failed on another shard. And after 30,000 refusals for one bucket, 118 of 300 calls that were held up in another ended as unknown, since they shared
+rows. The age now grows, and a row counts only up to its bucket's own stamp. `o_74_the_age_that_a_gateway_has_cached_grows` and
+`o_74_refusals_in_one_bucket_stop_no_call_in_another` failed without that. Before those mends, wall clocks that were four minutes out, a leader whose clock ran four
+times as fast, and kills and pauses of the root broke nothing.
+
 **Cost.** The first use of a chosen key on a full cluster now reads "the outcome is unknown", followed by
 the cause, and through S3 it is a 500. A put, a copy, a delete or the start of an upload that has a
 chosen key makes one more round trip, to its own shard. Writes with the library's keys make none. The
@@ -90,4 +96,4 @@ protocol has three new fields, which a client may ignore.
 To refuse a chosen key takes a commit in the root. `CreateBucket` takes up to three seconds if such a key has just been refused
 for that name. A call with that very key ends as unknown if it begins before then, or if the root's clock stands still for
 seconds just as it begins. A chosen key needs the root once more at each gateway after its bucket has been made again, and
-whenever its call is older than the age that the gateway has cached. Old data folders still open.
+if its call began before the last refusal for that bucket. A gateway whose two clocks both run fast can take an earlier call for a later one. Old data folders still open.

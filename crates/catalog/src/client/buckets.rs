@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::list;
 use super::map::History;
-use super::refusals::{self, Found};
+use super::refusals::{self, Age, Found};
 use super::retry::Retry;
 use super::router::{Bounds, Destination, Router};
 use crate::format::clock::Clock;
@@ -61,8 +61,8 @@ pub(super) struct Cached {
     id: BucketId,
     has_feed: bool,
     pub(super) generation: u64,
-    /// The age that [`Bucket::refused_ms`] had when it was read.
-    pub(super) since_refusal: Option<Duration>,
+    /// That of [`Bucket::refused_ms`].
+    pub(super) since_refusal: Option<Age>,
     /// A restore or a loss removes the later buckets, and leaves no closure to show it.
     history: Arc<History>,
 }
@@ -230,27 +230,31 @@ impl<'a> Buckets<'a> {
             retry.history = Some(*history);
             return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false, history });
         }
-        self.refresh(&name, retry).await
+        Ok(self.refresh(&name, retry).await?.0)
     }
 
-    /// The same, but never from the cache.
-    pub(super) async fn refresh(self, name: &[u8], retry: &mut Retry) -> Result<Known> {
+    /// The same, but never from the cache, and with the age of [`Bucket::refused_ms`].
+    pub(super) async fn refresh(
+        self,
+        name: &[u8],
+        retry: &mut Retry,
+    ) -> Result<(Known, Option<Age>)> {
         let (history, clock, [current, former]) = self.look_up(name, retry).await?;
         retry.history = Some(history);
         let (history, is_gone) = (Arc::new(history), current.is_none());
         let Bucket { id, has_feed, generation, refused_ms, .. } =
             format::decode_value(&current.or(former))?.ok_or(Error::BucketNotFound)?;
+        let since_refusal = refused_ms.map(|it| Age::of(it, clock));
         if !is_gone {
             let mut cache = self.cache.0.write();
             if cache.len() >= MAX_CACHED {
                 cache.clear();
             }
-            let since_refusal = refused_ms.map(|it| refusals::age(it, clock));
             let history = history.clone();
             let cached = Cached { id, has_feed, generation, since_refusal, history };
             cache.insert(Bytes::copy_from_slice(name), cached);
         }
-        Ok(Known { name: name.into(), id, has_feed, is_gone, history })
+        Ok((Known { name: name.into(), id, has_feed, is_gone, history }, since_refusal))
     }
 
     /// Like [`Self::locate`], for a write. Its receipt outlives its bucket (P3.e), so only the range

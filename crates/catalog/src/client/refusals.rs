@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::Stamp;
 use keelhaul_model::limits::FIRST_QUESTION;
+use keelhaul_model::{Stamp, now_ms};
+use tokio::time::Instant;
 
 use super::buckets::{Buckets, Known};
 use super::retry::Retry;
@@ -63,24 +64,48 @@ impl Buckets<'_> {
         key: &WriteKey,
         retry: &mut Retry,
     ) -> Result<Option<Duration>> {
-        // What is cached is about any key, and grows stale. That nearly always does, and needs no root.
+        // What is cached is about any key. That nearly always does, and needs no root.
         if key.generation == Some(FIRST_QUESTION)
             && let Some(cached) = self.cache.get(&known.name, *known.history)
             && cached.generation == generation
         {
-            return Ok(cached.since_refusal);
+            return Ok(cached.since_refusal.map(Age::now));
         }
-        self.refresh(&known.name, retry).await?;
+        let (_, Some(of_any_key)) = self.refresh(&known.name, retry).await? else {
+            return Ok(None);
+        };
         let object = keys::owner_at(position.as_bytes())?.name;
         let row = keys::refusal(&known.name, Some((&object, &key.digest())));
         let answer = self.router.maps.root.shard.read(Query::keys([row]), retry).await?;
         let noted = format::decode_value::<Counter>(&answer.values[0])?;
-        Ok(noted.map(|it| age(Stamp(it.value), answer.clock)))
+        // A later stamp than the bucket's is that of a write to another, which shares the row.
+        Ok(noted.map(|it| age(Stamp(it.value), answer.clock).max(of_any_key.now())))
+    }
+}
+
+/// The age of one of the root's stamps, which goes on growing after it has been read.
+#[derive(Clone, Copy)]
+pub(super) struct Age {
+    when_read: Duration,
+    read_at: Instant,
+    read_at_ms: u64,
+}
+
+impl Age {
+    /// The root must have answered with `clock` already.
+    pub(super) fn of(stamp_ms: Stamp, clock: Clock) -> Self {
+        Self { when_read: age(stamp_ms, clock), read_at: Instant::now(), read_at_ms: now_ms() }
+    }
+
+    /// It goes by the slower of this machine's clocks, in case one of them is fast.
+    fn now(self) -> Duration {
+        let by_wall = Duration::from_millis(now_ms().saturating_sub(self.read_at_ms));
+        self.when_read + self.read_at.elapsed().min(by_wall)
     }
 }
 
 /// At least this much time has passed since the root gave `stamp_ms`.
-pub(super) fn age(stamp_ms: Stamp, clock: Clock) -> Duration {
+fn age(stamp_ms: Stamp, clock: Clock) -> Duration {
     Duration::from_millis(clock.now_ms.saturating_sub(stamp_ms.0))
 }
 

@@ -1,8 +1,11 @@
 //! Making and deleting buckets, with stale caches, races and crashes.
 
-use keelhaul_catalog::{BucketName, Error};
-use keelhaul_model::limits::MAX_BUCKET_NAMES;
-use keelhaul_model::object::List;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keelhaul_catalog::{BucketName, Catalog, Error, WriteKey};
+use keelhaul_model::limits::{FIRST_QUESTION, MAX_BUCKET_NAMES, SECOND_QUESTION};
+use keelhaul_model::object::{IdempotencyKey, List};
 
 use crate::harness::{BUCKET, Shards, World, key, new_key};
 
@@ -252,4 +255,47 @@ async fn o_50_the_rows_that_a_tenants_deleted_buckets_leave_are_bounded() {
     assert_eq!(world.rows(0, b'A'..b'[').await, before);
     make("rude", "b").await.unwrap();
     make("ruder", "c").await.unwrap();
+}
+
+/// Asks for a bucket's generation, and gives the age that comes with it.
+async fn ask(
+    gateway: &Catalog,
+    bucket: &str,
+    id: u32,
+    question: u64,
+) -> Result<Option<u32>, Error> {
+    let id = id.to_string().into();
+    let key = IdempotencyKey { id, generation: Some(question), ..Default::default() };
+    let (bucket, key) = (BucketName { name: bucket, ..BUCKET }, WriteKey::new(&["encoder"], &key)?);
+    match gateway.objects().delete(bucket, "a", key, None).await.unwrap_err() {
+        Error::OtherGeneration { since_refusal_ms, .. } => Ok(since_refusal_ms),
+        error => Err(error),
+    }
+}
+
+/// Otherwise any call that is older than the cached age would need the root.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_74_the_age_that_a_gateway_has_cached_grows() {
+    let world = World::start().await;
+    let gateway = world.gateway();
+    assert_eq!(ask(&gateway, "late", 0, FIRST_QUESTION).await, Err(Error::BucketNotFound));
+    gateway.buckets().create(BucketName { name: "late", ..BUCKET }, new_key()).await.unwrap();
+    let age_ms = async || ask(&gateway, "late", 1, FIRST_QUESTION).await.unwrap().unwrap();
+    let first_ms = age_ms().await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(age_ms().await >= first_ms + 100);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_74_refusals_in_one_bucket_stop_no_call_in_another() {
+    let world = World::start().await;
+    let gateway = &world.gateway();
+    // With so many, some of them share a row.
+    for ids in Vec::from_iter(0..1000).chunks(50) {
+        let refused = ids.iter().map(|id| ask(gateway, "nowhere", *id, FIRST_QUESTION));
+        assert!(join_all(refused).await.iter().all(|it| *it == Err(Error::BucketNotFound)));
+    }
+    for id in 0..500 {
+        assert_eq!(ask(gateway, BUCKET.name, id, SECOND_QUESTION).await, Ok(None));
+    }
 }
