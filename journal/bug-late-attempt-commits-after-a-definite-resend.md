@@ -88,6 +88,12 @@ rows. The age now grows, and a row counts only up to its bucket's own stamp. `o_
 `o_74_refusals_in_one_bucket_stop_no_call_in_another` failed without that. Before those mends, wall clocks that were four minutes out, a leader whose clock ran four
 times as fast, and kills and pauses of the root broke nothing.
 
+With them, the three held calls and all 300 succeeded. Some 1,800 puts raced the deletion and making of 600 buckets while gateways and members were
+paused: none took effect after a later call's certain failure, or twice, and none that began after `mb` was refused. A client from before the
+fix, and a restore from a backup, worked. Of 43 kinds of call, [fsspec's exclusive open](bug-fsspec-exclusive-open-ignores-its-keys-result.md) was still wrong.
+The failure of a transfer of many files speaks only for the file that it names: in 2 of 30 such `put`s by fsspec, a few of the others were
+saved afterwards. After `mb --timeout=1s`, the refused key's next call was unknown. A full root shard was not tried.
+
 **Cost.** The first use of a chosen key on a full cluster now reads "the outcome is unknown", followed by
 the cause, and through S3 it is a 500. A put, a copy, a delete or the start of an upload that has a
 chosen key makes one more round trip, to its own shard. Writes with the library's keys make none. The

@@ -23,7 +23,8 @@ which costs time, but has a timeout of its own.
 **Attempt to break it.** Python made 96 calls of six kinds with a timeout of 5 s, and 96 with 12 s, in each of four scenes. None failed while one
 gateway was cut off from the root, or while a shard's leaders were paused in turn for 4 s. With a gateway cut off from another shard, three hasty
 copies failed, as above, and one put with a chosen key, whose library was from before the fix. With the other gateways also paused for half of the time,
-21 hasty writes failed, and no head or delete. No write was applied twice, or after a certain failure.
+21 hasty writes failed, and no head or delete. No write was applied twice, or after a certain failure. With the new library, only copies failed at the cut,
+and with the pauses, 13 copies or large puts and one head.
 
 **Cost.** While a shard has no leader, a call whose timeout is under 16 s makes a few more attempts. With a longer one, only its
 last attempts are cut short. A gateway needs a second or two to notice the loss, so a timeout of about that length still ends there.

@@ -540,3 +540,15 @@ def test_o_14_a_source_that_is_not_found_says_nothing_of_its_key(fs, bucket):
     fs.rm(f"{bucket}/x/a")
     with pytest.raises(keelhaul.OutcomeUnknown):
         copy()
+
+
+def test_o_14_an_exclusive_open_with_a_key_gets_that_keys_result(fs, bucket):
+    def write(key):
+        with fs.open(f"{bucket}/a", "xb", idempotency_key=key) as file:
+            file.write(b"1")
+
+    write("k")
+    write("k")
+    with pytest.raises(FileExistsError):
+        write("another")
+    assert fs.info(f"{bucket}/a")["version"] == 1

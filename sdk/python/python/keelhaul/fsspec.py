@@ -422,8 +422,9 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             return _File(self, path, mode, block_size or "default", **options)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"an object cannot be opened with the mode {mode!r}")
-        # This tells early. The condition is what makes it safe.
-        if mode == "xb" and self.exists(path):
+        # This tells early. The condition is what makes it safe. But only the write itself can tell
+        # a key's result, which may be the very object that is there (O-14).
+        if mode == "xb" and options.get("idempotency_key") is None and self.exists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
         _Codec.register()
         how = Options(**_writing(options, "create" if mode == "xb" else "overwrite"))
