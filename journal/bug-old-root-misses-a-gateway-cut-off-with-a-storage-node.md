@@ -13,8 +13,8 @@ the request began. That is the root, or while the root is silent, the storage no
 ends only once nodes in two domains have the new era, so one of those would be asked. No clock and no sync is needed. The question
 travels beside the request, and one answer does for all that wait. The root's own ranges need none, nor do those that are as in the first map.
 
-Half of the nodes would not do, since a later map may have many that the copy lacks. Half of each prefix of the list would fail for a node that
-was draining in the copy, and would not survive the outage of a domain whose nodes were added first.
+That stopped other shards in an ordinary outage of the root. Since [a later fix](bug-vouching-stops-other-shards-in-a-root-outage.md), half of each set of storage nodes
+that the cluster has had may vouch as well. Half of the present nodes would not do, since a later map may have many that the copy lacks.
 
 Two more ways to the same loss were found by reading, and closed. Neither has a test.
 
@@ -30,8 +30,8 @@ the shard that had given the keys away did not serve what the old map says it ha
 
 **Cost.** It falls on the ranges outside the root shard that have been moved, split or restored. Each gateway that is using them keeps one more read of the root
 under way, for which their requests wait. If the root falls silent they wait up to 40 ms, once, and from then on every storage node is asked in its place. While the root
-is down they fail, reads too, if storage nodes in two domains are also down, or have restarted since. An override also waits if all the storage nodes that answer are in one domain.
-Storage nodes must be upgraded before gateways. No stored format has changed.
+is down they fail, reads too, if storage nodes in two domains are also down, or have restarted since, and those are more than half of one of the sets. An override also waits if all the storage nodes that answer are in one domain.
+Storage nodes must be upgraded before gateways. No stored format changed with this fix.
 
 These are release builds in turn, three runs each, with objects of 4 KiB and half of the names on an added shard. The machine was very busy with other work.
 
@@ -44,13 +44,14 @@ These are release builds in turn, three runs each, with objects of 4 KiB and hal
 
 ## What is left
 
-The two sets of nodes need not meet if those that end the override are not in the gateway's map, or are drained or in one domain by it. That takes a change of the
-storage nodes since the copy. The likeliest is that an operator replaces nodes which seem lost, and are only cut off with the gateway:
+The two sets of nodes need not meet if those that end the override are not in the gateway's map, or are drained or in one domain by it. Nor need they, since the later fix,
+if they are most of the nodes only by a map that the gateway's does not descend from. Either takes a change of the
+storage nodes since the copy. The likeliest is that an operator replaces or drains nodes which seem lost, and are only cut off with the gateway:
 `testing/known-bugs/promises/old-root-misses-a-gateway-cut-off-with-replaced-storage.py`.
 
 No fix closes this and keeps promise 87, that an outage of one shard does not affect the names of the others. Let a gateway, the added shard and all
 storage nodes be cut off from the rest. On their side, that is exactly an outage of the root, so they must go on confirming. On the other side,
 every disk is as in a cluster that never grew and has lost its storage nodes, so the override must end once those are replaced. No message passes between the two.
-If one domain stays with the root, the same holds for as long as a gateway is to bear the loss of a domain while the root is down.
+If some storage nodes stay with the root, the same holds for as long as a gateway is to bear the loss of that many while the root is down.
 
 A lease from the root would close it, by giving that promise up: every outage of the root that outlasted the lease would stop the other shards. It has not been built.

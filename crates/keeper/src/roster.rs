@@ -205,6 +205,7 @@ impl Roster {
         let known: HashSet<_> = map.storage_nodes.iter().map(|node| node.name.clone()).collect();
         let highest = map.storage_nodes.iter().map(|node| node.id).max().unwrap_or(NodeId(0));
         map.last_storage_id = map.last_storage_id.max(highest);
+        let is_first_map = map.last_storage_id == NodeId(0);
         for name in self.storage.keys().filter(|name| !known.contains(*name)) {
             map.last_storage_id.0 += 1;
             let (id, name) = (map.last_storage_id, name.clone());
@@ -228,6 +229,7 @@ impl Roster {
                 move_to_next_site(node);
             }
         }
+        map.record_staying_set(is_first_map);
     }
 }
 

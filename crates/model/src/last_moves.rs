@@ -7,11 +7,13 @@
 use std::collections::BTreeSet;
 
 use crate::chunk::LastMoves;
-use crate::cluster::{ClusterMap, StorageNode};
+use crate::cluster::{ClusterMap, NodeSet};
 use crate::{Epoch, NodeId};
 
 /// A node remembers the last move from before each of so many restores, whose folders may come back.
 const MAX_RECORDS: usize = 32;
+/// Every node holds the map, so it remembers no more sets of storage nodes than this.
+const MAX_STAYING_SETS: usize = 32;
 
 /// Why a map cannot be taken to know where all the keys are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,23 +81,45 @@ impl LastMoves {
 impl ClusterMap {
     /// Whether `holds` is true of more than half of the storage nodes that are meant to stay.
     pub fn most_storage_nodes(&self, holds: impl Fn(NodeId) -> bool) -> bool {
-        let stays = |node: &&StorageNode| !(node.draining || node.leaving);
-        let (yes, no): (Vec<_>, Vec<_>) =
-            self.storage_nodes.iter().filter(stays).partition(|node| holds(node.id));
+        let (yes, no): (Vec<_>, Vec<_>) = self.staying().partition(|&node| holds(node));
         yes.len() > no.len() || no.is_empty()
+    }
+
+    fn staying(&self) -> impl Iterator<Item = NodeId> {
+        self.storage_nodes.iter().filter(|it| !(it.draining || it.leaving)).map(|it| it.id)
+    }
+
+    /// Must follow every change of which storage nodes are meant to stay. Only a cluster's first map can
+    /// begin the record, since one that lacked a set would let too few nodes [vouch](Self::vouches_for_era).
+    pub fn record_staying_set(&mut self, is_first_map: bool) {
+        let set = NodeSet { ids: self.staying().map(|node| node.0).collect() };
+        if (is_first_map || !self.staying_sets.is_empty()) && !self.staying_sets.contains(&set) {
+            self.staying_sets.push(set);
+        }
+        if self.staying_sets.len() > MAX_STAYING_SETS {
+            self.staying_sets.clear();
+        }
     }
 
     /// Whether the root may serve in a new era, once the storage nodes that `know` have read it.
     ///
-    /// They must be in two failure domains, so that one of them is among any that [vouch for an
-    /// era](Self::vouches_for_era). That holds however many nodes a later map has added.
+    /// They must be most of the nodes, and in two failure domains, so that one of them is among any that
+    /// [vouch for an era](Self::vouches_for_era). That holds however many nodes a later map has added.
     pub fn may_announce_era(&self, know: impl Fn(NodeId) -> bool) -> bool {
         self.most_storage_nodes(&know) && self.domains(know) >= self.domains(|_| true).min(2)
     }
 
     /// Whether no other era can have been announced, if the storage nodes that `agree` are still in this one.
+    ///
+    /// It is enough that the rest fail either condition of [an announcement](Self::may_announce_era):
+    /// they are in one domain, or they are most of the nodes in no map that the root could go back to.
     pub fn vouches_for_era(&self, agree: impl Fn(NodeId) -> bool) -> bool {
-        self.domains(|node| !agree(node)) < self.domains(|_| true).min(2)
+        let half_agree = |set: &NodeSet| {
+            let agreeing = set.ids.iter().filter(|&&id| agree(NodeId(id))).count();
+            agreeing > 0 && 2 * agreeing >= set.ids.len()
+        };
+        (!self.staying_sets.is_empty() && self.staying_sets.iter().all(half_agree))
+            || self.domains(|node| !agree(node)) < self.domains(|_| true).min(2)
     }
 
     /// How many failure domains have a storage node of which `holds` is true, and which is meant to run.
@@ -120,7 +144,7 @@ fn record_of(map: &ClusterMap) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::{KeyRange, RangeMove};
+    use crate::cluster::{KeyRange, RangeMove, StorageNode};
 
     fn map(origin: u64, range_epoch: u64) -> ClusterMap {
         let ranges = vec![KeyRange { epoch: Epoch(range_epoch), ..KeyRange::default() }];
@@ -146,6 +170,52 @@ mod tests {
         assert!(old.may_announce_era(|node| node.0 > 1));
         assert!(old.vouches_for_era(|node| node.0 > 2));
         assert!(!with("a").vouches_for_era(|_| false) && with("a").may_announce_era(|_| true));
+    }
+
+    /// The map after `earlier` that has five nodes, each in its own domain. Those in the bits of `staying` do not drain.
+    fn next_map(earlier: &ClusterMap, staying: u32) -> ClusterMap {
+        let node = |id: u32| StorageNode {
+            id: NodeId(id),
+            domain: id.to_string(),
+            draining: staying >> id & 1 == 0,
+            ..StorageNode::default()
+        };
+        let mut map = ClusterMap { storage_nodes: (0..5).map(node).collect(), ..earlier.clone() };
+        map.record_staying_set(earlier.storage_nodes.is_empty());
+        map
+    }
+
+    #[test]
+    fn those_that_vouch_meet_those_that_announce_whichever_nodes_have_drained_in_between() {
+        for history in 0..1 << 10 {
+            let first = next_map(&ClusterMap::default(), history & 31);
+            let second = next_map(&first, history >> 5);
+            let last = next_map(&second, 31);
+            for set in 0..32 {
+                let knows = |node: NodeId| set >> node.0 & 1 == 1;
+                let is_announced =
+                    [&first, &second, &last].iter().any(|it| it.may_announce_era(knows));
+                assert!(
+                    !(is_announced && last.vouches_for_era(|it| !knows(it))),
+                    "{history} {set}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn half_of_the_nodes_vouch_only_if_every_earlier_set_is_known() {
+        let mut map = next_map(&ClusterMap::default(), 31);
+        let three = |node: NodeId| node.0 < 3;
+        assert!(map.vouches_for_era(three) && !map.vouches_for_era(|node| node.0 < 2));
+
+        let full = (0..MAX_STAYING_SETS as u32).map(|extra| NodeSet { ids: vec![0, 5 + extra] });
+        map.staying_sets = full.collect();
+        assert!(map.vouches_for_era(three));
+        for _ in 0..2 {
+            map = next_map(&map, 31);
+            assert!(!map.vouches_for_era(three) && map.vouches_for_era(|node| node.0 < 4));
+        }
     }
 
     #[test]

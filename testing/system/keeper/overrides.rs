@@ -588,3 +588,25 @@ fn p4_a_a_shard_that_was_added_serves_without_the_root_and_one_failure_domain() 
     // About half of the names are the root's.
     cluster.runtime.block_on(select_ok(round_trips())).map(drop).expect("no name is served");
 }
+
+#[test]
+fn p4_a_a_shard_that_was_added_serves_without_the_root_and_two_of_five_failure_domains() {
+    let cluster = Harness::on(Cluster::builder().gateways(1).storage(5).catalog_shards(1).start());
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "shard"]);
+    let _inside = cluster.runtime.enter();
+    let client = &client_at(&cluster, "gateway-0").with_timeout(Duration::from_secs(60));
+    let round_trips = || {
+        (0..32).map(|number: u32| {
+            Box::pin(async move {
+                let name = number.to_string();
+                client.put("media", &name, Bytes::from("bytes"), Default::default()).await?;
+                client.head("media", &name, None).await
+            })
+        })
+    };
+    cluster.runtime.block_on(try_join_all(round_trips())).unwrap();
+
+    ROOT.iter().chain(&["storage-1", "storage-2"]).for_each(|node| cluster.kill(node));
+    // About half of the names are the root's.
+    cluster.runtime.block_on(select_ok(round_trips())).map(drop).expect("no name is served");
+}

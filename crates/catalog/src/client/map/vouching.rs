@@ -4,9 +4,9 @@
 //! not know of a shard that was added later, which goes on serving a gateway that is cut off. So such
 //! a shard's answer counts only if no later era had been announced when the request was sent.
 //!
-//! The root can vouch for that. While it is silent, the storage nodes of all failure domains but one
-//! can, since no era is announced before nodes in two domains have it. The question travels beside
-//! the request, and one answer does for all that were sent before it was asked.
+//! The root can vouch for that. While it is silent, half of the storage nodes can, or those of all
+//! failure domains but one, since no era is announced before most nodes have it, in two domains. The
+//! question travels beside the request, and one answer does for all that were sent before it was asked.
 //!
 //! Only the order of events matters. The timers here choose whom to ask, and decide nothing.
 
