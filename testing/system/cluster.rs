@@ -151,13 +151,18 @@ with open(sys.argv[1], 'wb') as file:
     let superblock = cluster.node("storage-0").data_dir.join("superblock");
     let mut holder = Command::new("python3");
     holder.args(["-c", EMPTY_AND_LEASE]).arg(superblock).stdout(Stdio::piped());
-    let mut holder = holder.spawn().unwrap();
-    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("the file cannot be leased");
+    let mut holder = holder.spawn().expect("python3 does not start");
+    holder
+        .stdout
+        .as_mut()
+        .expect("it is piped")
+        .read_exact(&mut [0])
+        .expect("the file cannot be leased");
     let has_succeeded = std::thread::scope(|scope| {
         scope.spawn(|| meanwhile(&cluster));
         cluster.try_start_node("storage-0")
     });
-    holder.wait().unwrap();
+    holder.wait().expect("the holder is gone");
     cluster.wait_stopped("storage-0");
     assert!(!has_succeeded, "it has refused its folder, and `cluster start` succeeded");
 }
