@@ -281,6 +281,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A gateway went on writing to a shard that the root and the storage nodes had forgotten](bug-old-root-passes-if-storage-is-as-old.md)
 - [So did a gateway that was cut off together with a storage node](bug-old-root-misses-a-gateway-cut-off-with-a-storage-node.md) (open if storage nodes were replaced or drained)
 - [The fix for that stopped other shards when the root lost two machines](bug-vouching-stops-other-shards-in-a-root-outage.md) (open if most storage nodes are away too)
+- [Storage nodes vouched for an era that had ended, if the root went back twice](bug-storage-vouches-for-an-era-that-has-ended.md) (open until the root notices)
 - [An override could go without a new era, and the status did not name the root's wait](bug-override-begins-no-new-era.md)
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bug-queued-write-crosses-an-era.md)
 - [A member that was restored with its memory voted with an old log](bug-member-restored-with-its-memory-votes.md)

@@ -19,8 +19,9 @@ in which any may drain, and finds no nodes that announce an era beside others th
 **Cost.** The map has a new field, with the ids of each set's nodes. Old data folders open, but their clusters never get the record.
 
 The loss that the earlier fix left has grown. It needed the nodes of all domains but one to be cut off with a gateway. Now half of the nodes are enough, if the override is then ended under a set of storage nodes that the
-gateway's map never had. With five nodes, let three be cut off with it. The override waits for them, as before. But if the operator drains two of them, or replaces them, or adds two more, it ends, and the gateway goes on using the forgotten shard.
-The same goes for a copy whose nodes were changed in writes that an earlier override or restore had dropped. This was reasoned, and not run.
+gateway's map never had. With five nodes, let three be cut off with it. The override waits for them, as before. But if the operator drains, removes or replaces two of them, or adds two more, it ends, and the gateway goes on using the forgotten shard.
+A breaker removed two, and the gateway confirmed 13 puts there, all of which it had refused before this fix.
+The same goes for a copy whose nodes were changed in writes that an earlier override or restore had dropped. That, and the other changes, were reasoned and not run.
 It cannot be helped while those three are to serve with the other two machines dead, since they see the same in both cases.
 
 ## What is left

@@ -610,3 +610,25 @@ fn p4_a_a_shard_that_was_added_serves_without_the_root_and_two_of_five_failure_d
     // About half of the names are the root's.
     cluster.runtime.block_on(select_ok(round_trips())).map(drop).expect("no name is served");
 }
+
+/// Storage nodes pass on what their catalog says, and a gateway that is cut off would take it for a vouch.
+#[test]
+fn p1_h_an_overridden_root_gives_no_era_to_vouch_for_until_it_has_chosen_a_new_one() {
+    let cluster = Harness::on(Cluster::builder().gateways(1).storage(3).catalog_shards(1).start());
+    let (_node, catalog, _) = connect(&cluster);
+    let era = || {
+        wait_until("the root is read", || cluster.runtime.block_on(catalog.refresh_map()).is_ok());
+        catalog.era_of_last_loss()
+    };
+    assert_eq!(era(), Some(0));
+
+    // Only a gateway chooses an era.
+    cluster.kill("gateway-0");
+    kill_keepers(&cluster);
+    override_shard(&cluster, ROOT);
+    wait_until("the era that may have ended is no longer named", || era().is_none());
+
+    cluster.start_node("gateway-0");
+    wait_until_root_serves(&cluster);
+    assert!(era() > Some(0));
+}

@@ -29,7 +29,6 @@ pub(crate) mod write;
 
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
@@ -121,9 +120,10 @@ impl Catalog {
     }
 
     /// The era that the root's last accepted loss began, as of this process's latest look at the map.
-    /// It is 0 if there was none.
-    pub fn era_of_last_loss(&self) -> u64 {
-        self.router.maps.era_of_last_loss.load(Ordering::Relaxed)
+    /// It is 0 if there was none. A root that has lost writes may have lost later eras with them, so
+    /// there is no answer until it has chosen a new one.
+    pub fn era_of_last_loss(&self) -> Option<u64> {
+        *self.router.maps.era_of_last_loss.read()
     }
 
     /// The map that the root shard has now, even if this process has seen a later one.

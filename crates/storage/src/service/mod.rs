@@ -114,15 +114,19 @@ impl StorageService {
     }
 
     /// A node that has not read the root since it started has forgotten the era.
+    fn has_read_root(&self) -> bool {
+        self.map.lock().epoch > Epoch(0)
+    }
+
     fn era(&self) -> Option<u64> {
-        let has_read_root = self.map.lock().epoch > Epoch(0);
-        has_read_root.then(|| self.catalog.as_ref().map_or(0, Catalog::era_of_last_loss))
+        let era = self.catalog.as_ref().map_or(Some(0), Catalog::era_of_last_loss);
+        era.filter(|_| self.has_read_root())
     }
 
     /// The answer lets a gateway confirm writes, unless its era is later than theirs. A node that has
     /// forgotten the era must therefore not answer.
     async fn keep_marks(&self, marks: Vec<ShardMark>) -> Result<Bytes, Error> {
-        if self.era().is_none() {
+        if !self.has_read_root() {
             return Err(Error::new(ErrorKind::Unavailable, "this node has yet to read the map"));
         }
         let fading = self.store.unless_hung(self.store.keep_marks(marks)).await??;

@@ -7,7 +7,7 @@ pub(crate) mod delta;
 mod edit;
 mod vouching;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -78,7 +78,7 @@ pub(crate) struct Maps {
     /// What the root shard last said of [that](Lineage::is_unannounced).
     is_unannounced: AtomicBool,
     /// And of [this](Lineage::chosen_era), which storage nodes pass on to gateways that are cut off.
-    pub(super) era_of_last_loss: AtomicU64,
+    pub(super) era_of_last_loss: RwLock<Option<u64>>,
     vouching: Arc<Vouching>,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
@@ -103,7 +103,7 @@ impl Maps {
             home,
             lineage,
             is_unannounced,
-            era_of_last_loss: AtomicU64::new(0),
+            era_of_last_loss: RwLock::new(None),
             vouching: Arc::default(),
             routes,
             latest,
@@ -358,7 +358,8 @@ impl Maps {
     async fn read_head(&self, retry: &mut Retry) -> Result<(Head, Option<Lineage>)> {
         let [head, lineage] = self.home.values([MAP_EPOCH, Lineage::KEY], retry).await?;
         let lineage = Lineage::read(&lineage)?;
-        self.era_of_last_loss.store(lineage.chosen_era, Ordering::Relaxed);
+        let may_have_ended = lineage.has_gone_back || lineage.needs_era;
+        *self.era_of_last_loss.write() = (!may_have_ended).then_some(lineage.chosen_era);
         let lineage = self.options.takes_older_maps.then_some(lineage);
         if let Some(lineage) = &lineage {
             self.is_unannounced.store(lineage.is_unannounced, Ordering::Relaxed);
