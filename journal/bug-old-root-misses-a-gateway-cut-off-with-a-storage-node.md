@@ -42,6 +42,12 @@ These are release builds in turn, three runs each, with objects of 4 KiB and hal
 | Median put, one stream, ms | 4.01, 4.25, 3.10 | 3.98, 3.58, 3.97 |
 | Median get, one stream, ms | 0.61, 0.62, 0.48 | 0.69, 0.82, 0.61 |
 
+**Attempt to break it.** It found two bugs: [other shards stopped](bug-vouching-stops-other-shards-in-a-root-outage.md) when the root lost two machines, and
+[storage nodes vouched for an era that had ended](bug-storage-vouches-for-an-era-that-has-ended.md). The rest held. A gateway was cut off with two of five storage nodes, and had uploads open across the override.
+None of those was confirmed, where the old program confirmed 7. It served nothing afterwards either, when it reached the other three, or when those restarted out of the root's reach.
+With the root and one machine down, 4,176 puts and gets in a minute all succeeded, and so did those beside two frozen storage disks. An override ended in 2 s with one of three storage nodes dead.
+With the root paused, the added shard served at each step of an upgrade in the right order. With the gateways upgraded first it did not, until the storage nodes were.
+
 ## What is left
 
 The two sets of nodes need not meet if those that end the override are not in the gateway's map, or are drained or in one domain by it. Nor need they, since the later fix,

@@ -13,6 +13,9 @@ Then the root was overridden on the same copy again, with no gateway to end that
 
 **Cost.** While the root is held in that way, a gateway that cannot reach it cannot use the ranges that need vouching, though the storage nodes answer.
 
+**Attempt to break it.** It found what is left. A root that had gone back, was killed, and had its loss accepted later, served in each phase just as with the program from before the vouching.
+
 ## What is left
 
 If all of the root's members go back to copies from before an override, and no keeper or gateway shows it a later mark, it does not know of its loss. Until then the storage nodes name the old era again.
+[Its test](../testing/known-bugs/promises/forgotten-shard-serves-again-if-the-root-goes-back-twice.py) is expected to fail, and printed "15 objects that were lost are found again, and 15 puts are confirmed". With a keeper running, nothing was served.

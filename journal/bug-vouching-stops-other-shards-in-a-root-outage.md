@@ -24,6 +24,9 @@ A breaker removed two, and the gateway confirmed 13 puts there, all of which it 
 The same goes for a copy whose nodes were changed in writes that an earlier override or restore had dropped. That, and the other changes, were reasoned and not run.
 It cannot be helped while those three are to serve with the other two machines dead, since they see the same in both cases.
 
+**Attempt to break it.** Besides that removal, five storage nodes were grown to eight after the copy, and the gateway was cut off with five of them. The override ended
+by the other three, and the gateway refused every put and read. With the root down, the added shard served beside two paused storage nodes of five.
+
 ## What is left
 
 While the root is down, a range outside it that has been moved, split or restored still fails, for reads too, if storage nodes in two domains are down or have restarted since, and either of these holds:
@@ -32,3 +35,5 @@ While the root is down, a range outside it that has been moved, split or restore
 - The map has no record of the sets.
 
 The nodes that are away could then be ending an override. Nothing is lost, and the range serves again once the root is back.
+
+[Its test](../testing/known-bugs/promises/root-outage-stops-an-added-shard.py) is expected to fail, and printed "15 names of a shard that has its majority are out of reach". The program from before the vouching passes it.
