@@ -31,7 +31,8 @@ async def scene(farm):
         accept(farm)
         accept(farm)
     need(put_some(farm), "a put fails")
-    for node in [gateway, *members]:
+    # A keeper that stayed might have heard the marks.
+    for node in [gateway, *members, *farm.all("keeper")]:
         node.kill()
     absent = [it for it in storage if marks(it) != before[it]]
     need(0 < len(absent) < len(storage) / 2, f"the marks are on {absent}")
@@ -39,7 +40,7 @@ async def scene(farm):
         node.kill()
     for node in members:
         node.put_snapshot_back()
-    for node in [*members, gateway]:
+    for node in [*members, gateway, *farm.all("keeper")]:
         node.start()
     accept(farm)
     need(until(lambda: put_some(farm), 30), "the shard does not serve after the acceptance")
