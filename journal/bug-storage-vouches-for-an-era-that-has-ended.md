@@ -10,6 +10,7 @@ Then the root was overridden on the same copy again, with no gateway to end that
 **Fix.** A storage node names no era while the root has gone back, or has been pardoned and has yet to choose a new one. It keeps no state for that, so a restart changes nothing. It still takes marks.
 
 **Tests.** The scene passes unchanged with the fix. `p1_h_an_overridden_root_gives_no_era_to_vouch_for_until_it_has_chosen_a_new_one` checks what a node's catalog says before, during and after an override.
+Without the fix it printed "gave up waiting until the era that may have ended is no longer named".
 
 **Cost.** While the root is held in that way, a gateway that cannot reach it cannot use the ranges that need vouching, though the storage nodes answer.
 
