@@ -459,6 +459,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [No client left a gateway that was already slow when it was dialled](bug-clients-stay-on-a-gateway-that-was-slow-when-dialled.md)
 - [An earlier call's attempt could commit after its resend had failed for certain](bug-late-attempt-commits-after-a-definite-resend.md)
 - [An S3 request that is held up can commit after its resend has failed for certain](bug-delayed-s3-request-commits-after-a-definite-resend.md) (open)
+- [A `cp -r` with a key can take effect after its resend has found no source](bug-tree-copy-commits-after-its-resend-found-no-source.md) (open)
 - [A Python writer saves after an exception that it cannot see](bug-python-saves-after-an-exception-it-cannot-see.md) (open)
 - [`object_store`'s `BufReader` mixes two versions](bug-object-store-buffered-reader-mixes-two-versions.md) (open)
 - [`cluster start` succeeded for a node that then refused its data folder](bug-start-succeeds-for-a-node-that-refuses-its-folder.md)

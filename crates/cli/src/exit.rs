@@ -16,10 +16,6 @@ pub(crate) fn code(error: &anyhow::Error) -> u8 {
     }
 }
 
-pub(crate) fn is_not_found(error: &anyhow::Error) -> bool {
-    code(error) == 3
-}
-
 fn kind(cause: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
     let of_client = cause.downcast_ref().map(keelhaul_client::Error::kind);
     of_client.or(cause.downcast_ref::<keelhaul_model::Error>().map(|error| error.kind))

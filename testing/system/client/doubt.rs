@@ -347,14 +347,3 @@ fn p2_e_no_earlier_run_of_a_command_takes_effect_after_its_bucket_was_not_found(
     shell.ok("cp kh://farm/a kh://sources/a");
     shell.fails(COPY, 3, "bucket not found");
 }
-
-/// An earlier run with the key may be waiting to list the sources, or may have copied them already.
-#[test]
-fn o_14_a_tree_that_is_not_found_says_nothing_of_its_key() {
-    let shell = Shell::new();
-    for (source, cause) in [("kh://late/x/", "bucket not found"), ("kh://farm/x/", "not found")] {
-        let copy = format!("cp -r {source} kh://farm/y/");
-        shell.fails(&copy, 3, cause);
-        shell.fails(&format!("{copy} --idempotency-key k"), 1, "the outcome is unknown");
-    }
-}

@@ -10,7 +10,7 @@ mod transfer;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use keelhaul_client::{Condition, Key, Metadata};
@@ -22,7 +22,7 @@ use tokio_util::task::TaskTracker;
 pub(super) use self::plan::Pair;
 use self::plan::Tree;
 pub(super) use self::transfer::Copier;
-use crate::exit::{self, Interrupted};
+use crate::exit::Interrupted;
 use crate::remote::{Cluster, Location, Patterns, batch};
 
 #[derive(clap::Args)]
@@ -155,15 +155,9 @@ async fn copy(
     if tree.is_none() && roots.len() == 1 {
         return copier.copy(plan::one(roots.remove(0))?).await;
     }
-    // A search for sources asks nothing about the key, so its failure is no word on that (O-14).
-    let has_key = copier.key.is_some();
-    let in_doubt = move |error: anyhow::Error| match has_key && exit::is_not_found(&error) {
-        true => anyhow!("the outcome is unknown, since this key may have been used: {error:#}"),
-        false => error,
-    };
-    let copies = plan::all(copier.client.clone(), roots, tree).map_err(in_doubt).map_ok(|pair| {
+    let copies = plan::all(copier.client.clone(), roots, tree).map_ok(|pair| {
         let (tasks, copier) = (&copier.tasks, copier.clone());
-        tasks.track_future(async move { copier.copy(pair.map_err(in_doubt)?).await })
+        tasks.track_future(async move { copier.copy(pair?).await })
     });
     batch::run(copies, jobs, &copier.bar).await.map(drop)
 }
