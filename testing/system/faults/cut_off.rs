@@ -415,7 +415,7 @@ fn o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another() {
         let runtime = Runtime::new().expect("a runtime");
         let (client, tried) = client_with_one_connection(lab, &runtime);
         runtime.block_on(put_sources(&client));
-        let hasty = client.with_timeout(Duration::from_secs(8));
+        let hasty = client.with_timeout(Duration::from_secs(5));
         let call = async |number: u32| {
             let (name, body) = (format!("new-{number}"), Bytes::from("1"));
             let key = number.is_multiple_of(3).then(|| Key::new("k"));
