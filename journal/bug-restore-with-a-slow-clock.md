@@ -22,3 +22,14 @@ on the release program.
 gave a lower version, against promises 50 and 101. [The members that it fills are empty](where-the-documents-promise-less.md) (X2), and the storage
 nodes stopped, so it has nothing else to go by.
 [Its test](../testing/known-bugs/promises/second-restore-lowers-versions.py) is expected to fail.
+
+**An attempt, which was not kept.** The storage nodes' disks do outlive a restore, so each saved the origin of every restore. A restored
+catalog served only once most of them had its origin and none knew of a higher one. Otherwise the status asked for another restore, above
+a number that it gave. The second restore was then held, and a third and a fourth gave rising versions. But someone else showed that:
+
+- A restore with two storage nodes of three dead, or read-only, served no reads until nodes were added. It does today. That cannot be
+  avoided, since only a majority can show that no higher restore has served.
+- Going back to the folders of an earlier restore that had not been accepted served nobody, with right clocks. That could perhaps be mended.
+- Versions still fell once the nodes that knew had been drained, as the status advised.
+
+So it broke recoveries from a disaster in which every clock is right, to narrow a bug that needs wrong clocks and two restores.
