@@ -15,7 +15,8 @@ calls that first showed it now give each key's own value, and remove no other.
 **Attempt to break it.** Eighteen awkward names were each a root and a key, in a plain mapping, behind a cache and in a `DirFileSystem`.
 No key was taken for another. But where the `DirFileSystem`'s own folder was called `a*`, `delitems` and `clear` removed the objects of other
 folders. The mapping now judges the whole path. Without that, `test_the_folder_beneath_a_mapping_is_no_pattern` printed `Right contains 1 more item`,
-and with it the same run removed nothing else. Nobody has tried to break this second fix. `clear` of `a*` is refused if there is also a folder
+and with it the same run removed nothing else. The second fix held in someone else's 126 mappings, with six folder names and three roots, in nested `DirFileSystem`s
+and above or below a cache. Each was written, read, listed, partly removed and cleared, and no other object changed. `clear` of `a*` is refused if there is also a folder
 `a[*]`. Behind fsspec's `simplecache`, a key that has been read and then removed is still read from the cache.
 
 **Cost.** `getitems` and `delitems` take such keys one at a time.
