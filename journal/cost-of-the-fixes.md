@@ -121,3 +121,12 @@ are from before all these fixes.
 Since then, a write [is not confirmed at all without its mark](bug-old-shard-passes-if-no-storage-node-has-its-marks.md), where it
 used to stop waiting after a second. That costs availability: deletes, empty puts and changes of buckets and of the policy need a storage
 node. It adds no round trip to a write in a sound cluster, and has not been timed.
+
+## Old copies of the catalog
+
+Two later fixes add to the path of a request. Neither has been timed on an idle machine, or against `0924388`.
+
+- A request to a range that has been moved, split or restored, outside the root shard, [waits until its era is vouched
+  for](bug-old-root-misses-a-gateway-cut-off-with-a-storage-node.md). That entry has timings from a very busy machine. While the root is down, such
+  ranges [need enough storage nodes](bug-vouching-stops-other-shards-in-a-root-outage.md), so some outages of the root now stop names that they did not.
+- After an election, a shard's requests [wait for the storage nodes' marks](bug-old-shard-serves-until-a-keeper-compares-it.md), which is one round trip if all are up.
