@@ -18,3 +18,7 @@ started with that record. A power cut between the two halves was not tried.
 
 **Cost.** None. It does not help on a file system that copies on write, or at the moment when the
 superblock outgrows its pages.
+
+**Still open.** On btrfs, a full node kept all 300 of its chunks after its drain, against promise 29.
+[Its test](../testing/known-bugs/promises/full-node-on-btrfs-cannot-drop-groups.py) is expected to fail, and gives no verdict without `mkfs.btrfs`.
+The other case has not been shown. By reading, a node must have saved the epochs of some hundreds of groups for it, and it holds 24 at a time.

@@ -27,3 +27,4 @@ by accident. Each wait of an upload looks at its stream's queue.
 
 **Still open.** A copy with a timeout of 2 s still takes 8 s to give up, against promise 93.
 [Its test](../testing/known-bugs/clients/copy-outlasts-its-timeout.py) is expected to fail.
+So is [that of a Go call](../testing/known-bugs/clients/go-call-outlasts-its-timeout.py), which took 15 s with a timeout of 10 s.
