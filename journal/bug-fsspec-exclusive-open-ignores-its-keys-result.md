@@ -15,6 +15,6 @@ paused gateway, the earlier call now ends as unknown, with no effect, and its re
 **Attempt to break it.** Files of 0 bytes, 5 bytes and 9 MiB were written so as bytes, as text, compressed, in a transaction, in a `DirFileSystem` and behind
 `blockcache`. Each resend succeeded with no new version, and other bytes or another key were refused. In 30 races of three keys, each sent twice, only
 one key's two calls succeeded. But `simplecache` and `filecache` never reach this code. Behind them a resend still raises `FileExistsError` for the cache's own
-copy, and where the cache has no copy, the mode `"xb"` replaces an object that exists.
+copy, and where the cache has no copy, the mode `"xb"` [replaced an object](bug-fsspec-exclusive-open-behind-a-cache-replaces-an-object.md).
 
 **Cost.** With a key, a name that is taken is reported by a write or by `close`, and not by `open`. A folder of that name is no obstacle.

@@ -552,3 +552,16 @@ def test_o_14_an_exclusive_open_with_a_key_gets_that_keys_result(fs, bucket):
     with pytest.raises(FileExistsError):
         write("another")
     assert fs.info(f"{bucket}/a")["version"] == 1
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_an_exclusive_open_behind_a_cache_replaces_nothing(fs, bucket, cache):
+    def write(name):
+        with fsspec.open(f"{cache}::kh://{bucket}/{name}", "xb") as file:
+            file.write(b"new")
+
+    fs.pipe_file(f"{bucket}/taken", b"saved")
+    write("free")
+    with pytest.raises(FileExistsError):
+        write("taken")
+    assert fs.cat(fs.find(bucket)) == {f"{bucket}/free": b"new", f"{bucket}/taken": b"saved"}

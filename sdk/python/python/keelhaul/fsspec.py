@@ -202,6 +202,9 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         try:
             if is_cached:
                 _expect_block_ended_well(frames)
+                # The cache would hold the mode "x" only against its own copy.
+                if any("x" in mode for mode in _modes_of_cached_files(frames)):
+                    options["mode"] = "create"
             return asyn.sync(self.loop, upload, lpath, *arguments, **options)
         except BaseException:
             # Or else the cache would give it to readers, as if it had been saved.
@@ -654,6 +657,11 @@ def _callers_in_fsspec():
         return lambda frame: frame.f_globals.get("__name__", "").startswith(f"{package}.")
 
     return list(takewhile(is_in("fsspec"), dropwhile(is_in("keelhaul"), callers())))
+
+
+def _modes_of_cached_files(frames):
+    commits = (it for it in frames if it.f_code.co_qualname == "LocalTempFile.commit")
+    return [it.f_locals["self"].mode for it in commits]
 
 
 def _expect_block_ended_well(frames):
