@@ -565,3 +565,22 @@ def test_an_exclusive_open_behind_a_cache_replaces_nothing(fs, bucket, cache):
     with pytest.raises(FileExistsError):
         write("taken")
     assert fs.cat(fs.find(bucket)) == {f"{bucket}/free": b"new", f"{bucket}/taken": b"saved"}
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_a_caches_transaction_that_fails_saves_nothing(fs, bucket, cache):
+    cached = fsspec.filesystem(cache, fs=fs, skip_instance_cache=True)
+    with (
+        pytest.raises(RuntimeError, match="saved only by"),
+        cached.transaction,
+        cached.open(f"{bucket}/a", "wb") as file,
+    ):
+        file.write(b"new")
+    assert fs.find(bucket) == []
+    assert not cached.exists(f"{bucket}/a")
+    with (
+        pytest.raises(RuntimeError, match="saved only by"),
+        cached.open(f"{bucket}/a", "wb", autocommit=False) as file,
+    ):
+        file.write(b"new")
+    assert fs.find(bucket) == []

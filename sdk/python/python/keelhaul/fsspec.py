@@ -76,6 +76,8 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
                 raise ValueError(
                     "zip:// would save only when it is collected: give it an open file"
                 )
+            if _opens_deferred_cached_file(frame):
+                raise RuntimeError(_UNVOUCHED)
         return super()._strip_protocol(path)
 
     def _split(self, path):
@@ -657,6 +659,14 @@ def _callers_in_fsspec():
         return lambda frame: frame.f_globals.get("__name__", "").startswith(f"{package}.")
 
     return list(takewhile(is_in("fsspec"), dropwhile(is_in("keelhaul"), callers())))
+
+
+def _opens_deferred_cached_file(frame):
+    """A cache may upload such a file when it is closed, though its commit will be refused."""
+    openers = ("WholeFileCacheFileSystem._open", "SimpleCacheFileSystem._open")
+    if frame.f_code.co_qualname not in openers or frame.f_locals["mode"] == "rb":
+        return False
+    return not frame.f_locals["kwargs"].get("autocommit", True)
 
 
 def _modes_of_cached_files(frames):
