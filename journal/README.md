@@ -375,6 +375,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A stranger at a metrics port could take all of a node's memory](bug-abandoned-scrapes-fill-memory.md)
 - [Puts that stalled inside a block stopped every other request](bug-stalled-puts-stop-the-front.md)
 - [A condition on a multipart upload was ignored](bug-condition-on-multipart-upload-ignored.md)
+- [A completion that lost to an abort was told that parts were missing](bug-completion-is-told-of-missing-parts-after-an-abort.md)
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bug-ffmpeg-over-https-loses-segments.md)
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bug-lifecycle-days-and-prefix-misread.md)
 - [A stranger could make the S3 front hold gigabytes](bug-stranger-exhausts-front-memory.md)

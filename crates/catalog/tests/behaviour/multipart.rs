@@ -116,6 +116,23 @@ async fn p2_d_a_completion_never_names_a_part_that_was_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_completion_that_loses_to_an_abort_is_not_told_that_parts_are_missing() {
+    let world = World::start().await;
+    let (gateway, keeper) = (world.gateway(), world.gateway());
+    let id = create(&gateway).await;
+    put_part(&gateway, &id, 1, "part").await;
+    let mut whole = gateway.multiparts().assemble(named(&id)).await.unwrap();
+    assert_eq!(whole.next().await.map(|parts| parts.len()), Ok(1));
+    assert_eq!(whole.next().await.map(|parts| parts.len()), Ok(0));
+
+    let mut overtaken = gateway.multiparts().assemble(named(&id)).await.unwrap();
+    gateway.multiparts().abort(named(&id), new_key()).await.unwrap();
+    let ended = standings(&keeper).await.remove(0);
+    assert_eq!(keeper.collector().clear_multipart(&ended).await, Ok(true));
+    assert_eq!(overtaken.next().await.map(|parts| parts.len()), Err(Error::UploadNotFound));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_d_nothing_commits_into_an_upload_that_has_expired() {
     let world = World::start().await;
     let (gateway, keeper) = (world.gateway(), world.gateway());

@@ -58,12 +58,28 @@ pub struct Assembly {
 }
 
 impl Assembly {
-    /// The next few parts; none after the last.
+    /// The next few parts; none after the last. If the upload has ended meanwhile, its parts may
+    /// have been cleared, so it gives an error in place of that end.
     pub async fn next(&mut self) -> Result<Vec<Part>> {
         let (router, id) = (&self.router, self.upload.id);
         let parts = parts_after(router, &self.position, id, self.after, MAX_LIST_PARTS).await?;
-        self.after = parts.last().map_or(self.after, |part| part.info.number);
+        match parts.last() {
+            Some(last) => self.after = last.info.number,
+            None => self.expect_open().await?,
+        }
         Ok(parts)
+    }
+
+    async fn expect_open(&self) -> Result<()> {
+        let (router, at) = (&self.router, &self.position);
+        let query = |_: &Range| Query::keys([at.multipart(self.upload.id)]);
+        let (.., mut answer) =
+            router.read(Destination::At(at.as_bytes()), &mut router.retry(), query).await?;
+        let record = format::decode_value::<Multipart>(&answer.values.pop().flatten())?;
+        record
+            .filter(|it| it.is_open(self.upload.generation))
+            .map(drop)
+            .ok_or(Error::UploadNotFound)
     }
 
     /// Gives the object this metadata in place of the upload's.
