@@ -27,6 +27,8 @@ const MAX_FADING: usize = 64;
 const MAX_MARKS: usize = 4096;
 /// More than that many marks take.
 const MAX_FILE_BYTES: u64 = 256 << 10;
+/// Enough for all the marks of some fifty shards.
+const SPARE_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, PartialEq, Message)]
 struct Edition {
@@ -63,14 +65,15 @@ impl Store {
         self.marks_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed)).map(|()| fading)
     }
 
-    /// Gives the files all the room that they can need. A delete waits for its mark, and deletes are
+    /// Gives the files room for more marks than they have. A delete waits for its mark, and deletes are
     /// what a full disk needs most. This blocks, and must come before any mark.
     pub(crate) fn reserve_room_for_marks(&self) -> io::Result<()> {
+        let room = self.core.marks.latest.lock().encoded_len() as u64 + SPARE_BYTES;
         for name in NAMES {
             let file = open(&*self.core.files.disk, name)?;
             let size = file.size()?;
-            if size < MAX_FILE_BYTES {
-                file.write_slice(&vec![0; (MAX_FILE_BYTES - size) as usize], size)?;
+            if size < room {
+                file.write_slice(&vec![0; (room - size) as usize], size)?;
                 file.sync()?;
             }
         }
