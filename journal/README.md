@@ -432,6 +432,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [fsspec's exclusive open called the resend of a saved write a failure](bug-fsspec-exclusive-open-ignores-its-keys-result.md)
 - [fsspec's exclusive open behind a cache replaced an object](bug-fsspec-exclusive-open-behind-a-cache-replaces-an-object.md)
 - [A transaction of fsspec's `filecache` failed, and took effect](bug-fsspec-caches-transaction-fails-and-takes-effect.md)
+- [Every transaction of fsspec's `simplecache` failed at its end](bug-simplecache-transaction-fails-with-nothing-to-save.md)
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bug-fsspec-leaves-files-out.md)
 - [fsspec's `put` with a depth or a pattern left files out](bug-fsspec-put-with-a-depth-leaves-files-out.md)
 - [fsspec took a name with brackets for a pattern](bug-fsspec-takes-a-name-for-a-pattern.md)

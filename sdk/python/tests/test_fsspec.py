@@ -584,3 +584,11 @@ def test_a_caches_transaction_that_fails_saves_nothing(fs, bucket, cache):
     ):
         file.write(b"new")
     assert fs.find(bucket) == []
+
+
+def test_a_caches_transaction_that_defers_nothing_does_not_fail(fs, bucket):
+    cached = fsspec.filesystem("simplecache", fs=fs, skip_instance_cache=True)
+    fs.pipe_file(f"{bucket}/a", b"saved")
+    with cached.transaction:
+        cached.rm(f"{bucket}/a")
+    assert fs.find(bucket) == []

@@ -202,7 +202,8 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         frames = _callers_in_fsspec()
         is_cached = any(it.f_globals["__name__"] == CachingFileSystem.__module__ for it in frames)
         try:
-            if is_cached:
+            # A cache's transaction ends with a `put` even if it has no file to save.
+            if is_cached and lpath != []:
                 _expect_block_ended_well(frames)
                 # The cache would hold the mode "x" only against its own copy.
                 if any("x" in mode for mode in _modes_of_cached_files(frames)):
