@@ -10,4 +10,8 @@
 **Test.** `a_completion_that_loses_to_an_abort_is_not_told_that_parts_are_missing` printed `left: Ok(0)`. The audit met the race once in
 about three million attempts, so it has no script.
 
+**Attempt to break it.** Of 4,120 uploads with 2 or 140 parts, 3,451 had a completion race an abort or another completion, with the same key or another.
+Each had one outcome, which a get bore out, and a loser that named no missing part was told `UploadNotFound`. A completion that named one was told
+`PartMismatch` in all 669 with no rival, and the upload could still be completed. So few races need not have met the bug itself.
+
 **Cost.** One more read for a completion that lacks a part.

@@ -13,6 +13,8 @@ which we refuse, since nothing there shows that the file is whole.
 **Test.** `test_a_caches_transaction_that_fails_saves_nothing` printed `assert ['bucket-1/a'] == []` for `filecache`. With the fix, nothing was saved
 as text, compressed, behind two caches or after `start_transaction` either.
 
-**Attempt to break it.** Nobody else has tried.
+**Attempt to break it.** In a transaction of either cache, `"wb"`, `"ab"`, `"r+b"`, `pipe`, a mapping and a list of open files were refused with nothing saved.
+But [every transaction of `simplecache` failed at its end](bug-simplecache-transaction-fails-with-nothing-to-save.md), also one in which a file that was
+opened before it had been saved.
 
 **Cost.** Behind such a cache, a file with `autocommit=False` can no longer be written. Transactions with no cache are as they were.

@@ -15,3 +15,5 @@ copies on write, nor on a disk that was already full when this program first sta
 
 **Attempt to break it.** Folders of the old program were opened by the new one, and the disks then filled. Deletes were confirmed, also after a power cut and a
 start on the full disks. The marks in the padded files still had a shard on old copies refused. That build set more room aside than this one does, and a moment earlier in the start.
+With 32 KiB, the script passed unchanged again. On three full disks, deletes were confirmed after each of five restarts of all the shard's members,
+after the storage nodes were killed, and after they lost power. A shard on old copies was then refused.

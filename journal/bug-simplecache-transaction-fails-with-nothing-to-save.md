@@ -10,4 +10,8 @@ It was found in trying to break [another fix](bug-fsspec-caches-transaction-fail
 
 **Test.** `test_a_caches_transaction_that_defers_nothing_does_not_fail` printed `RuntimeError: a cached file is saved only by`.
 
+**Attempt to break it.** The cases that showed it now succeed. Nineteen uses of a transaction were tried behind `simplecache`, `filecache` and two caches,
+and none that raised had changed an object. A file that was opened before the transaction is still not saved if its block raises, or if it is only closed.
+Behind two caches, `touch` raises `TypeError`, and saves nothing.
+
 **Cost.** None.

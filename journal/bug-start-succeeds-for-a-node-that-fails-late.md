@@ -16,5 +16,7 @@ still opening its folder, and leave it running.
 draining, of `serve`, or of one machine of five. A sound folder that took 25 s was waited for, and a damaged one failed after 25 s, or after 20 s for
 `machine up`. But a node that was paused while it opened its folder counted as having accepted it, and `cluster start` exited with 0.
 It is now waited for too. Without that, `starting_a_node_fails_though_it_is_paused_before_it_refuses_its_folder` printed the same line.
+In a second attempt, a storage node was paused for 16 s while it opened its folder, and `cluster start` waited each time. It exited with 0 once a sound node
+was resumed, as did a second start that began during the pause. It exited with 1 if the node was killed instead, or its folder was damaged.
 
 **Cost.** The commands wait for up to three minutes for a node's recovery, and fail for a sound node that takes longer.

@@ -103,5 +103,5 @@ Each was made with the fix that it links to, and checked by someone else.
 | Three tests in `client/doubt.rs`, and Go's `TestP2eNoEarlierCallTakesEffectAfterItsBucketWasNotFound`, expect a call whose bucket is made again under it to end as unknown | They expected a certain failure, which `p2_e_a_call_that_outlives_its_bucket_…` shows to be a wrong answer. They still require the cause, that the resend fails for certain, and that nothing is written, which Go's now looks at too. In `p2_e_an_attempt_in_a_paused_gateway_…` the earlier call has one connection: the pause now lasts for seconds, and with more the attempt was taken back, which the test refuses. A second reader agrees: each still requires one exact error and its cause, and the paused attempt must still have waited whole. `p2_e_no_earlier_run_of_a_command_…`, one of the three, now checks only exit code 1 and that nothing is written. Go's test passed 12 times in 12 on busy cores. |
 | `a_retry_prefers_a_slow_gateway_to_one_that_lacks_a_shard` lets no call fail | **It had been laxer** than [the script that it replaced](bug-retry-returns-to-a-gateway-that-lacks-a-shard.md): half of the retried calls could fail. It now has the script's clients, copies, keys, rate and timeout, and as many heads beside them. The slow gateways are behind a fixed delay, where the script stopped them in turns. The silence that those turns could cause has a new test of its own. A second reader agrees that it is stricter than before, and as strict as the script, which passed unchanged. Both tests passed 10 times in 10 on three busy cores. |
 | `p1_h_a_request_that_waits_to_be_sent_while_its_bucket_is_lost_is_refused` and `p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write` restart the keepers once the root is on its old copy | The first failed once on a busy machine. A keeper had changed the map just after the copy was taken, and so rightly refused `resume-collection` with "the root shard has lost the cluster map that this node has: restart it". The second sets the same scene. Both are about gateways, which do not restart, and no check has changed. A second reader agrees: the loss must still be noticed, and every assertion, limit and workload is as before. Both passed three times in three on busy cores. |
-| The script of [the short timeout](bug-short-timeout-ends-at-a-gateway-that-lacks-a-shard.md) gives way to `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another` | The script passes unchanged. The test has puts as well as heads, all at the gateway that is cut off, and lets none fail. Its timeout is 8 s where the script's was 5, which is the longest that still shows the bug, so that a busy machine cannot fail it. The script lives on with copies in place of heads. A second reader finds it stricter in its calls, but **laxer in its timeout:** a gateway that always gave up after 6 s would pass it, and fail the script. The script passed unchanged for that reader too, and the test 10 times in 10 on three busy cores. |
+| The script of [the short timeout](bug-short-timeout-ends-at-a-gateway-that-lacks-a-shard.md) gives way to `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another` | The script passes unchanged. The test has puts as well as heads, all at the gateway that is cut off, and lets none fail. Its timeout is the script's 5 s. At first it was 8 s, which a second reader found laxer than the script, since a gateway that always gave up after 6 s would have passed. The script lives on with copies in place of heads. The script passed unchanged for that reader too. Another second reader finds the test as strict as the script in its timeout, and stricter in its calls. With 5 s it passed 15 times in 15 on a busy machine, and that reader did not run it without the fix. |
 | The script `one-loss-needs-two-acceptances.py` loses two acceptances, where it lost one | [The case of one has been fixed](bug-old-shard-serves-until-a-keeper-compares-it.md#a-pardon-that-was-lost), and the script shows what is left. A second reader ran both on the fix: the earlier script passes unchanged, and this one still shows the bug. |
