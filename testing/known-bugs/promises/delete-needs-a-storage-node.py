@@ -1,0 +1,17 @@
+"""A delete ends as unknown while no storage node can take its mark, though its shard is well. The
+simulator requires that it succeeds, and so fails for some of its clusters with one storage node."""
+
+from scene import main, need, start
+
+
+async def scene(farm):
+    start(farm, "three")
+    need(farm.run("cp", __file__, "kh://media/a").returncode == 0, "the put fails")
+    for node in farm.all("storage"):
+        node.kill()
+    delete = farm.run("rm", "kh://media/a", "--timeout=10s")
+    if delete.returncode != 0:
+        return f"the delete is not confirmed: {delete.stderr.strip()}"
+
+
+main(scene)
