@@ -2,7 +2,7 @@
 
 **Status:** open.
 
-**How it showed.** About one seed in fifty of `make sim` fails with "cannot be deleted". Each that was replayed has one storage node, and
+**How it showed.** Of 1,000 new seeds of `make sim`, 14 failed with "cannot be deleted". Each has one storage node, and
 fails in its last part, where everything is deleted. In most, such as 99000198, that node is down meanwhile. In 99000297 its disk is slow.
 
 **Cause.** [No write is confirmed without its mark](bug-old-shard-passes-if-no-storage-node-has-its-marks.md) on a storage node. That fix

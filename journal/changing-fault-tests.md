@@ -96,7 +96,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The lab and the audit wait for a killed node by the kernel's count of its threads](bug-node-meets-its-killed-predecessor.md) | The lab listed the threads, which can miss one. The audit looked only at the first, and then slept for 0.3 s. No check or limit has changed. A second reader agrees, by reading. |
 | The check of the promises gains [twelve faults that come apart](../docs/testing/audit.md#overrides), and promise 131 (`010a90a6`, `c365d187`, `5a88b004`) | A second reader found no fault, load, limit or claim removed, and the old deck is dealt as before. The feed goes unjudged only in the new record, which has none, and only the new faults count a lack of health under 131 in place of 90. **One check is slightly laxer:** the judge's allowance for a copy, in the row above, does not ask that the copy had begun when the version was seen. The judge from before it gives the same verdicts on the records of seeds 60001, 60021 and 60041. **Two of the new faults show less than their names say.** Keys no longer move while a member is down, so `override-that-loses-a-shard` and `override-that-loses-a-move` lose no move. They, and the override in the middle of a move, would excuse an older object that is not found even if no move was lost. In those three runs no get was answered so. |
 | The check of the promises gains [three more faults that come apart](../docs/testing/audit.md#overrides): a gateway that is cut off with a storage node, a source on old copies, and a long outage of the root | They only add. The older faults have the same scenes and the same writers, though some come later in the row and so get another seed. No claim or limit has changed. A second reader agrees, by reading: the writers' sizes differ only within a new fault, and the older faults ignore what `add_a_shard` now returns. The new fault beside a cut-off storage node excuses an older object that is not found, as the others that lose a move do, but it fails to run unless keys have really moved. |
-| That check gains a fault with short calls while a gateway lacks a shard, and two of its claims say more | They only add: one now quotes the first error, and the other counts the blocks that came meanwhile. What they require is the same. |
+| That check gains a fault with short calls while a gateway lacks a shard, and two of its claims say more | They only add: one now quotes the first error, and the other counts the blocks that came meanwhile. What they require is the same. A second reader agrees, by reading. |
 | `p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_read` and `p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up` read every object from the old source. The gateway that the first and `p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept` stand in for is told that storage nodes know of no later move | The first two required that the old source does not serve, which was [the bug](bug-old-source-does-not-serve-the-keys-that-it-kept.md). Their other checks are as they were. A shard's check now always asks the storage nodes, to which that stand-in has no connection. The root is sound in those tests, and another test has a real gateway and an old root. A second reader agrees that they are as strict, and ran them on the first form of the fix with a check that changes no guard. The first then printed "a confirmed put cannot be read", and the second failed to read an object. With a check that never skips back, the second had not ended after four minutes. The third has lost no assertion, and passes without the check's help. `mistakes.rs` still requires the status that the first no longer waits for. |
 | `test_another_thread_can_still_save` opens its native writer as Arrow does | It opened it from any Python function, and a `close` from another native thread [is now refused for those](bug-python-close-between-native-threads-saves-half-a-job.md). It still requires the same five objects, and a new test requires the refusal. A second reader agrees: the case that was dropped is the bug itself, and no check changed. The test only imitates Arrow, by a function's name, so real pyarrow was run by hand, and saved every row. |
 | `p3_c_a_call_that_goes_on_in_a_new_bucket_gives_its_key_one_result` and the script of [the late attempt](bug-late-attempt-commits-after-a-definite-resend.md) give way to `p2_e_a_call_that_waits_in_a_paused_gateway_…` | The old test required the bug: that the earlier call commits. The new one has its scene, and requires that the resend fails for certain, that the earlier call has no effect, and that repeats through both gateways get one result. Go has a test of its own. The script passes unchanged. A second reader agrees, and ran the script too. It had the command and S3 as well, which the new test lacks, but the rule is in the client that they share. The `p2_e` tests of `client/doubt.rs` passed 12 times in 12 on three busy cores. |
