@@ -270,6 +270,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A write was confirmed though no storage node had its mark](bug-old-shard-passes-if-no-storage-node-has-its-marks.md)
 - [Deletes ended as unknown once every storage disk was full](bug-full-disks-leave-deletes-unknown.md)
 - [A delete is not confirmed while the only storage node is down or very slow](bug-delete-needs-a-storage-node.md)
+- [A bucket's record forgot a refusal whose stamp was zero](bug-refusal-at-time-zero-is-forgotten.md)
 - [The keeper deleted saved bytes on the word of an old shard](bug-keeper-collects-by-an-old-shard.md)
 - [An old shard served until a keeper had compared it](bug-old-shard-serves-until-a-keeper-compares-it.md) (open while every node with its marks is down)
 - [`resume-collection` could cover a later loss](bug-resume-collection-pardons-a-later-loss.md)

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use keelhaul_model::BucketId;
 use keelhaul_model::limits::SECOND_QUESTION;
 use keelhaul_model::object::{BucketInfo, BucketPage, List};
+use keelhaul_model::{BucketId, Stamp};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
@@ -135,7 +135,7 @@ impl<'a> Buckets<'a> {
             && let Ok(Some(record)) = format::decode_value::<Bucket>(&record)
         {
             // A key that has just been refused must work as soon as the caller hears of the bucket.
-            let is_ready = record.refused_ms.is_none_or(|it| refusals::is_past(it, clock));
+            let is_ready = record.refused_ms.is_none_or(|it| refusals::is_past(Stamp(it), clock));
             if is_ready || Instant::now() + 3 * SUSPECT_AFTER >= retry.deadline {
                 self.through(&self.router.within(history)).reopen_everywhere(record).await;
                 break;
@@ -244,7 +244,7 @@ impl<'a> Buckets<'a> {
         let (history, is_gone) = (Arc::new(history), current.is_none());
         let Bucket { id, has_feed, generation, refused_ms, .. } =
             format::decode_value(&current.or(former))?.ok_or(Error::BucketNotFound)?;
-        let since_refusal = refused_ms.map(|it| Age::of(it, clock));
+        let since_refusal = refused_ms.map(|it| Age::of(Stamp(it), clock));
         if !is_gone {
             let mut cache = self.cache.0.write();
             if cache.len() >= MAX_CACHED {

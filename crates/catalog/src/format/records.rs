@@ -346,8 +346,9 @@ pub(crate) struct Bucket {
     #[prost(bool, tag = "6")]
     pub(crate) has_feed: bool,
     /// No write with a bound key found it missing later than this, before it was made (O-74).
-    #[prost(message, optional, tag = "7")]
-    pub(crate) refused_ms: Option<Stamp>,
+    /// It is a plain number, since a [`Stamp`] of zero would be left out, and read as none.
+    #[prost(uint64, optional, tag = "7")]
+    pub(crate) refused_ms: Option<u64>,
 }
 
 /// What one range knows of a bucket. Every write reads it.
@@ -433,4 +434,16 @@ pub(crate) struct LeaderRecord {
     /// Changes with each renewal.
     #[prost(uint64, tag = "3")]
     pub(crate) beat: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{decode, encode};
+
+    #[test]
+    fn a_refusal_at_the_first_moment_is_not_forgotten() {
+        let bucket = decode::<Bucket>(&Bytes::from_static(&[1, 0x38, 0])).unwrap();
+        assert!(decode::<Bucket>(&encode(&bucket)).unwrap().refused_ms.is_some());
+    }
 }

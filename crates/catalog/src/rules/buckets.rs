@@ -39,7 +39,7 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
             Bucket { id: BucketId(id), ..Bucket::default() }
         }
     };
-    let refused_ms = view.get::<Counter>(&keys::refusal(name, None))?.map(|it| Stamp(it.value));
+    let refused_ms = view.get::<Counter>(&keys::refusal(name, None))?.map(|it| it.value);
     view.put(
         Space::Bucket.key(name),
         &Bucket { created_ms: view.sent_ms, has_feed: *has_feed, refused_ms, ..record },
