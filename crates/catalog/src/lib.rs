@@ -1,25 +1,16 @@
 //! The catalog: which version each name has, where its bytes are, and what became of each write.
 //!
-//! The catalog is divided among *shards*, each of which is a replicated, ordered map of keys. This
-//! crate has the two halves that give those keys a meaning:
-//!
-//! - `rules` runs on a shard's leader, through [`evaluate`]. It turns a command into an answer and
-//!   changes to keys. It does no I/O and reads no clock.
-//! - `client` runs in every other node, behind [`Catalog`]. It sends each read or command to the
-//!   shard that owns its name, through an [`transport`], and retries.
-//!
-//! They share only `format`. Every write is one command and one round trip.
+//! The catalog is divided among *shards*, each of which is a replicated, ordered map of keys.
+//! [`keelhaul_rules`] gives those keys their meaning. This crate is the client that runs in every
+//! other node, behind [`Catalog`]. It sends each read or command to the shard that owns its name,
+//! through a [`transport`]. Every write is one command and one round trip.
 //!
 //! Timeouts, leader changes and stale maps are retried inside. An [`Error`] means that the call had
 //! no effect, except for [`Error::Unknown`].
 
 mod client;
-mod error;
-pub mod evaluate;
-mod format;
 #[cfg(fuzzing)]
 pub mod fuzzing;
-mod rules;
 mod sample;
 mod timers;
 pub mod transport;
@@ -40,9 +31,9 @@ pub use client::waiter::Waiter;
 pub use client::watermarks::{Progress, Watermarks};
 pub use client::write::{Body, Checkpoint, Refusal, Resume, Write};
 pub use client::{Catalog, Options};
-pub use error::Error;
 pub use format::commands::WriteKey;
-pub use rules::holds;
+use keelhaul_rules::format;
+pub use keelhaul_rules::{Error, evaluate, holds};
 pub use sample::Sample;
 
 type Result<T, E = Error> = std::result::Result<T, E>;

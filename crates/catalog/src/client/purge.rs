@@ -13,8 +13,8 @@ use crate::format::commands::{Action, Entry, Purge, PurgeLimits};
 use crate::format::keys::Space;
 use crate::format::records::Progress;
 use crate::format::replies::Reply;
-use crate::rules::purge::Purgeable;
 use crate::{Result, format};
+use keelhaul_rules::Purgeable;
 
 /// More ends a pass sooner, and loads more shards at once.
 const PARALLEL_RANGES: usize = 16;

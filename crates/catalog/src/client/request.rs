@@ -1,33 +1,11 @@
 //! What a write asks for, reduced to the digests that its receipt keeps.
 
-use aws_lc_rs::digest::{Context, SHA256};
 use keelhaul_model::chunk::UploadId;
-use keelhaul_model::limits::MAX_KEY_BYTES;
-use keelhaul_model::object::{Condition, IdempotencyKey, Metadata};
+use keelhaul_model::object::{Condition, Metadata};
 use prost::Message;
 
-use crate::{BucketName, Error, Result, WriteKey};
-
-impl WriteKey {
-    /// Scopes `key` to `identity`: the same key under another identity is another key.
-    pub fn new(identity: &[&str], key: &IdempotencyKey) -> Result<Self> {
-        if !(1..=MAX_KEY_BYTES).contains(&key.id.len()) {
-            let reason = format!("an idempotency key must have 1 to {MAX_KEY_BYTES} bytes");
-            return Err(Error::Invalid(reason));
-        }
-        let issued = key.issued_ms.to_be_bytes();
-        let identity = identity.iter().map(|part| part.as_bytes());
-        let digest = digest(identity.chain([&key.id[..], &issued]));
-        let mut scoped = Self::from_digest(digest, key.issued_ms);
-        (scoped.generation, scoped.origin) = (key.generation, key.origin);
-        Ok(scoped)
-    }
-
-    /// Another key, so that two operations can share the one that their client gave.
-    pub(crate) fn derive(self, purpose: &[u8]) -> Self {
-        self.with_digest(digest([&self.digest()[..], purpose].into_iter()))
-    }
-}
+use crate::format::write_key::digest;
+use crate::{BucketName, WriteKey};
 
 /// One attempt at a put or a copy.
 #[derive(Clone, Copy, Debug)]
@@ -98,14 +76,4 @@ impl WriteRequest<'_> {
 /// Short, because it is only compared with other requests that had the same key.
 pub(crate) fn request_digest(parts: &[&[u8]]) -> u64 {
     digest(parts.iter().copied()) as u64
-}
-
-fn digest<'a>(parts: impl Iterator<Item = &'a [u8]>) -> u128 {
-    let mut context = Context::new(&SHA256);
-    for part in parts {
-        context.update(&(part.len() as u64).to_be_bytes());
-        context.update(part);
-    }
-    let hash = context.finish();
-    u128::from_be_bytes(std::array::from_fn(|index| hash.as_ref()[index]))
 }

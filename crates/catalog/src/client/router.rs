@@ -291,7 +291,7 @@ impl std::fmt::Debug for Router {
 async fn is_in_doubt(range: &Range, guard: &Guard, retry: &mut Retry) -> Result<bool> {
     let Some(departure) = &guard.departure else { return Ok(false) };
     let [lineage] = Box::pin(range.shard.values([keys::LINEAGE], retry)).await?;
-    departure.is_in_doubt(&lineage)
+    format::lineage::Lineage::doubts(&lineage, departure)
 }
 
 /// How long one call has been held up by a move.

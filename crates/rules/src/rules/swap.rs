@@ -1,7 +1,7 @@
 //! Compare-and-swap, for the cluster map, leadership, moves and restores.
 
 use super::view::View;
-use crate::evaluate::Effect;
+use crate::context::Effect;
 use crate::format::commands::{Entry, KeySpan, Swap};
 use crate::format::replies::Reply;
 use crate::{Error, Result};

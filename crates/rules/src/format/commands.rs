@@ -1,4 +1,4 @@
-//! What a client can ask a shard to change. Each has a rule in [`crate::rules`].
+//! What a client can ask a shard to change. Each has a rule in `rules`.
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, Layout, UploadId};
@@ -6,31 +6,34 @@ use keelhaul_model::object::{Condition, Metadata, Tag};
 use keelhaul_model::{BucketId, Epoch, Stamp};
 use prost::{Message, Oneof};
 
+pub use super::guard::Claim;
 use super::guard::{AuditFence, Departure};
+pub use super::keys::KeySpan;
 use super::keys::NamePosition;
 use super::records::{Bucket, CREATE_BUCKET, CREATE_BUCKET_WITH_FEED, Outcome, Progress};
+pub use super::write_key::WriteKey;
 
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Command {
+pub struct Command {
     /// The first position of the range that the command is for.
     #[prost(bytes = "bytes", tag = "1")]
-    pub(crate) range: Bytes,
+    pub range: Bytes,
     /// That range's, by the sender's map. It is 0 for the records that belong to no range.
     #[prost(message, required, tag = "2")]
-    pub(crate) epoch: Epoch,
+    pub epoch: Epoch,
     /// The sender's wall clock. It is shown as the time of a change, and can delay a purge.
     #[prost(uint64, tag = "3")]
-    pub(crate) sent_ms: u64,
+    pub sent_ms: u64,
     #[prost(
         oneof = "Action",
         tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26"
     )]
-    pub(crate) action: Option<Action>,
+    pub action: Option<Action>,
 }
 
 #[derive(Clone, PartialEq, Oneof)]
-pub(crate) enum Action {
+pub enum Action {
     #[prost(message, tag = "4")]
     Write(Write),
     #[prost(message, tag = "5")]
@@ -89,117 +92,65 @@ pub(crate) enum Action {
 
 /// Notes the time at which a write has found no bucket, unless there is one by now (O-74).
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct NoteRefusal {
+pub struct NoteRefusal {
     /// The tuple of its tenant and its name.
     #[prost(bytes = "bytes", tag = "1")]
-    pub(crate) bucket: Bytes,
+    pub bucket: Bytes,
     #[prost(string, tag = "2")]
-    pub(crate) object: String,
+    pub object: String,
     #[prost(message, required, tag = "3")]
-    pub(crate) key: WriteKey,
-}
-
-/// An idempotency key, together with whose it is.
-#[derive(Clone, Copy, PartialEq, Eq, Message)]
-pub struct WriteKey {
-    #[prost(fixed64, tag = "1")]
-    digest_high: u64,
-    #[prost(fixed64, tag = "2")]
-    digest_low: u64,
-    /// 0 if the application chose the key.
-    #[prost(uint64, tag = "3")]
-    pub(crate) issued_ms: u64,
-    /// The only [generation](Bucket::generation) of its bucket in which the write may take effect.
-    #[prost(uint64, optional, tag = "4")]
-    pub(crate) generation: Option<u64>,
-    /// The cluster map's origin when a library made the key, if that is known.
-    #[prost(uint64, optional, tag = "5")]
-    pub(crate) origin: Option<u64>,
-}
-
-impl WriteKey {
-    pub(crate) fn from_digest(digest: u128, issued_ms: u64) -> Self {
-        Self { issued_ms, ..Self::default() }.with_digest(digest)
-    }
-
-    pub(crate) fn with_digest(self, digest: u128) -> Self {
-        Self { digest_high: (digest >> 64) as u64, digest_low: digest as u64, ..self }
-    }
-
-    pub(crate) fn digest(&self) -> [u8; 16] {
-        (u128::from(self.digest_high) << 64 | u128::from(self.digest_low)).to_be_bytes()
-    }
-
-    /// Whether a library made it, and so gave it a date.
-    pub(crate) fn is_dated(&self) -> bool {
-        self.issued_ms != 0
-    }
+    pub key: WriteKey,
 }
 
 /// One step of a put, a copy, a delete, a part or a completion.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Write {
+pub struct Write {
     #[prost(message, required, tag = "1")]
-    pub(crate) intent: Intent,
+    pub intent: Intent,
     #[prost(oneof = "WriteStep", tags = "2, 3, 4, 5, 6, 7, 8, 9")]
-    pub(crate) step: Option<WriteStep>,
+    pub step: Option<WriteStep>,
     /// A gateway sets it in the steps that name chunks.
     #[prost(message, optional, tag = "10")]
-    pub(crate) claim: Option<Claim>,
-}
-
-/// What an [`AuditFence`] judges a step's chunks by.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct Claim {
-    /// Of the cluster map that the attempt began with, before it had any chunk.
-    #[prost(uint64, tag = "1")]
-    pub(crate) first_epoch: u64,
-    /// The revision of a roster under which an audit would wait for this step, if there is one.
-    #[prost(uint64, optional, tag = "2")]
-    pub(crate) awaited_under: Option<u64>,
-    /// The epoch of the latest fence that has turned the attempt back, or 0. It shows that the step
-    /// was sent after that fence was raised. A gateway of an earlier version leaves it out.
-    #[prost(uint64, optional, tag = "3")]
-    pub(crate) met_fence: Option<u64>,
+    pub claim: Option<Claim>,
 }
 
 /// What all the steps of one attempt at a write have in common.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Intent {
+pub struct Intent {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: NamePosition,
+    pub position: NamePosition,
     #[prost(message, required, tag = "2")]
-    pub(crate) key: WriteKey,
+    pub key: WriteKey,
     /// The digest of the operation, its conditions and its metadata.
     #[prost(fixed64, tag = "3")]
-    pub(crate) request: u64,
+    pub request: u64,
     #[prost(message, optional, tag = "4")]
-    pub(crate) condition: Option<Condition>,
-    /// See [`WriteRequest::based_on`](crate::WriteRequest::based_on).
+    pub condition: Option<Condition>,
+    /// See the client's `WriteRequest::based_on`.
     #[prost(uint64, optional, tag = "5")]
-    pub(crate) based_on: Option<u64>,
+    pub based_on: Option<u64>,
     /// None for a delete.
     #[prost(message, optional, tag = "6")]
-    pub(crate) upload: Option<UploadId>,
+    pub upload: Option<UploadId>,
     /// Set if the body is a part of a multipart upload.
     #[prost(message, optional, tag = "7")]
-    pub(crate) part: Option<PartNumber>,
+    pub part: Option<PartNumber>,
     /// Whether the bucket had a feed when the sender looked it up.
     #[prost(bool, tag = "8")]
-    pub(crate) has_feed: bool,
+    pub has_feed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct PartNumber {
+pub struct PartNumber {
     #[prost(message, required, tag = "1")]
-    pub(crate) multipart: UploadId,
+    pub multipart: UploadId,
     #[prost(uint32, tag = "2")]
-    pub(crate) number: u32,
+    pub number: u32,
 }
 
-/// The first three give the key its result. [`crate::Write`] describes each.
+/// The first three give the key its result. The client's `Write` describes each.
 #[derive(Clone, PartialEq, Oneof)]
-pub(crate) enum WriteStep {
+pub enum WriteStep {
     #[prost(message, tag = "2")]
     Store(Content),
     #[prost(message, tag = "3")]
@@ -220,286 +171,277 @@ pub(crate) enum WriteStep {
 
 /// What an object or a part is to hold.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Content {
+pub struct Content {
     #[prost(uint64, tag = "1")]
-    pub(crate) size: u64,
+    pub size: u64,
     #[prost(fixed64, tag = "2")]
-    pub(crate) checksum: u64,
+    pub checksum: u64,
     #[prost(message, required, tag = "3")]
-    pub(crate) layout: Layout,
+    pub layout: Layout,
     #[prost(message, optional, tag = "4")]
-    pub(crate) metadata: Option<Metadata>,
+    pub metadata: Option<Metadata>,
     #[prost(message, optional, tag = "5")]
-    pub(crate) tag: Option<Tag>,
+    pub tag: Option<Tag>,
     /// Set if the layout joins the parts of a multipart upload, which then ends.
     #[prost(message, optional, tag = "6")]
-    pub(crate) completes: Option<Completion>,
+    pub completes: Option<Completion>,
 }
 
 /// What a completion knows of its multipart upload.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Completion {
+pub struct Completion {
     #[prost(message, required, tag = "1")]
-    pub(crate) id: UploadId,
+    pub id: UploadId,
     /// The upload's count, as of before the parts were read.
     #[prost(uint64, tag = "2")]
-    pub(crate) replacements: u64,
+    pub replacements: u64,
     /// The parts that become the object, as a bitmap.
     #[prost(bytes = "vec", tag = "3")]
-    pub(crate) used: Vec<u8>,
+    pub used: Vec<u8>,
 }
 
 /// A compare-and-swap, for rare work. It pays no heed to who owns its keys.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Swap {
+pub struct Swap {
     /// Nothing happens unless each of these keys has its value.
     #[prost(message, repeated, tag = "1")]
-    pub(crate) checks: Vec<Entry>,
+    pub checks: Vec<Entry>,
     #[prost(message, repeated, tag = "2")]
-    pub(crate) writes: Vec<Entry>,
+    pub writes: Vec<Entry>,
     /// Files to ingest, which another shard exported.
     #[prost(bytes = "bytes", repeated, tag = "3")]
-    pub(crate) files: Vec<Bytes>,
+    pub files: Vec<Bytes>,
     /// Runs of keys to remove.
     #[prost(message, repeated, tag = "4")]
-    pub(crate) removals: Vec<KeySpan>,
+    pub removals: Vec<KeySpan>,
     /// It is a tenant's, and makes the store larger, so a full shard refuses it.
     #[prost(bool, tag = "5")]
-    pub(crate) needs_room: bool,
+    pub needs_room: bool,
 }
 
 /// A key, and its value or absence.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Entry {
+pub struct Entry {
     #[prost(bytes = "bytes", tag = "1")]
-    pub(crate) key: Bytes,
+    pub key: Bytes,
     #[prost(bytes = "bytes", optional, tag = "2")]
-    pub(crate) value: Option<Bytes>,
+    pub value: Option<Bytes>,
 }
 
 impl Entry {
-    pub(crate) fn new(key: Bytes, record: Option<&impl Message>) -> Self {
+    pub fn new(key: Bytes, record: Option<&impl Message>) -> Self {
         Self { key, value: record.map(super::encode) }
     }
 
-    pub(crate) fn absent(key: Bytes) -> Self {
+    pub fn absent(key: Bytes) -> Self {
         Self { key, value: None }
     }
 }
 
-/// The keys from `start` up to, but not including, `end`.
-#[derive(Clone, PartialEq, Message)]
-pub(crate) struct KeySpan {
-    #[prost(bytes = "bytes", tag = "1")]
-    pub(crate) start: Bytes,
-    #[prost(bytes = "bytes", tag = "2")]
-    pub(crate) end: Bytes,
-}
-
 /// One entry of a move's log: what one command did to the keys that are moving.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Changes {
+pub struct Changes {
     #[prost(message, repeated, tag = "1")]
-    pub(crate) writes: Vec<Entry>,
+    pub writes: Vec<Entry>,
 }
 
 /// Begins a multipart upload, or finds the one that `key` began.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct CreateMultipart {
+pub struct CreateMultipart {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: NamePosition,
+    pub position: NamePosition,
     /// The key of this creation.
     #[prost(message, required, tag = "2")]
-    pub(crate) key: WriteKey,
+    pub key: WriteKey,
     /// If the upload stands in for a put, that put's key, which the completion will use.
     #[prost(message, optional, tag = "3")]
-    pub(crate) put_key: Option<WriteKey>,
+    pub put_key: Option<WriteKey>,
     /// The digest of the metadata and the tag.
     #[prost(fixed64, tag = "4")]
-    pub(crate) request: u64,
+    pub request: u64,
     /// The id for the upload, if it is new.
     #[prost(message, required, tag = "5")]
-    pub(crate) fresh: UploadId,
+    pub fresh: UploadId,
     #[prost(message, optional, tag = "6")]
-    pub(crate) metadata: Option<Metadata>,
+    pub metadata: Option<Metadata>,
     #[prost(message, optional, tag = "7")]
-    pub(crate) tag: Option<Tag>,
+    pub tag: Option<Tag>,
 }
 
 /// Ends a multipart upload with no object.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct AbortMultipart {
+pub struct AbortMultipart {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: NamePosition,
+    pub position: NamePosition,
     #[prost(message, required, tag = "2")]
-    pub(crate) key: WriteKey,
+    pub key: WriteKey,
     #[prost(message, required, tag = "3")]
-    pub(crate) id: UploadId,
+    pub id: UploadId,
 }
 
 /// A request to make or to delete a bucket.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct BucketRequest {
+pub struct BucketRequest {
     /// The tenant and the bucket's name, as a [tuple](super::keys::tuple).
     #[prost(bytes = "bytes", tag = "1")]
-    pub(crate) name: Bytes,
+    pub name: Bytes,
     #[prost(message, required, tag = "2")]
-    pub(crate) key: WriteKey,
+    pub key: WriteKey,
     /// The bucket is to be made with a feed.
     #[prost(bool, tag = "3")]
-    pub(crate) has_feed: bool,
+    pub has_feed: bool,
 }
 
 impl BucketRequest {
     /// What the receipt of a creation has in place of a digest.
-    pub(crate) fn creation(&self) -> u64 {
+    pub fn creation(&self) -> u64 {
         if self.has_feed { CREATE_BUCKET_WITH_FEED } else { CREATE_BUCKET }
     }
 }
 
 /// Marks a bucket as being deleted, or gives the delete its result at once.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct BeginBucketDelete {
+pub struct BeginBucketDelete {
     #[prost(message, required, tag = "1")]
-    pub(crate) request: BucketRequest,
+    pub request: BucketRequest,
     /// The id of the bucket that the sender has listed, if it has.
     #[prost(uint64, optional, tag = "2")]
-    pub(crate) examined: Option<u64>,
+    pub examined: Option<u64>,
     #[prost(bool, tag = "3")]
-    pub(crate) was_empty: bool,
+    pub was_empty: bool,
 }
 
 /// Removes or unmarks a bucket that has been closed in every range, and then listed.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct DecideBucketDelete {
+pub struct DecideBucketDelete {
     /// As in [`BucketRequest`].
     #[prost(bytes = "bytes", tag = "1")]
-    pub(crate) name: Bytes,
+    pub name: Bytes,
     #[prost(message, required, tag = "2")]
-    pub(crate) marked: Bucket,
+    pub marked: Bucket,
     #[prost(bool, tag = "3")]
-    pub(crate) was_empty: bool,
+    pub was_empty: bool,
 }
 
 /// Gives a chunk that seems to be an orphan a garbage note, unless it has one.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Suspect {
+pub struct Suspect {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: NamePosition,
+    pub position: NamePosition,
     #[prost(message, required, tag = "2")]
-    pub(crate) chunk: Chunk,
+    pub chunk: Chunk,
 }
 
 /// Fences uploads of one name, and removes garbage notes. It reads nothing.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Collect {
+pub struct Collect {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: NamePosition,
+    pub position: NamePosition,
     #[prost(message, repeated, tag = "2")]
-    pub(crate) uploads: Vec<UploadId>,
+    pub uploads: Vec<UploadId>,
     /// See [`Fence::brief`](super::records::Fence::brief).
     #[prost(bool, tag = "3")]
-    pub(crate) brief: bool,
+    pub brief: bool,
     /// The notes' keys. They may be of any name in the range.
     #[prost(bytes = "bytes", repeated, tag = "4")]
-    pub(crate) notes: Vec<Bytes>,
+    pub notes: Vec<Bytes>,
 }
 
 /// Puts `fence` in the range's guard, unless that has a later one which is not the `lost` one.
 #[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct SetAuditFence {
+pub struct SetAuditFence {
     #[prost(message, required, tag = "1")]
-    pub(crate) fence: AuditFence,
+    pub fence: AuditFence,
     /// Its map is one that the root shard has lost.
     #[prost(message, optional, tag = "2")]
-    pub(crate) lost: Option<AuditFence>,
+    pub lost: Option<AuditFence>,
 }
 
 /// Turns a checkpoint into a garbage note, if it still has this holder and this stamp.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct ExpireCheckpoint {
+pub struct ExpireCheckpoint {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: NamePosition,
+    pub position: NamePosition,
     /// Of the idempotency key.
     #[prost(bytes = "bytes", tag = "2")]
-    pub(crate) digest: Bytes,
+    pub digest: Bytes,
     #[prost(message, required, tag = "3")]
-    pub(crate) holder: UploadId,
+    pub holder: UploadId,
     #[prost(message, required, tag = "4")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
 }
 
 /// Ends a multipart upload, if it still has this stamp.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct ExpireMultipart {
+pub struct ExpireMultipart {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: NamePosition,
+    pub position: NamePosition,
     #[prost(message, required, tag = "2")]
-    pub(crate) id: UploadId,
+    pub id: UploadId,
     #[prost(message, required, tag = "3")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
 }
 
 /// Removes some parts of an upload that has ended, and notes the unused ones as garbage.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct ClearParts {
+pub struct ClearParts {
     #[prost(message, required, tag = "1")]
-    pub(crate) position: NamePosition,
+    pub position: NamePosition,
     #[prost(message, required, tag = "2")]
-    pub(crate) id: UploadId,
+    pub id: UploadId,
     #[prost(uint32, repeated, tag = "3")]
-    pub(crate) numbers: Vec<u32>,
+    pub numbers: Vec<u32>,
     /// There are no others, so the upload's record goes too.
     #[prost(bool, tag = "4")]
-    pub(crate) is_last: bool,
+    pub is_last: bool,
 }
 
 /// Removes those of some receipts, tombstones and fences that are due.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Purge {
+pub struct Purge {
     #[prost(message, required, tag = "1")]
-    pub(crate) limits: PurgeLimits,
+    pub limits: PurgeLimits,
     /// A record that can never change comes with its value, which spares the shard a read.
     #[prost(message, repeated, tag = "2")]
-    pub(crate) rows: Vec<Entry>,
+    pub rows: Vec<Entry>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct PurgeLimits {
-    /// See [`Retention::brief`](crate::Retention::brief).
+pub struct PurgeLimits {
+    /// See the client's `Retention::brief`.
     #[prost(uint64, tag = "1")]
-    pub(crate) brief_ms: u64,
-    /// See [`Retention::lasting`](crate::Retention::lasting).
+    pub brief_ms: u64,
+    /// See the client's `Retention::lasting`.
     #[prost(uint64, tag = "2")]
-    pub(crate) lasting_ms: u64,
+    pub lasting_ms: u64,
     /// The date of the oldest upload in the range that holds a checkpoint.
     #[prost(uint64, optional, tag = "3")]
-    pub(crate) oldest_upload_ms: Option<u64>,
+    pub oldest_upload_ms: Option<u64>,
 }
 
 /// Removes the oldest entries of a bucket's feed in this range. Its sender has seen that they are due.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct TrimFeed {
+pub struct TrimFeed {
     #[prost(message, required, tag = "1")]
-    pub(crate) bucket_id: BucketId,
+    pub bucket_id: BucketId,
     #[prost(uint64, repeated, tag = "2")]
-    pub(crate) numbers: Vec<u64>,
+    pub numbers: Vec<u64>,
 }
 
 /// Gives the departing positions up, if the destination has every entry of the move's log.
 #[derive(Clone, Copy, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Release {
+pub struct Release {
     /// The move's.
     #[prost(message, required, tag = "1")]
-    pub(crate) epoch: Epoch,
+    pub epoch: Epoch,
     /// How many entries the destination has.
     #[prost(uint64, tag = "2")]
-    pub(crate) delivered: u64,
+    pub delivered: u64,
     /// They are the same entries only if this is still the source's last pardon.
     #[prost(fixed64, tag = "3")]
-    pub(crate) source_pardon: u64,
+    pub source_pardon: u64,
 }

@@ -2,12 +2,14 @@
 //!
 //! A record, a command or a reply is one byte that gives its format, and then protobuf.
 
-pub(crate) mod clock;
-pub(crate) mod commands;
-pub(crate) mod guard;
-pub(crate) mod keys;
-pub(crate) mod records;
-pub(crate) mod replies;
+pub mod clock;
+pub mod commands;
+pub mod guard;
+pub mod keys;
+pub mod lineage;
+pub mod records;
+pub mod replies;
+pub mod write_key;
 
 use bytes::Bytes;
 use prost::Message;
@@ -17,7 +19,7 @@ use crate::{Error, Result};
 /// Raise it for a change that an older program could not safely ignore.
 const FORMAT: u8 = 1;
 
-pub(crate) fn encode(message: &impl Message) -> Bytes {
+pub fn encode(message: &impl Message) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + message.encoded_len());
     bytes.push(FORMAT);
     message.encode_raw(&mut bytes);
@@ -25,7 +27,7 @@ pub(crate) fn encode(message: &impl Message) -> Bytes {
 }
 
 /// Fields of the type `Bytes` share the memory of `bytes`.
-pub(crate) fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
+pub fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
     match bytes.first() {
         Some(&FORMAT) => T::decode(bytes.slice(1..)).map_err(|it| Error::Corrupt(it.to_string())),
         Some(&format) if format > FORMAT => {
@@ -36,7 +38,7 @@ pub(crate) fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
 }
 
 /// Decodes the value of a key that may be absent.
-pub(crate) fn decode_value<T: Message + Default>(value: &Option<Bytes>) -> Result<Option<T>> {
+pub fn decode_value<T: Message + Default>(value: &Option<Bytes>) -> Result<Option<T>> {
     value.as_ref().map(decode).transpose()
 }
 

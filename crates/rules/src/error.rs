@@ -89,12 +89,12 @@ pub enum Error {
 
 impl Error {
     /// As a range gives it. Only the root knows of refusals, so for all that it can say, one was just now.
-    pub(crate) fn other_generation(found: u64) -> Self {
+    pub fn other_generation(found: u64) -> Self {
         Self::OtherGeneration { found, since_refusal_ms: Some(0) }
     }
 
     /// Whether the call may have taken effect.
-    pub(crate) fn is_unknown(&self) -> bool {
+    pub fn is_unknown(&self) -> bool {
         matches!(self, Self::Unknown(_))
     }
 }

@@ -1,6 +1,6 @@
 //! Buckets' records in the root shard, and their states in each range.
 //!
-//! [`crate::Buckets`] says how these steps make up a delete.
+//! The client's `Buckets` says how these steps make up a delete.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 

@@ -1,14 +1,14 @@
-//! The source shard's part in moving a range. [`crate::Moves`] says how these steps fit together.
+//! The source shard's part in moving a range. The client's `Moves` says how these steps fit together.
 
 use super::view::View;
 use crate::Result;
-use crate::evaluate::Effect;
+use crate::context::Effect;
 use crate::format::commands::{Action, Changes, Entry, Release};
 use crate::format::guard::Departure;
 use crate::format::keys::{MoveKeys, Space};
+use crate::format::lineage::Lineage;
 use crate::format::records::Counter;
 use crate::format::replies::Reply;
-use crate::transport::remote::lineage::Lineage;
 use keelhaul_model::Epoch;
 
 /// Whether `action` is one of these steps, which a freeze does not stop.

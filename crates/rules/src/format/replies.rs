@@ -9,7 +9,7 @@ use super::records::{Bucket, Progress, Receipt};
 use crate::{Error, Result};
 
 #[derive(Clone, PartialEq, Oneof)]
-pub(crate) enum Reply {
+pub enum Reply {
     /// The command was carried out, and there is no more to say.
     #[prost(message, tag = "1")]
     Done(()),
@@ -60,21 +60,21 @@ struct Envelope {
 }
 
 impl Reply {
-    pub(crate) const DONE: Self = Self::Done(());
-    pub(crate) const DECLINED: Self = Self::Declined(());
-    pub(crate) const CLOSED: Self = Self::Closed(());
+    pub const DONE: Self = Self::Done(());
+    pub const DECLINED: Self = Self::Declined(());
+    pub const CLOSED: Self = Self::Closed(());
 
-    pub(crate) fn into_bytes(self) -> Bytes {
+    pub fn into_bytes(self) -> Bytes {
         super::encode(&Envelope { reply: Some(self) })
     }
 
-    pub(crate) fn from_bytes(bytes: &Bytes) -> Result<Self> {
+    pub fn from_bytes(bytes: &Bytes) -> Result<Self> {
         let Envelope { reply } = super::decode(bytes)?;
         reply.ok_or_else(|| Error::Corrupt("a reply of a kind that is newer".into()))
     }
 
     /// For a command that is either done or declined.
-    pub(crate) fn is_done(&self) -> Result<bool> {
+    pub fn is_done(&self) -> Result<bool> {
         match self {
             Self::Done(()) => Ok(true),
             Self::Declined(()) => Ok(false),
@@ -83,14 +83,14 @@ impl Reply {
     }
 
     /// The error for a reply that does not suit its command. Nobody can say what that did.
-    pub(crate) fn unexpected(&self) -> Error {
+    pub fn unexpected(&self) -> Error {
         Error::Unknown(format!("a shard answered {self:?}"))
     }
 }
 
 /// An [`Error`] that a rule gave.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Failure {
+pub struct Failure {
     /// An index into [`ERRORS`].
     #[prost(uint32, tag = "1")]
     code: u32,

@@ -7,75 +7,88 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use keelhaul_model::cluster::DateSpan;
 use keelhaul_model::{Epoch, Stamp, Version};
 use prost::Message;
 
 use super::clock::Clock;
-use super::commands::{Claim, WriteKey};
 use super::records::Receipt;
-use crate::transport::remote::lineage::Lineage;
+use super::write_key::WriteKey;
 
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Guard {
+pub struct Guard {
     /// Equals the map's epoch for the range only while this shard owns it. A shard that gives a
     /// range away must change its guard, not remove it: a slow creator would write it again.
     #[prost(message, required, tag = "1")]
-    pub(crate) epoch: Epoch,
+    pub epoch: Epoch,
     /// The range's time, less its shard's clock. It lets the range keep its time through a move.
     #[prost(sint64, tag = "2")]
-    pub(crate) offset_ms: i64,
+    pub offset_ms: i64,
     /// No purged tombstone had a higher version.
     #[prost(message, required, tag = "3")]
-    pub(crate) floor: Version,
+    pub floor: Version,
     /// Set while part of the range is on its way to another shard.
     #[prost(message, optional, tag = "4")]
-    pub(crate) departure: Option<Departure>,
+    pub departure: Option<Departure>,
     /// Keys of these dates may have lost their receipts, so they are refused.
     #[prost(message, required, tag = "5")]
-    pub(crate) expired_keys: Dates,
+    pub expired_keys: Dates,
     /// Uploads of these dates may have lost their fences or receipts, so they count as fenced.
     #[prost(message, required, tag = "6")]
-    pub(crate) expired_uploads: Dates,
+    pub expired_uploads: Dates,
     /// Brief receipts that were stamped before this have been kept for long enough.
     #[prost(message, required, tag = "7")]
-    pub(crate) brief_before_ms: Stamp,
+    pub brief_before_ms: Stamp,
     /// The same for the receipts that are not brief.
     #[prost(message, required, tag = "8")]
-    pub(crate) lasting_before_ms: Stamp,
+    pub lasting_before_ms: Stamp,
     /// The number of the first entry of any feed. A restore raises it, to void earlier cursors.
     #[prost(uint64, tag = "9")]
-    pub(crate) feed_origin: u64,
+    pub feed_origin: u64,
     /// That of the latest audit which followed an event.
     #[prost(message, optional, tag = "10")]
-    pub(crate) audit_fence: Option<AuditFence>,
+    pub audit_fence: Option<AuditFence>,
     /// Set if the catalog has been restored from a backup.
     #[prost(message, optional, tag = "20")]
-    pub(crate) restored: Option<Restored>,
+    pub restored: Option<Restored>,
 }
 
 /// Keeps out of the catalog the chunks that may have been lost where no audit would see it (P1.h).
 #[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct AuditFence {
+pub struct AuditFence {
     /// Of a cluster map that was made after the disks may have been lost.
     #[prost(uint64, tag = "1")]
-    pub(crate) epoch: u64,
+    pub epoch: u64,
     /// That map's. The audit waits for the writes of this roster's gateways.
     #[prost(uint64, tag = "2")]
-    pub(crate) roster_revision: u64,
+    pub roster_revision: u64,
+}
+
+/// What an [`AuditFence`] judges a step's chunks by.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Claim {
+    /// Of the cluster map that the attempt began with, before it had any chunk.
+    #[prost(uint64, tag = "1")]
+    pub first_epoch: u64,
+    /// The revision of a roster under which an audit would wait for this step, if there is one.
+    #[prost(uint64, optional, tag = "2")]
+    pub awaited_under: Option<u64>,
+    /// The epoch of the latest fence that has turned the attempt back, or 0. It shows that the step
+    /// was sent after that fence was raised. A gateway of an earlier version leaves it out.
+    #[prost(uint64, optional, tag = "3")]
+    pub met_fence: Option<u64>,
 }
 
 impl AuditFence {
     /// Whether the attempt began after the event, or is one that the audit waits for.
-    pub(crate) fn admits(self, claim: Claim) -> bool {
+    pub fn admits(self, claim: Claim) -> bool {
         claim.first_epoch >= self.epoch
             || claim.awaited_under.is_some_and(|revision| revision >= self.roster_revision)
     }
 
     /// Whether the audit's wait may have ended while this step was still on its way to the shard.
-    pub(crate) fn may_have_overtaken(self, claim: Claim) -> bool {
+    pub fn may_have_overtaken(self, claim: Claim) -> bool {
         claim.first_epoch < self.epoch && claim.met_fence.is_some_and(|met| met != self.epoch)
     }
 }
@@ -85,42 +98,42 @@ impl AuditFence {
 /// Uploads need nothing of the kind. Each holds the origin under which it found its bucket, and no
 /// command of its own is sent under another.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Restored {
+pub struct Restored {
     /// The cluster map's, from that restore on.
     #[prost(uint64, tag = "1")]
-    pub(crate) origin: u64,
+    pub origin: u64,
     /// For keys that name no origin. A wrong clock can put a new key in here, or keep an old one out.
     #[prost(message, required, tag = "2")]
-    pub(crate) earlier_dates: Dates,
+    pub earlier_dates: Dates,
 }
 
 impl Guard {
     /// The epoch of a guard that has no range behind it. No map has this epoch.
-    pub(crate) const VACANT: Epoch = Epoch(u64::MAX);
+    pub const VACANT: Epoch = Epoch(u64::MAX);
 
     /// The range's time.
-    pub(crate) fn now_ms(&self, clock: Clock) -> u64 {
+    pub fn now_ms(&self, clock: Clock) -> u64 {
         clock.now_ms.saturating_add_signed(self.offset_ms)
     }
 
     /// The stamp for a record that is being written.
-    pub(crate) fn stamp_ms(&self, clock: Clock) -> Stamp {
+    pub fn stamp_ms(&self, clock: Clock) -> Stamp {
         Stamp(clock.stamp_ms().saturating_add_signed(self.offset_ms))
     }
 
     /// At least this much real time has passed since a record was given `stamp_ms`.
-    pub(crate) fn age(&self, clock: Clock, stamp_ms: Stamp) -> Duration {
+    pub fn age(&self, clock: Clock, stamp_ms: Stamp) -> Duration {
         Duration::from_millis(self.now_ms(clock).saturating_sub(stamp_ms.0))
     }
 
     /// The dates of which it refuses keys, uploads or both.
-    pub(crate) fn refused_dates(self) -> impl Iterator<Item = DateSpan> {
+    pub fn refused_dates(self) -> impl Iterator<Item = DateSpan> {
         let earlier = self.restored.unwrap_or_default().earlier_dates;
         [self.expired_keys, self.expired_uploads, earlier].into_iter().flat_map(|it| it.spans)
     }
 
     /// Whether a dated key may have had a receipt that has been purged, or lost to a restore.
-    pub(crate) fn may_have_forgotten(&self, key: &WriteKey) -> bool {
+    pub fn may_have_forgotten(&self, key: &WriteKey) -> bool {
         let is_earlier = |restored: &Restored| match key.origin {
             Some(origin) => origin != restored.origin,
             None => restored.earlier_dates.contains(key.issued_ms),
@@ -129,7 +142,7 @@ impl Guard {
     }
 
     /// Whether a receipt is old enough to go, and all that it would stop is refused without it.
-    pub(crate) fn covers(&self, receipt: &Receipt) -> bool {
+    pub fn covers(&self, receipt: &Receipt) -> bool {
         let before_ms = if receipt.brief { self.brief_before_ms } else { self.lasting_before_ms };
         receipt.stamp_ms < before_ms
             && receipt.key_date().is_none_or(|date| self.expired_keys.contains(date))
@@ -140,29 +153,22 @@ impl Guard {
 /// A move of the end of a range, or all of it, as its source shard sees it.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Departure {
+pub struct Departure {
     /// The move's, which tells it from every other.
     #[prost(message, required, tag = "1")]
-    pub(crate) epoch: Epoch,
+    pub epoch: Epoch,
     /// Changes from this position on are logged.
     #[prost(bytes = "vec", tag = "2")]
-    pub(crate) start: Vec<u8>,
+    pub start: Vec<u8>,
     /// Commands that would change the range must wait.
     #[prost(bool, tag = "3")]
-    pub(crate) frozen: bool,
+    pub frozen: bool,
     /// Tells one freeze from the next.
     #[prost(uint32, tag = "4")]
-    pub(crate) freezes: u32,
+    pub freezes: u32,
     /// The shard's last pardon at which it was known not to have given the range up.
     #[prost(fixed64, tag = "5")]
-    pub(crate) pardon: u64,
-}
-
-impl Departure {
-    /// Whether a shard with this `lineage` may have given the range up, and have forgotten that.
-    pub(crate) fn is_in_doubt(&self, lineage: &Option<Bytes>) -> crate::Result<bool> {
-        Ok(Lineage::read(lineage)?.last_pardon != self.pardon)
-    }
+    pub pardon: u64,
 }
 
 /// A set of dates that only ever grows, kept as a few spans.
@@ -172,7 +178,7 @@ impl Departure {
 /// dates get a span of their own, and the true time stays in the gap below it. When the true time
 /// reaches that span, gateways [skip it](keelhaul_model::cluster::ClusterMap::date_ms).
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Dates {
+pub struct Dates {
     /// In order, with gaps between them.
     #[prost(message, repeated, tag = "1")]
     spans: Vec<DateSpan>,
@@ -183,11 +189,11 @@ impl Dates {
     const REACH_MS: u64 = 120_000;
     const MAX_SPANS: usize = 8;
 
-    pub(crate) fn up_to(last_ms: u64) -> Self {
+    pub fn up_to(last_ms: u64) -> Self {
         Self { spans: vec![DateSpan { first_ms: 0, last_ms }] }
     }
 
-    pub(crate) fn contains(&self, date_ms: u64) -> bool {
+    pub fn contains(&self, date_ms: u64) -> bool {
         self.spans.iter().any(|span| span.contains(date_ms))
     }
 
@@ -196,7 +202,7 @@ impl Dates {
     /// If that makes too many spans, it fills the gap that is smallest in proportion to how long
     /// before `wall_ms` it ended. So a wrong clock must have been wrong for a good part of its
     /// error before the gap that holds the true time can be chosen.
-    pub(crate) fn insert(&mut self, date_ms: u64, wall_ms: u64) {
+    pub fn insert(&mut self, date_ms: u64, wall_ms: u64) {
         if self.contains(date_ms) {
             return;
         }

@@ -6,63 +6,63 @@ use keelhaul_model::object::{ChangeKind, Metadata, ObjectInfo, PartInfo, Tag};
 use keelhaul_model::{BucketId, Epoch, Stamp, Version};
 use prost::{Enumeration, Message};
 
-use super::commands::WriteKey;
 use super::guard::Guard;
+use super::write_key::WriteKey;
 use crate::{Error, Result};
 
 // What the receipts of buckets have in place of a request's digest.
-pub(crate) const CREATE_BUCKET: u64 = 1;
-pub(crate) const DELETE_BUCKET: u64 = 2;
-pub(crate) const CREATE_BUCKET_WITH_FEED: u64 = 3;
+pub const CREATE_BUCKET: u64 = 1;
+pub const DELETE_BUCKET: u64 = 2;
+pub const CREATE_BUCKET_WITH_FEED: u64 = 3;
 
 /// How far a move has come, on its destination. It stays for ever, to stop movers that wake late.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Arrival {
+pub struct Arrival {
     /// The source's key from which to go on copying.
     #[prost(bytes = "bytes", tag = "1")]
-    pub(crate) next: Bytes,
+    pub next: Bytes,
     /// Only the log is still to come.
     #[prost(bool, tag = "2")]
-    pub(crate) copied: bool,
+    pub copied: bool,
     /// How many entries of the log have been applied.
     #[prost(uint64, tag = "3")]
-    pub(crate) delivered: u64,
+    pub delivered: u64,
     /// The range is this shard's.
     #[prost(bool, tag = "4")]
-    pub(crate) active: bool,
+    pub active: bool,
     /// The source's last pardon before the copy began. After another, it may have lost what was copied.
     #[prost(fixed64, tag = "5")]
-    pub(crate) source_pardon: u64,
+    pub source_pardon: u64,
 }
 
 /// Says that a guard has its epoch from the map, since its shard had forgotten some moves of the range.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Skip {
+pub struct Skip {
     /// The shard still has all the rows of the range as it was at this epoch.
     #[prost(message, required, tag = "1")]
-    pub(crate) from: Epoch,
+    pub from: Epoch,
     /// The record is void once the guard has any other.
     #[prost(message, required, tag = "2")]
-    pub(crate) to: Epoch,
+    pub to: Epoch,
 }
 
 /// A live object, with what its write's [`Receipt`] needs beyond `info`.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Record {
+pub struct Record {
     #[prost(message, required, tag = "1")]
-    pub(crate) info: ObjectInfo,
+    pub info: ObjectInfo,
     #[prost(message, required, tag = "2")]
-    pub(crate) layout: Layout,
+    pub layout: Layout,
     /// The digest of the idempotency key.
     #[prost(bytes = "bytes", tag = "3")]
-    pub(crate) key: Bytes,
+    pub key: Bytes,
     #[prost(fixed64, tag = "4")]
-    pub(crate) request: u64,
+    pub request: u64,
     /// Of the commit.
     #[prost(message, required, tag = "5")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
     #[prost(bool, tag = "6")]
     brief: bool,
     /// The receipt's one date, less `info.modified_ms`, which takes fewer bytes than the date does.
@@ -71,7 +71,7 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    pub(crate) fn new(
+    pub fn new(
         key: &WriteKey,
         receipt: &Receipt,
         layout: Layout,
@@ -92,7 +92,7 @@ impl Record {
         }
     }
 
-    pub(crate) fn receipt(&self) -> Receipt {
+    pub fn receipt(&self) -> Receipt {
         let ObjectInfo { version, size, checksum, modified_ms, .. } = self.info;
         let date_ms = modified_ms.wrapping_add_signed(self.date_offset_ms);
         Receipt {
@@ -116,71 +116,71 @@ impl Record {
 /// What became of the write that had some idempotency key.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Receipt {
+pub struct Receipt {
     /// Of the commit.
     #[prost(message, required, tag = "1")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
     /// The digest of the operation, its conditions and its metadata.
     #[prost(fixed64, tag = "2")]
-    pub(crate) request: u64,
+    pub request: u64,
     #[prost(enumeration = "Outcome", tag = "3")]
-    pub(crate) outcome: i32,
+    pub outcome: i32,
     /// The version written or deleted; 0 for none.
     #[prost(message, required, tag = "4")]
-    pub(crate) version: Version,
+    pub version: Version,
     #[prost(uint64, tag = "5")]
-    pub(crate) size: u64,
+    pub size: u64,
     #[prost(fixed64, tag = "6")]
-    pub(crate) checksum: u64,
+    pub checksum: u64,
     /// The sender's wall clock at the commit.
     #[prost(uint64, tag = "7")]
-    pub(crate) modified_ms: u64,
+    pub modified_ms: u64,
     /// Its key is dated, and so can be refused once this is gone. That may then be soon.
     #[prost(bool, tag = "8")]
-    pub(crate) brief: bool,
+    pub brief: bool,
     /// The key's date, or 0 if it has none.
     #[prost(uint64, tag = "9")]
-    pub(crate) issued_ms: u64,
+    pub issued_ms: u64,
     /// The date of the upload that committed, if only this receipt stops it from doing so again.
     #[prost(uint64, optional, tag = "10")]
-    pub(crate) started_ms: Option<u64>,
+    pub started_ms: Option<u64>,
     /// The multipart upload that the key began.
     #[prost(message, optional, tag = "11")]
-    pub(crate) multipart: Option<UploadId>,
+    pub multipart: Option<UploadId>,
     /// Its condition was false because there was no object.
     #[prost(bool, tag = "12")]
-    pub(crate) found_nothing: bool,
+    pub found_nothing: bool,
     /// Of the version or the part written. The caller of a repeat may not know it.
     #[prost(message, optional, boxed, tag = "13")]
-    pub(crate) tag: Option<Box<Tag>>,
+    pub tag: Option<Box<Tag>>,
 }
 
 impl Receipt {
     /// A success that is kept for the whole retention, even if its key is dated.
-    pub(crate) fn lasting(key: &WriteKey, stamp_ms: Stamp, modified_ms: u64) -> Self {
+    pub fn lasting(key: &WriteKey, stamp_ms: Stamp, modified_ms: u64) -> Self {
         Self { stamp_ms, modified_ms, issued_ms: key.issued_ms, ..Self::default() }
     }
 
-    pub(crate) fn key_date(&self) -> Option<u64> {
+    pub fn key_date(&self) -> Option<u64> {
         Some(self.issued_ms).filter(|&date_ms| date_ms != 0)
     }
 
-    pub(crate) fn upload_date(&self) -> Option<u64> {
+    pub fn upload_date(&self) -> Option<u64> {
         self.started_ms
     }
 
     /// Holds the place of a key's receipt, and so proves that none has been purged. A write that
     /// takes long needs that proof, as other keys of its date may expire meanwhile.
-    pub(crate) fn reservation(stamp_ms: Stamp) -> Self {
+    pub fn reservation(stamp_ms: Stamp) -> Self {
         Self { stamp_ms, outcome: Outcome::Reserved.into(), ..Self::default() }
     }
 
-    pub(crate) fn is_reservation(&self) -> bool {
+    pub fn is_reservation(&self) -> bool {
         self.outcome() == Outcome::Reserved
     }
 
     /// The answer that a request with this digest gets, the first time and ever after.
-    pub(crate) fn answer(self, request: u64) -> Result<Self> {
+    pub fn answer(self, request: u64) -> Result<Self> {
         if self.request != request {
             return Err(Error::KeyReused);
         }
@@ -200,7 +200,7 @@ impl Receipt {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
 #[repr(i32)]
-pub(crate) enum Outcome {
+pub enum Outcome {
     Done = 0,
     ConditionFailed = 1,
     SourceNotFound = 2,
@@ -215,140 +215,140 @@ pub(crate) enum Outcome {
 /// Keeps a deleted object's version from being used again.
 #[derive(Clone, Copy, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Tombstone {
+pub struct Tombstone {
     #[prost(message, required, tag = "1")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
     #[prost(message, required, tag = "2")]
-    pub(crate) version: Version,
+    pub version: Version,
 }
 
 /// Its upload may never again cause a chunk to be named.
 #[derive(Clone, Copy, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Fence {
+pub struct Fence {
     #[prost(message, required, tag = "1")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
     /// The upload's date.
     #[prost(uint64, tag = "3")]
-    pub(crate) started_ms: u64,
+    pub started_ms: u64,
     /// The upload could not commit anyway, and this only lets repair see that.
     #[prost(bool, tag = "2")]
-    pub(crate) brief: bool,
+    pub brief: bool,
 }
 
 /// The durable prefix of an unfinished upload: its checkpoint.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Progress {
+pub struct Progress {
     #[prost(message, required, tag = "1")]
-    pub(crate) holder: UploadId,
+    pub holder: UploadId,
     /// Of its last sign of life.
     #[prost(message, required, tag = "2")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
     #[prost(uint64, tag = "3")]
-    pub(crate) size: u64,
+    pub size: u64,
     #[prost(fixed64, tag = "4")]
-    pub(crate) checksum: u64,
+    pub checksum: u64,
     #[prost(fixed64, tag = "5")]
-    pub(crate) salt: u64,
+    pub salt: u64,
     #[prost(message, required, tag = "6")]
-    pub(crate) layout: Layout,
+    pub layout: Layout,
     /// The [generation](Bucket::generation) of the bucket in which it was saved.
     #[prost(uint64, tag = "8")]
-    pub(crate) generation: u64,
+    pub generation: u64,
 }
 
 /// A multipart upload. Once it has ended, the record stays only until its parts are cleared.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Multipart {
+pub struct Multipart {
     #[prost(message, required, tag = "1")]
-    pub(crate) id: UploadId,
+    pub id: UploadId,
     /// Of the last sign of life of any part.
     #[prost(message, required, tag = "2")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
     /// How many times a part has been replaced.
     #[prost(uint64, tag = "3")]
-    pub(crate) replacements: u64,
+    pub replacements: u64,
     #[prost(bool, tag = "4")]
-    pub(crate) for_put: bool,
+    pub for_put: bool,
     #[prost(message, optional, tag = "5")]
-    pub(crate) metadata: Option<Metadata>,
+    pub metadata: Option<Metadata>,
     #[prost(message, optional, tag = "6")]
-    pub(crate) tag: Option<Tag>,
+    pub tag: Option<Tag>,
     /// Set when it ends: the parts that became an object, as a bitmap.
     #[prost(bytes = "vec", optional, tag = "7")]
-    pub(crate) used: Option<Vec<u8>>,
+    pub used: Option<Vec<u8>>,
     /// The [generation](Bucket::generation) of the bucket in which it began.
     #[prost(uint64, tag = "9")]
-    pub(crate) generation: u64,
+    pub generation: u64,
 }
 
 impl Multipart {
     /// An upload also ends with its bucket (O-69), though its record stays until it expires.
-    pub(crate) fn is_open(&self, generation: u64) -> bool {
+    pub fn is_open(&self, generation: u64) -> bool {
         self.used.is_none() && self.generation == generation
     }
 }
 
 /// One part of a multipart upload.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct StoredPart {
+pub struct StoredPart {
     #[prost(message, required, tag = "1")]
-    pub(crate) info: PartInfo,
+    pub info: PartInfo,
     #[prost(message, required, tag = "2")]
-    pub(crate) layout: Layout,
+    pub layout: Layout,
     /// The attempt that committed it.
     #[prost(message, required, tag = "3")]
-    pub(crate) writer: UploadId,
+    pub writer: UploadId,
 }
 
 /// Chunks that are probably no longer needed.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct GarbageRecord {
+pub struct GarbageRecord {
     #[prost(message, required, tag = "1")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
     #[prost(message, required, tag = "2")]
-    pub(crate) layout: Layout,
+    pub layout: Layout,
     /// Set for a replaced or deleted version, which can be read for as long as this note lasts.
     #[prost(message, optional, tag = "3")]
-    pub(crate) info: Option<ObjectInfo>,
+    pub info: Option<ObjectInfo>,
     /// For an attempt at a put whose key has a result: the version that it made, or 0. No other
     /// replaced version has the attempt's chunks.
     #[prost(uint64, optional, tag = "5")]
-    pub(crate) result: Option<u64>,
+    pub result: Option<u64>,
     /// That key is dated, so the attempt can never commit, and its fence need not last.
     #[prost(bool, tag = "6")]
-    pub(crate) brief: bool,
+    pub brief: bool,
     /// One chunk that nothing named when a sweep looked. Its upload may be alive.
     #[prost(bool, tag = "7")]
-    pub(crate) suspect: bool,
+    pub suspect: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct Bucket {
+pub struct Bucket {
     #[prost(message, required, tag = "1")]
-    pub(crate) id: BucketId,
+    pub id: BucketId,
     #[prost(uint64, tag = "2")]
-    pub(crate) created_ms: u64,
+    pub created_ms: u64,
     /// How many deletes have begun.
     #[prost(uint64, tag = "3")]
-    pub(crate) closings: u64,
+    pub closings: u64,
     /// The key of the latest of them, while that is undecided. The record is then *marked*.
     #[prost(message, optional, tag = "4")]
-    pub(crate) deleter: Option<WriteKey>,
+    pub deleter: Option<WriteKey>,
     /// How many deletes have succeeded. It tells a bucket from earlier ones of its name and id.
     #[prost(uint64, tag = "5")]
-    pub(crate) generation: u64,
+    pub generation: u64,
     /// It never changes within a generation.
     #[prost(bool, tag = "6")]
-    pub(crate) has_feed: bool,
+    pub has_feed: bool,
     /// No write with a bound key found it missing later than this, before it was made (O-74).
     /// It is a plain number, since a [`Stamp`] of zero would be left out, and read as none.
     #[prost(uint64, optional, tag = "7")]
-    pub(crate) refused_ms: Option<u64>,
+    pub refused_ms: Option<u64>,
 }
 
 /// What one range knows of a bucket. Every write reads it.
@@ -356,42 +356,38 @@ pub(crate) struct Bucket {
 /// A range has none until the bucket's first delete or the first entry of its feed. Until then the
 /// bucket has had only one generation, so a caller's word on whether it has a feed cannot be stale.
 #[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct BucketState {
+pub struct BucketState {
     /// The number of the last delete that the range has heard of: see [`Bucket::closings`].
     #[prost(uint64, tag = "1")]
-    pub(crate) closings: u64,
+    pub closings: u64,
     /// That delete is over, and the bucket exists.
     #[prost(bool, tag = "2")]
-    pub(crate) is_reopened: bool,
+    pub is_reopened: bool,
     #[prost(bool, tag = "3")]
-    pub(crate) has_feed: bool,
+    pub has_feed: bool,
     /// The number of the oldest entry that the feed has here.
     #[prost(uint64, tag = "4")]
-    pub(crate) feed_start: u64,
+    pub feed_start: u64,
     /// The number that its next entry will have.
     #[prost(uint64, tag = "5")]
-    pub(crate) feed_end: u64,
+    pub feed_end: u64,
 }
 
 impl BucketState {
     /// `has_feed` is the caller's word, which counts only if there is no record.
-    pub(crate) fn decode_or_new(
-        value: &Option<Bytes>,
-        guard: &Guard,
-        has_feed: bool,
-    ) -> Result<Self> {
+    pub fn decode_or_new(value: &Option<Bytes>, guard: &Guard, has_feed: bool) -> Result<Self> {
         let (feed_start, feed_end) = (guard.feed_origin, guard.feed_origin);
         let new = Self { has_feed, feed_start, feed_end, ..Self::default() };
         Ok(super::decode_value(value)?.unwrap_or(new))
     }
 
     /// Whether a delete has stopped the bucket's writes. Only the root shard knows how it ended.
-    pub(crate) fn is_closed(&self) -> bool {
+    pub fn is_closed(&self) -> bool {
         self.closings > 0 && !self.is_reopened
     }
 
     /// The same, of a record that may be absent.
-    pub(crate) fn shows_closed(value: &Option<Bytes>) -> Result<bool> {
+    pub fn shows_closed(value: &Option<Bytes>) -> Result<bool> {
         Ok(super::decode_value(value)?.as_ref().is_some_and(Self::is_closed))
     }
 }
@@ -399,41 +395,41 @@ impl BucketState {
 /// One change in a bucket's feed.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
-pub(crate) struct FeedEntry {
+pub struct FeedEntry {
     /// Of the commit.
     #[prost(message, required, tag = "1")]
-    pub(crate) stamp_ms: Stamp,
+    pub stamp_ms: Stamp,
     #[prost(string, tag = "2")]
-    pub(crate) name: String,
+    pub name: String,
     #[prost(enumeration = "ChangeKind", tag = "3")]
-    pub(crate) kind: i32,
+    pub kind: i32,
     #[prost(message, required, tag = "4")]
-    pub(crate) version: Version,
+    pub version: Version,
     #[prost(uint64, tag = "5")]
-    pub(crate) size: u64,
+    pub size: u64,
     #[prost(uint64, tag = "6")]
-    pub(crate) modified_ms: u64,
+    pub modified_ms: u64,
 }
 
 /// A record that is one number, such as the last bucket id or the epoch of the cluster map.
 #[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct Counter {
+pub struct Counter {
     #[prost(uint64, tag = "1")]
-    pub(crate) value: u64,
+    pub value: u64,
 }
 
 /// Who has won an election.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct LeaderRecord {
+pub struct LeaderRecord {
     /// For people.
     #[prost(string, tag = "1")]
-    pub(crate) holder: String,
+    pub holder: String,
     /// Tells apart two runs of one holder.
     #[prost(fixed64, tag = "2")]
-    pub(crate) token: u64,
+    pub token: u64,
     /// Changes with each renewal.
     #[prost(uint64, tag = "3")]
-    pub(crate) beat: u64,
+    pub beat: u64,
 }
 
 #[cfg(test)]

@@ -21,33 +21,41 @@ use keelhaul_model::chunk::{ChunkId, Owner, UploadId};
 use keelhaul_model::{BucketId, Epoch, Version};
 use prost::Message;
 
-use super::commands::KeySpan;
 use crate::{Error, Result};
+
+/// The keys from `start` up to, but not including, `end`.
+#[derive(Clone, PartialEq, Message)]
+pub struct KeySpan {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub start: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub end: Bytes,
+}
 
 /// The bytes of a position that come before the name.
 const NAME_OFFSET: usize = 9;
 
 // The root shard's records that there is one of. Their letter is `M`.
-pub(crate) const MAP: Bytes = Bytes::from_static(b"Mmap");
+pub const MAP: Bytes = Bytes::from_static(b"Mmap");
 /// The map's epoch, so that a poll which finds no change moves a few bytes.
-pub(crate) const MAP_EPOCH: Bytes = Bytes::from_static(b"Mepoch");
+pub const MAP_EPOCH: Bytes = Bytes::from_static(b"Mepoch");
 /// The first map, while its guards are being written.
-pub(crate) const DRAFT_MAP: Bytes = Bytes::from_static(b"Mdraft");
+pub const DRAFT_MAP: Bytes = Bytes::from_static(b"Mdraft");
 /// Stands in the way of a first map, while a backup is being restored.
-pub(crate) const RESTORING: Bytes = Bytes::from_static(b"Mrestoring");
-pub(crate) const LAST_BUCKET_ID: Bytes = Bytes::from_static(b"Mlast bucket id");
+pub const RESTORING: Bytes = Bytes::from_static(b"Mrestoring");
+pub const LAST_BUCKET_ID: Bytes = Bytes::from_static(b"Mlast bucket id");
 /// The guard of the records that belong to no range.
-pub(crate) const ROOT_GUARD: Bytes = Bytes::from_static(b"Mguard");
+pub const ROOT_GUARD: Bytes = Bytes::from_static(b"Mguard");
 
-/// Each shard's own: see [`Watermarks`](crate::Watermarks).
-pub(crate) const WATERMARK: Bytes = Bytes::from_static(b"=watermark");
-/// Each shard's own: see [`Lineage`](crate::transport::remote::lineage::Lineage).
-pub(crate) const LINEAGE: Bytes = Bytes::from_static(b"=lineage");
+/// Each shard's own: see the client's `Watermarks`.
+pub const WATERMARK: Bytes = Bytes::from_static(b"=watermark");
+/// Each shard's own: see [`Lineage`](super::lineage::Lineage).
+pub const LINEAGE: Bytes = Bytes::from_static(b"=lineage");
 
 /// A kind of record. The letters are part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
-pub(crate) enum Space {
+pub enum Space {
     // These are keyed by position: see `BY_POSITION`.
     /// Live objects, and nothing else, so that a list never wades through the dead.
     Object = b'o',
@@ -98,27 +106,27 @@ pub(crate) enum Space {
 
 impl Space {
     /// The spaces that are keyed by position, and so move with their range, in the order of keys.
-    pub(crate) const BY_POSITION: [Self; 8] = {
+    pub const BY_POSITION: [Self; 8] = {
         use Space::{Checkpoint, Fence, Garbage, Multipart, Object, Part, Receipt, Tombstone};
         [Checkpoint, Fence, Garbage, Multipart, Object, Part, Receipt, Tombstone]
     };
 
-    pub(crate) fn key(self, position: &[u8]) -> Bytes {
+    pub fn key(self, position: &[u8]) -> Bytes {
         self.suffixed(position, &[])
     }
 
-    pub(crate) fn suffixed(self, position: &[u8], suffix: &[u8]) -> Bytes {
+    pub fn suffixed(self, position: &[u8], suffix: &[u8]) -> Bytes {
         [&[self as u8], position, suffix].concat().into()
     }
 
     /// The first key after this space.
-    pub(crate) fn end(self) -> Bytes {
+    pub fn end(self) -> Bytes {
         vec![self as u8 + 1].into()
     }
 }
 
 /// The key of a range's guard. Epoch 0 stands for the records that belong to no range.
-pub(crate) fn guard(range_start: &[u8], epoch: Epoch) -> Bytes {
+pub fn guard(range_start: &[u8], epoch: Epoch) -> Bytes {
     if epoch == Epoch(0) { ROOT_GUARD } else { Space::Guard.key(range_start) }
 }
 
@@ -127,19 +135,19 @@ pub(crate) fn guard(range_start: &[u8], epoch: Epoch) -> Bytes {
 ///
 /// A tenant has 65,536 such rows, so its writes cannot fill the root. Writes that share one only seem
 /// to have been refused later than they were.
-pub(crate) fn refusal(bucket: &[u8], write: Option<(&str, &[u8])>) -> Bytes {
+pub fn refusal(bucket: &[u8], write: Option<(&str, &[u8])>) -> Bytes {
     let (object, digest) = write.unwrap_or_default();
     let row = crc32c(&[bucket, digest, object.as_bytes()].concat()) as u16;
     Space::Refusal.suffixed(tenant_of(bucket), &row.to_be_bytes())
 }
 
 /// The first part of a bucket's [`tuple`].
-pub(crate) fn tenant_of(bucket: &[u8]) -> &[u8] {
+pub fn tenant_of(bucket: &[u8]) -> &[u8] {
     bucket.split_inclusive(|byte| *byte == 0).next().unwrap_or_default()
 }
 
 /// What the keys of a range's bucket states, generations and feeds begin with.
-pub(crate) fn bucket_states(range_start: &[u8]) -> Vec<u8> {
+pub fn bucket_states(range_start: &[u8]) -> Vec<u8> {
     let mut prefix = Vec::with_capacity(range_start.len() + 16);
     prefix.push(Space::BucketState as u8);
     escape(range_start, &mut prefix);
@@ -147,24 +155,24 @@ pub(crate) fn bucket_states(range_start: &[u8]) -> Vec<u8> {
     prefix
 }
 
-pub(crate) fn bucket_state(range_start: &[u8], bucket_id: BucketId) -> Bytes {
+pub fn bucket_state(range_start: &[u8], bucket_id: BucketId) -> Bytes {
     let mut key = bucket_states(range_start);
     key.put_u64(bucket_id.0);
     key.into()
 }
 
 /// It lies beside the state's key, so that a move carries both.
-pub(crate) fn generation(range_start: &[u8], bucket_id: BucketId) -> Bytes {
+pub fn generation(range_start: &[u8], bucket_id: BucketId) -> Bytes {
     [&bucket_state(range_start, bucket_id)[..], b"g"].concat().into()
 }
 
 /// It lies there too.
-pub(crate) fn feed_entry(range_start: &[u8], bucket_id: BucketId, number: u64) -> Bytes {
+pub fn feed_entry(range_start: &[u8], bucket_id: BucketId, number: u64) -> Bytes {
     [&bucket_state(range_start, bucket_id)[..], b"f", &number.to_be_bytes()].concat().into()
 }
 
 /// The bucket's id and the entry's number, if what follows [`bucket_states`] in a key is a feed's.
-pub(crate) fn parse_feed_entry(suffix: &[u8]) -> Option<(BucketId, u64)> {
+pub fn parse_feed_entry(suffix: &[u8]) -> Option<(BucketId, u64)> {
     let (bucket_id, rest) = suffix.split_first_chunk()?;
     let number = rest.strip_prefix(b"f")?.try_into().ok()?;
     Some((BucketId(u64::from_be_bytes(*bucket_id)), u64::from_be_bytes(number)))
@@ -172,67 +180,67 @@ pub(crate) fn parse_feed_entry(suffix: &[u8]) -> Option<(BucketId, u64)> {
 
 /// The keys of the move that has this epoch.
 #[derive(Clone, Copy)]
-pub(crate) struct MoveKeys(pub(crate) Epoch);
+pub struct MoveKeys(pub Epoch);
 
 impl MoveKeys {
     /// On the destination: the epoch of the last move that began to arrive there.
-    pub(crate) const LATEST: Bytes = Bytes::from_static(b"-latest");
+    pub const LATEST: Bytes = Bytes::from_static(b"-latest");
 
     /// On the source: the epoch of the last move that it released. Waiters subscribe to it.
-    pub(crate) const RELEASED: Bytes = Bytes::from_static(b"-released");
+    pub const RELEASED: Bytes = Bytes::from_static(b"-released");
 
     /// On a source that has forgotten a move, for ever: it may have rows outside its ranges, which
     /// no mover will sweep. It sorts just after all the keys of [`Self::all_leftovers`].
-    pub(crate) const UNSWEPT: Bytes = Bytes::from_static(b"-leftovers\xff");
+    pub const UNSWEPT: Bytes = Bytes::from_static(b"-leftovers\xff");
 
     /// On such a source: the [`Skip`](super::records::Skip) of the guard at `range_start`.
-    pub(crate) fn skip(range_start: &[u8]) -> Bytes {
+    pub fn skip(range_start: &[u8]) -> Bytes {
         Space::Move.suffixed(b"skip", range_start)
     }
 
-    pub(crate) fn all_skips() -> KeySpan {
+    pub fn all_skips() -> KeySpan {
         KeySpan { start: Self::skip(&[]), end: Space::Move.key(b"skiq") }
     }
 
     /// The keys of every move's [leftovers](Self::leftovers).
-    pub(crate) fn all_leftovers() -> KeySpan {
+    pub fn all_leftovers() -> KeySpan {
         KeySpan { start: Self(Epoch(0)).leftovers(), end: Self::UNSWEPT }
     }
 
     /// On the destination: how far the move has come.
-    pub(crate) fn arrival(self) -> Bytes {
+    pub fn arrival(self) -> Bytes {
         Space::Move.suffixed(b"arrival", &self.0.0.to_be_bytes())
     }
 
     /// On the source, from the release until its stale copy of the range has been removed.
-    pub(crate) fn leftovers(self) -> Bytes {
+    pub fn leftovers(self) -> Bytes {
         Space::Move.suffixed(b"leftovers", &self.0.0.to_be_bytes())
     }
 
     /// On the source, for ever, if the move was given up.
-    pub(crate) fn called_off(self) -> Bytes {
+    pub fn called_off(self) -> Bytes {
         Space::Move.suffixed(b"called off", &self.0.0.to_be_bytes())
     }
 
     /// On the source: how many entries the log has.
-    pub(crate) fn log_length(self) -> Bytes {
+    pub fn log_length(self) -> Bytes {
         Space::Log.key(&self.0.0.to_be_bytes())
     }
 
     /// On the source. The first has the number 0.
-    pub(crate) fn log_entry(self, number: u64) -> Bytes {
+    pub fn log_entry(self, number: u64) -> Bytes {
         Space::Log.suffixed(&self.0.0.to_be_bytes(), &number.to_be_bytes())
     }
 
     /// The log's length and all its entries.
-    pub(crate) fn log(self) -> KeySpan {
+    pub fn log(self) -> KeySpan {
         KeySpan { start: self.log_length(), end: self.log_entry(u64::MAX) }
     }
 }
 
 /// Why some chunks may be garbage.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Note {
+pub enum Note {
     /// This version was replaced or deleted.
     Version(Version),
     /// This attempt gave up, or lost to another.
@@ -245,53 +253,53 @@ pub(crate) enum Note {
 
 /// The position of one object name.
 #[derive(Clone, PartialEq, Eq, Message)]
-pub(crate) struct NamePosition(#[prost(bytes = "bytes", tag = "1")] Bytes);
+pub struct NamePosition(#[prost(bytes = "bytes", tag = "1")] Bytes);
 
 impl NamePosition {
-    pub(crate) fn new(partitions: u32, bucket_id: BucketId, name: &str) -> Self {
+    pub fn new(partitions: u32, bucket_id: BucketId, name: &str) -> Self {
         let mut position = name_prefix(partition_of(name, partitions), bucket_id, name.as_bytes());
         position.push(0);
         Self(position.into())
     }
 
-    pub(crate) fn as_bytes(&self) -> &[u8] {
+    pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
 
     /// A malformed position gets 0, which no bucket has.
-    pub(crate) fn bucket_id(&self) -> BucketId {
+    pub fn bucket_id(&self) -> BucketId {
         bucket_id_at(&self.0).unwrap_or_default()
     }
 
-    pub(crate) fn object(&self) -> Bytes {
+    pub fn object(&self) -> Bytes {
         Space::Object.key(&self.0)
     }
 
-    pub(crate) fn tombstone(&self) -> Bytes {
+    pub fn tombstone(&self) -> Bytes {
         Space::Tombstone.key(&self.0)
     }
 
-    pub(crate) fn receipt(&self, digest: &[u8]) -> Bytes {
+    pub fn receipt(&self, digest: &[u8]) -> Bytes {
         Space::Receipt.suffixed(&self.0, digest)
     }
 
-    pub(crate) fn checkpoint(&self, digest: &[u8]) -> Bytes {
+    pub fn checkpoint(&self, digest: &[u8]) -> Bytes {
         Space::Checkpoint.suffixed(&self.0, digest)
     }
 
-    pub(crate) fn fence(&self, upload: UploadId) -> Bytes {
+    pub fn fence(&self, upload: UploadId) -> Bytes {
         Space::Fence.suffixed(&self.0, &upload_bytes(upload))
     }
 
-    pub(crate) fn multipart(&self, id: UploadId) -> Bytes {
+    pub fn multipart(&self, id: UploadId) -> Bytes {
         Space::Multipart.suffixed(&self.0, &upload_bytes(id))
     }
 
-    pub(crate) fn part(&self, id: UploadId, number: u32) -> Bytes {
+    pub fn part(&self, id: UploadId, number: u32) -> Bytes {
         Space::Part.suffixed(&self.0, &[&upload_bytes(id)[..], &number.to_be_bytes()].concat())
     }
 
-    pub(crate) fn garbage(&self, note: Note) -> Bytes {
+    pub fn garbage(&self, note: Note) -> Bytes {
         let suffix = match note {
             Note::Version(version) => [&b"v"[..], &version.0.to_be_bytes()].concat(),
             Note::Attempt(upload) => [&b"a"[..], &upload_bytes(upload)].concat(),
@@ -310,7 +318,7 @@ fn bucket_id_at(position: &[u8]) -> Option<BucketId> {
 }
 
 /// The name that a stored position belongs to.
-pub(crate) fn owner_at(position: &[u8]) -> Result<Owner> {
+pub fn owner_at(position: &[u8]) -> Result<Owner> {
     let parse = || {
         let bucket_id = bucket_id_at(position)?;
         Some(Owner { bucket_id, name: unescape(&position[NAME_OFFSET..])? })
@@ -320,7 +328,7 @@ pub(crate) fn owner_at(position: &[u8]) -> Result<Owner> {
 
 /// What the positions of a partition's names that begin with `prefix` begin with. It is also a lower
 /// bound for exactly those names that are not less than `prefix`.
-pub(crate) fn name_prefix(partition: u8, bucket_id: BucketId, prefix: &[u8]) -> Vec<u8> {
+pub fn name_prefix(partition: u8, bucket_id: BucketId, prefix: &[u8]) -> Vec<u8> {
     let mut position = Vec::with_capacity(NAME_OFFSET + prefix.len() + 1);
     position.push(partition);
     position.put_u64(bucket_id.0);
@@ -335,7 +343,7 @@ fn partition_of(name: &str, partitions: u32) -> u8 {
 }
 
 /// `parts`, each escaped and ended with a zero: they sort as the tuple does.
-pub(crate) fn tuple(parts: &[&[u8]]) -> Vec<u8> {
+pub fn tuple(parts: &[&[u8]]) -> Vec<u8> {
     let mut out = Vec::with_capacity(parts.iter().map(|part| part.len() + 1).sum());
     for part in parts {
         escape(part, &mut out);
@@ -355,7 +363,7 @@ fn escape(bytes: &[u8], out: &mut Vec<u8>) {
 }
 
 /// The escaped name that `bytes` begin with.
-pub(crate) fn unescape(bytes: &[u8]) -> Option<String> {
+pub fn unescape(bytes: &[u8]) -> Option<String> {
     let mut name = Vec::with_capacity(bytes.len());
     let mut bytes = bytes.iter();
     loop {
@@ -368,7 +376,7 @@ pub(crate) fn unescape(bytes: &[u8]) -> Option<String> {
 }
 
 /// The least byte string after all that begin with `prefix`, if there is one.
-pub(crate) fn successor(prefix: &[u8]) -> Option<Vec<u8>> {
+pub fn successor(prefix: &[u8]) -> Option<Vec<u8>> {
     let last = prefix.iter().rposition(|&byte| byte != u8::MAX)?;
     let mut next = prefix[..=last].to_vec();
     next[last] += 1;
@@ -376,15 +384,15 @@ pub(crate) fn successor(prefix: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// The least byte string after `bytes`.
-pub(crate) fn just_after(bytes: &[u8]) -> Vec<u8> {
+pub fn just_after(bytes: &[u8]) -> Vec<u8> {
     [bytes, &[0]].concat()
 }
 
-pub(crate) fn upload_bytes(upload: UploadId) -> [u8; 16] {
+pub fn upload_bytes(upload: UploadId) -> [u8; 16] {
     (u128::from(upload.started_ms) << 64 | u128::from(upload.random)).to_be_bytes()
 }
 
-pub(crate) fn upload_from(bytes: &[u8]) -> Option<UploadId> {
+pub fn upload_from(bytes: &[u8]) -> Option<UploadId> {
     let id = u128::from_be_bytes(bytes.try_into().ok()?);
     Some(UploadId { started_ms: (id >> 64) as u64, random: id as u64 })
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_model::{BucketId, Stamp, Version};
 use prost::Message;
 
-use crate::evaluate::{Context, Effect, Keys};
+use crate::context::{Context, Effect, Keys};
 use crate::format::commands::WriteKey;
 use crate::format::guard::Guard;
 use crate::format::keys::{self, NamePosition, Space};

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use keelhaul_model::Stamp;
 
 use super::view::View;
-use crate::evaluate::Clock;
+use crate::format::clock::Clock;
 use crate::format::commands::{Entry, Purge, PurgeLimits};
 use crate::format::decode;
 use crate::format::guard::Guard;
@@ -25,14 +25,18 @@ use crate::{Error, Result};
 
 /// A record of one of the kinds that are purged.
 #[derive(Clone)]
-pub(crate) enum Purgeable {
+pub enum Purgeable {
+    /// The result of a key.
     Receipt(Receipt),
+    /// What a delete left.
     Tombstone(Tombstone),
+    /// What stops an attempt from committing.
     Fence(Fence),
 }
 
 impl Purgeable {
-    pub(crate) fn decode(key: &[u8], value: &Bytes) -> Result<Self> {
+    /// Reads the record that is stored under `key`.
+    pub fn decode(key: &[u8], value: &Bytes) -> Result<Self> {
         let is_in = |space| key.first() == Some(&(space as u8));
         if is_in(Space::Receipt) || is_in(Space::BucketReceipt) {
             decode(value).map(Self::Receipt)
@@ -45,7 +49,8 @@ impl Purgeable {
         }
     }
 
-    pub(crate) fn age(&self, guard: &Guard, clock: Clock) -> Duration {
+    /// How long it has surely existed.
+    pub fn age(&self, guard: &Guard, clock: Clock) -> Duration {
         let (Self::Receipt(Receipt { stamp_ms, .. })
         | Self::Tombstone(Tombstone { stamp_ms, .. })
         | Self::Fence(Fence { stamp_ms, .. })) = *self;
@@ -53,14 +58,15 @@ impl Purgeable {
     }
 
     /// Whether its going can end nothing but the retries of a dated key.
-    pub(crate) fn is_brief(&self) -> bool {
+    pub fn is_brief(&self) -> bool {
         match self {
             Self::Receipt(Receipt { brief, .. }) | Self::Fence(Fence { brief, .. }) => *brief,
             Self::Tombstone(_) => true,
         }
     }
 
-    pub(crate) fn is_due(&self, limits: &PurgeLimits, age: Duration, wall_ms: u64) -> bool {
+    /// Whether it has been kept for long enough.
+    pub fn is_due(&self, limits: &PurgeLimits, age: Duration, wall_ms: u64) -> bool {
         let (is_soon, date_ms) = match self {
             Self::Receipt(it) => {
                 // Nothing refuses a chosen key once its receipt has gone, so that waits for the

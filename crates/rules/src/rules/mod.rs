@@ -10,7 +10,7 @@ mod collect;
 mod feed;
 mod moves;
 mod multipart;
-pub(crate) mod purge;
+mod purge;
 mod swap;
 mod view;
 mod write;
@@ -18,10 +18,12 @@ mod write;
 use bytes::Bytes;
 use keelhaul_model::Epoch;
 
+pub use self::purge::Purgeable;
 use self::view::View;
 pub use self::write::holds;
-use crate::evaluate::{Context, Effect, Keys};
+use crate::context::{Context, Effect, Keys};
 use crate::format::commands::{Action, Command};
+use crate::format::lineage::Lineage;
 use crate::format::replies::Reply;
 use crate::format::{self, keys};
 use crate::{Error, Result};
@@ -43,7 +45,7 @@ pub(crate) fn run(
     let is_of_move = moves::is_step(&action);
     let departure = view.guard.departure.clone();
     if let Some(departure) = departure.as_ref().filter(|_| !is_of_move)
-        && departure.is_in_doubt(&view.bytes(&keys::LINEAGE))?
+        && Lineage::doubts(&view.bytes(&keys::LINEAGE), departure)?
     {
         return Ok((Reply::NotHere(()), Vec::new()));
     }
