@@ -43,3 +43,5 @@ killed as well. A first run, at a load average of 136, took 3.03 s, which misses
 In that run and in the one with the kill there was no error, but small operations then took 10 s and
 more until the slow streams ended. In the second they were waiting inside the gateway, whose budget
 was full. [Small requests now have a part of it](small-requests-under-overload.md).
+
+**Topic:** Failure, repair and collection. Random choice left the fullest gateway at 1.3 times the mean.

@@ -86,8 +86,10 @@ lost part looked collected. The test of lost parts caught it.
 
 ## Not done
 
-([Since changed](bug-audit-begins-again-with-each-leader.md).) A new leader began the pass again, taking the key ranges in a new random order. If leaders change
+([Since changed](bugs/audit-begins-again-with-each-leader.md).) A new leader began the pass again, taking the key ranges in a new random order. If leaders change
 more often than a slow pass takes, some ranges wait for long, and the report does not say how long.
 A chunk of an upload that has no checkpoint yet is in no record, so if it is lost and the upload
 commits after the fast pass, only the next slow pass finds it. A report asks each keeper whether it
 leads, so a leader that has just lost the root shard counts for up to three seconds more.
+
+**Topic:** Failure, repair and collection. 200 of 300 objects were unreadable while the cluster called itself healthy.

@@ -68,3 +68,5 @@ passes over each block. These are the shares of each role's CPU in a profile, wi
   decrypting it. That suggests cache misses, since a page is filled on one thread and sent from
   another, with tens of MB in flight. No single function of ours has over 1.2% of the samples. The
   next things to try are one read for several cells of a piece, and less in flight for each stream.
+
+**Topic:** Speed. Keelhaul could go below the "limit" that they used before.

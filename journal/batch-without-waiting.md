@@ -5,7 +5,7 @@ ends. No small operation waits for another to join it.
 
 **Status:** decided in the second version, and still in force. The rule covers a connection's
 writes, a chunk's appends, a storage node's syncs, the batches to a shard, Raft's entries and the
-syncs of its log. Waiting was tried earlier, [for etcd](etcd-batching.md) and [for storage nodes'
+syncs of its log. Waiting was tried earlier, [for etcd](replaced/etcd-batching.md) and [for storage nodes'
 syncs](direct-writes.md#what-gained-nothing). Later, a batch of commands was made to
 [wait for those in flight unless it is as large as they are](catalog-round-trips.md).
 
@@ -26,3 +26,5 @@ the same time ([the set-up](tasks-run-where-woken.md)).
 The gateway's wait is kept for clients that do not wait themselves. The client's also shows whether
 a body of unknown size is small, so that it can take [a slot that is reserved for small
 operations](reserved-slots.md).
+
+**Topic:** Speed. The wait matters more than the CPU.

@@ -32,3 +32,5 @@ The old uploads' parts stay until the upload would have expired, as they did bef
 
 **A wrong guess.** Backups hold buckets but not the ranges' copies, which we first overlooked. A
 restore now sets every generation to 0.
+
+**Topic:** Operations on objects and buckets. Keeping the id had kept the old uploads too.

@@ -24,3 +24,5 @@ no longer needed.
 
 The price is one small record for each name that was ever deleted. And a multipart upload that was
 left open in the old bucket was there in the new one until it expired.
+
+**Topic:** Operations on objects and buckets. A write that is resent after the delete is still recognised.

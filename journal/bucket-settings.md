@@ -48,3 +48,5 @@ stranger could have used it up, and kept a real bucket from being found.
 
 Gateways need no such rule. A tenant's reads of invented buckets wait in the root shard's fair
 queue, and cost it no more than reads of one real name there would.
+
+**Topic:** Clients and the S3 front. So no front has to be told of a change.

@@ -13,3 +13,5 @@ our choice is that the figure is as old as one pass of the audit.
 
 A gateway names a bucket in its metrics only once a request to it has succeeded. Otherwise a client
 could fill the table with names that it made up.
+
+**Topic:** Running a cluster. A counter would be one more key in every put.

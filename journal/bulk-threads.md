@@ -46,3 +46,5 @@ cache of open files closed files under it, and closing can flush. It now closes 
 Two waits remain, both in the kernel and neither seen. A read that must not wait can still wait for
 a filesystem's own metadata, and a read that races with the removal of its file may be the one to
 close it.
+
+**Topic:** Speed. Small requests had waited while bulk was encrypted.

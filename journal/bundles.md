@@ -22,3 +22,5 @@ That is plain substitution, and all the ranges of an entry count up together.
 We thought of describing groups of machines, each with a list of roles. But that needs rules for
 naming nodes and for assigning catalog members to shards, and the names are what an operator types
 afterwards.
+
+**Topic:** Running a cluster. A thousand machines should not each hold a list of a thousand.

@@ -6,7 +6,7 @@ credit about a stripe at a time. Both use only memory that can be spared, and fa
 steps without it.
 
 **Status:** decided in the second version, and still in force. It replaces [the gathering of eight
-blocks](gathering-blocks.md).
+blocks](replaced/gathering-blocks.md).
 
 ## The problem
 
@@ -121,3 +121,5 @@ With bursts, what applications have written is no longer what the gateway has re
 starts its uploads within 5 s, so their bursts come in waves 21 s apart, and a measurement that
 misses a wave understates the CPU: one of 15 s missed a fifth of the uploaded bytes. `bench coded`
 measures over exactly 21 s, and prints the share that arrived.
+
+**Topic:** Storing bytes. A gateway has no memory to collect a stripe from each slow upload.

@@ -20,3 +20,5 @@ including TLS.
 A miss goes to one of three bounded queues: small, bulk and repair. A failed `RWF_NOWAIT` read has
 already set the device to work, though, so those queues bound threads, and only the gateways' credit
 bounds what bulk reads have at the device.
+
+**Topic:** Speed. Handing it to another thread cost over three times as much.

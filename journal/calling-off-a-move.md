@@ -32,3 +32,5 @@ or changes the range's state.
 It may have rows that have been deleted since. We could have a later move clear them, but "delete
 all that this shard holds" is a dangerous thing to do on the strength of an address in a config. It
 is refused instead, and the operator empties its folders.
+
+**Topic:** The catalog. A lost destination had left a move that could never end.

@@ -6,7 +6,7 @@ is ours, and so is the job of testing it. [How the catalog works](../docs/design
 describes the result.
 
 **Status:** decided in the second version, and still in force. It replaces etcd, and with it the
-entries under [Replaced](README.md#replaced) whose names begin with `etcd`.
+entries under [Replaced](INDEX.md#replaced) whose names begin with `etcd`.
 
 ## Why etcd was chosen
 
@@ -116,3 +116,5 @@ We guessed that the new catalog would also make the farm's small operations chea
 200 us both times. At that rate a member spends its time on being woken for small batches, whatever
 it then does with them. For the same reason, puts to many names (the workload `many-names`) became
 only 1.47 times as fast, where the aim was 1.5.
+
+**Topic:** The catalog. Why etcd was chosen, why it lost, and what we now have to test ourselves.

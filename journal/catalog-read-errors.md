@@ -13,3 +13,5 @@ run, and the next run met the same sector. Each start cost the shard [an electio
 
 Taking every failed read for damage would be simpler. But a member discards a damaged disk, so a
 fault that all members share for a moment could then discard every disk of the shard.
+
+**Topic:** The catalog. Counting the first failure could discard every disk of a shard.

@@ -54,7 +54,7 @@ that nobody can have seen yet: those writes have not returned, and are ordered a
 The state holds only committed entries, so a later read, which by the same argument holds all that
 this one saw, never goes back.
 
-**Restarts.** A member serves only after [the check at its start](etcd-rejoin.md) has given it a
+**Restarts.** A member serves only after [the check at its start](replaced/etcd-rejoin.md) has given it a
 term at least as high as any it may have voted in, and its counter starts there. So a witness with
 an old or empty disk is as good as any.
 
@@ -80,7 +80,7 @@ that pauses and kills leaders and followers under load now runs on this path too
 ## What it gained
 
 The two ran alternately on one 8-core machine, three times each. [The entry on the batch
-protocol](etcd-batch-protocol.md) has the set-up and the other figures. A *head* is a request for an
+protocol](replaced/etcd-batch-protocol.md) has the set-up and the other figures. A *head* is a request for an
 object's metadata.
 
 | Figure | ReadIndex (`eff39bb`) | A witness |
@@ -104,3 +104,5 @@ makes a write durable, so we flush every 30 s or 10,000 rows (`flush_ms`), at th
 that much on a restart. The runs above are too short to hold many flushes. A compaction flushes
 after each 500 rows, and reads wait for those too; batches of 4,096 made no difference that we could
 see on a small shard, and were not tried on a large one.
+
+**Topic:** The catalog. It is linearizable in one round trip, with no lease. The figures are from etcd.

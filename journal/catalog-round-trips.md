@@ -121,3 +121,5 @@ that was 3% of a put in the gateway and only said whether a storage node is ejec
 One result is worth following up. Offering tasks to other threads after 30 us, in place of 100, was
 better in every round: 59, 69 and 70 thousand a second, for 172, 155 and 151 us. We left it, since 20 us
 had made `farm-mix` worse, and we did not run that again.
+
+**Topic:** Speed. Small gets had slowed down by waiting for the catalog. About a third of the loss is back.

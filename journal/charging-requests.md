@@ -85,3 +85,5 @@ now has a sixteenth of its limit for that.
 - A tenant with no limit that stops reading its sockets can delay the bulk transfers of another
   large tenant, until those connections time out.
 - The test measures resident memory, and not the kernel's socket buffers.
+
+**Topic:** Sharing connections and memory. Real memory had been several times the budget.

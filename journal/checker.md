@@ -83,3 +83,5 @@ of that would pass by luck on a busy machine.
 history. One was a write reported as failed after one of its attempts had succeeded. The other was a
 put in doubt that was then seen with the wrong size. The load generator checks sizes itself, but
 other recorders need not. Both are rules now.
+
+**Topic:** Testing and measuring. The rules name the promise that was broken, and the search catches the rest.

@@ -22,3 +22,5 @@ sample of its own parity, and a piece that differs is treated as damaged.
 At first that mended nothing. Repair copied the blocks that passed their checksums from the damaged
 piece itself, as it does for copies, and called the result good. Our test only counted repairs. Once
 it also read through the mended parity, it failed. Damaged parity is now always computed again.
+
+**Topic:** Storing bytes. It does the work of a checksum for every block.

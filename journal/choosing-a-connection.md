@@ -161,3 +161,5 @@ not guessed.
 - The Go client asks one connection for a slot, and waits there.
 - A gateway that is already slow when a connection is made shows no lag on it. Small operations pass
   it over, but the connection is not replaced.
+
+**Topic:** Failure, repair and collection. Ejection missed noisy machines, and let slow downloads fill the other connections.

@@ -32,3 +32,5 @@ The name of each chunk's object, the salt of its checksums and its list of block
 100-byte chunk takes 234 bytes there, the files that are prepared ahead included, so our bound on
 disk use, 1.3 times the live bytes, cannot hold for chunks under about 1.5 KiB once there are
 millions of them.
+
+**Topic:** Storing bytes. A hash table paused for 641 ms, and a B-tree took twice the memory.

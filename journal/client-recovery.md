@@ -51,3 +51,5 @@ aborts the connection, and streams recover as from any loss.
 With one of two gateways paused for good, the p99.9 of small operations was 0.87 to 0.96 s in three
 runs, with no error: 250 ms to the ping, 600 ms of silence, and the rest. With one killed, it was
 0.24 s.
+
+**Topic:** Failure, repair and collection. Leaving for silence alone dropped every connection at each short pause.

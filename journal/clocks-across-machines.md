@@ -57,3 +57,5 @@ reads. None of this has run on separate machines yet.
 We thought that the `stale-read` defect, which tests plant in a gateway on purpose, would serve as
 it was. It remembered "not found" too, and parts meet by polling names that are not there yet, so
 they would never have met. It now remembers only objects.
+
+**Topic:** Testing and measuring. A fixed allowance for clocks could neither clear the store nor blame it.

@@ -139,7 +139,7 @@ The mutants of the simulator's own findings are caught too:
 |---|---|--:|
 | `failed-sync-hides-segments` (1393) | `Health` | 1 |
 | `nameless-garbage-stays` (1115) | `Garbage` | 13 |
-| `broken-node-unreported` ([since replaced](bug-recovered-disk-is-not-used-for-repair.md)) | `Recovery` | 1 |
+| `broken-node-unreported` ([since replaced](bugs/recovered-disk-is-not-used-for-repair.md)) | `Recovery` | 1 |
 | `stale-welcome` | `Recovery` | 163 |
 | `unreachable-is-lost` | `NoLoss` | 28 |
 | `garbage-is-short` | `Health` | 104 |
@@ -169,7 +169,7 @@ The million was then run again without those allowances, at commit `3e6508a`.
 `make sim SEEDS=2000 SEED=30000` had **1,007,943 faults and no violation**, in 47.7 simulated hours.
 It took 13 minutes on 28 threads, beside other work.
 
-After [the bugs of the review](README.md#bugs) had begun to be mended, and with objects [read back by name](bug-simulator-misses-lost-records.md), 1,000 new seeds had
+After [the bugs of the review](INDEX.md#bugs) had begun to be mended, and with objects [read back by name](bugs/simulator-misses-lost-records.md), 1,000 new seeds had
 **519,644 faults and no violation**. They were spread over three commits. Only the last 300 ran with the keeper's fixes for sick disks, and without the operator who restarts a node.
 
 | Commit | First seed | Histories of a cluster | Histories of a shard |
@@ -177,3 +177,5 @@ After [the bugs of the review](README.md#bugs) had begun to be mended, and with 
 | `586d0c2` | 73000000 | 350 | 6,000 |
 | `fd754c5` | 74000000 | 350 | 6,000 |
 | `2088ebb` | 75000000 | 300 | 4,000 |
+
+**Topic:** Testing and measuring. The servers' own threads then run unchanged.

@@ -28,3 +28,5 @@ routine for repair stayed as it was.
 Whether each piece is in its own failure domain can no longer be told by counting domains. One node
 may have two positions while another position is on two nodes, so the keeper has to match positions
 to domains.
+
+**Topic:** Storing bytes. A node may return to a group at another position.

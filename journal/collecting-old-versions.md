@@ -53,3 +53,5 @@ more mistakes.
   our reading of the code and of those two figures; we did not catch it in a profile. Such a note
   now says which one version to look at. For other notes the keeper still reads them all, but once
   for a name, and keeps only those that matter.
+
+**Topic:** Failure, repair and collection. Its upload has committed, and cannot do so again.

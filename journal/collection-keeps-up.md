@@ -57,3 +57,5 @@ last column and not the rates.
 
 The purge kept up in both, as far as its two or three passes show. We have not run this for longer,
 with the default times, or with large objects, whose deletion also reads each chunk's record.
+
+**Topic:** Failure, repair and collection. Clients had made garbage twice as fast as the keeper freed it.

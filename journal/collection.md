@@ -44,7 +44,7 @@ long a checkpoint had not changed or a chunk had had no record.
 
 A new leading keeper started counting again, and we thought that this only delays things. That was
 wrong: if keepers restart more often than the wait lasts, nothing is ever collected. [The waits are
-now counted in the catalog](waits-survive-restarts.md).
+now counted in the catalog](replaced/waits-survive-restarts.md).
 
 ## How many proofs to run at once
 
@@ -88,3 +88,5 @@ fence](collecting-old-versions.md).
 The grace time is 2 minutes, and an upload counts as abandoned after 5, so that space comes back
 while someone is watching. A farm that reads large files for an hour while they are being replaced
 should raise the grace time. A download that outlives it ends with a clear error.
+
+**Topic:** Failure, repair and collection. So no clock decides whether a deletion is safe.

@@ -23,3 +23,5 @@ We found these by reading the code with 1,000 nodes in mind.
 - Planning the moves of placement groups sorted all nodes for every group.
 - A cluster kept the number of groups that it began with, so one that began with 4 storage nodes
   could never have used more than 96.
+
+**Topic:** Running a cluster. With 500 nodes they had taken all of the keeper's.

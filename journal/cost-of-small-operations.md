@@ -82,3 +82,5 @@ Only the third was committed; the others were a few lines each.
 
 We had expected huge pages to help, since the profile was so flat. But they gave each process its
 own copy of the code, and the nodes of one machine no longer shared it in the caches.
+
+**Topic:** Speed. Every aim was missed, and this says why.

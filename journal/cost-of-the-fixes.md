@@ -1,6 +1,6 @@
 # What the fixes to the known bugs cost
 
-Several [fixes](README.md#bugs) touch the path of every request, so they were timed together.
+Several [fixes](INDEX.md#bugs) touch the path of every request, so they were timed together.
 The first time, the ranges before and after overlapped in every row. [The second time](#the-later-fixes),
 only `farm-full` was worse, and [more runs](#farm-full-again) did not bear that out. The farm still fits
 in the same memory. [The last fix](#marks-on-storage-nodes) makes small puts 13 to 25% slower.
@@ -28,10 +28,10 @@ fixes to the clients, found the same, with 1.7% more CPU.
 
 These costs are real, and this does not show them:
 
-- `keelhaul serve` and shards of five [sync twice for each commit](bug-serve-loses-the-end-of-its-log.md).
-- A file that was written in the last two minutes [is synced before its upload](bug-edit-that-keeps-the-mtime-is-lost-by-mv.md),
+- `keelhaul serve` and shards of five [sync twice for each commit](bugs/serve-loses-the-end-of-its-log.md).
+- A file that was written in the last two minutes [is synced before its upload](bugs/edit-that-keeps-the-mtime-is-lost-by-mv.md),
   and `mv` reads each file twice.
-- A gateway [sets memory aside](bug-one-tenant-stops-lists-and-revocation.md), so one that is filled to its
+- A gateway [sets memory aside](bugs/one-tenant-stops-lists-and-revocation.md), so one that is filled to its
   ceiling admits fewer streams. By arithmetic, that is a tenth fewer in 1 GiB. `farm-full` does not reach it.
 
 ## The later fixes
@@ -54,14 +54,14 @@ machine's cores back for 140 s in all, against 3 to 12 s in the others.
 
 It does not show these:
 
-- Every upload of a file [reads it twice](bug-edit-that-moves-no-time-is-saved-torn.md).
-- A write with the caller's own key [makes one more round trip](bug-late-attempt-commits-after-a-definite-resend.md).
+- Every upload of a file [reads it twice](bugs/edit-that-moves-no-time-is-saved-torn.md).
+- A write with the caller's own key [makes one more round trip](bugs/late-attempt-commits-after-a-definite-resend.md).
 
 ## `farm-full` again
 
 Those failed calls looked like a new bug, so `farm-full` was run four more times on each side, with the
 reasons kept. "After" has the fixes up to `c3631985`, and that of [a download that must be
-decoded](bug-decoding-waits-for-unanswered-take-backs.md). The runs are in the order of how long the host
+decoded](bugs/decoding-waits-for-unanswered-take-backs.md). The runs are in the order of how long the host
 held the machine's cores back.
 
 | Build | Cores held back, s | Failed calls | Small get's p99, ms | Most streams open |
@@ -83,8 +83,8 @@ longer than the rest is not known. At a quarter of the size, neither build faile
 
 ## The last fixes
 
-[The audit's fence](bug-audit-misses-some-late-commits.md) and [the root's wait after an
-override](bug-cut-off-gateway-writes-to-a-lost-bucket.md) are checked in every write, so the timing was
+[The audit's fence](bugs/audit-misses-some-late-commits.md) and [the root's wait after an
+override](bugs/cut-off-gateway-writes-to-a-lost-bucket.md) are checked in every write, so the timing was
 repeated at `b47d8941`, with three runs on each side. The machine was slower and noisier than before. The
 ranges overlap in every row, but three medians are worse by 4 to 18%, and a loss of that size could be real.
 
@@ -99,7 +99,7 @@ ranges overlap in every row, but three medians are worse by 4 to 18%, and a loss
 
 ## Marks on storage nodes
 
-Every write now [waits until a storage node has synced its mark](bug-old-shard-passes-once-its-witnesses-restart.md).
+Every write now [waits until a storage node has synced its mark](bugs/old-shard-passes-once-its-witnesses-restart.md).
 That has a cost which can be measured. These are three runs on each side, at `082aa5d8`. The host held the
 cores back for 11 to 26 s in the runs after, and for 1 to 2 s in those before, which may account for a part of it.
 
@@ -115,10 +115,10 @@ cores back for 11 to 26 s in the runs after, and for 1 to 2 s in those before, w
 
 So small puts are 13 to 25% fewer, and each takes about a millisecond longer. On a disk that syncs slowly,
 a put takes one such sync longer. `farm-full` was not run again, and neither was a catalog that outgrows
-[a member's smaller cache](bug-members-cache-is-outside-its-budget.md). [The published benchmarks](../docs/benchmarks.md)
+[a member's smaller cache](bugs/members-cache-is-outside-its-budget.md). [The published benchmarks](../docs/benchmarks.md)
 are from before all these fixes.
 
-Since then, a write [is not confirmed at all without its mark](bug-old-shard-passes-if-no-storage-node-has-its-marks.md), where it
+Since then, a write [is not confirmed at all without its mark](bugs/old-shard-passes-if-no-storage-node-has-its-marks.md), where it
 used to stop waiting after a second. That costs availability: deletes, empty puts and changes of buckets and of the policy need a storage
 node. It adds no round trip to a write in a sound cluster, and has not been timed.
 
@@ -127,6 +127,6 @@ node. It adds no round trip to a write in a sound cluster, and has not been time
 Two later fixes add to the path of a request. Neither has been timed on an idle machine, or against `0924388`.
 
 - A request to a range that has been moved, split or restored, outside the root shard, [waits until its era is vouched
-  for](bug-old-root-misses-a-gateway-cut-off-with-a-storage-node.md). That entry has timings from a very busy machine. While the root is down, such
-  ranges [need enough storage nodes](bug-vouching-stops-other-shards-in-a-root-outage.md), so some outages of the root now stop names that they did not.
-- After an election, a shard's requests [wait for the storage nodes' marks](bug-old-shard-serves-until-a-keeper-compares-it.md), which is one round trip if all are up.
+  for](bugs/old-root-misses-a-gateway-cut-off-with-a-storage-node.md). That entry has timings from a very busy machine. While the root is down, such
+  ranges [need enough storage nodes](bugs/vouching-stops-other-shards-in-a-root-outage.md), so some outages of the root now stop names that they did not.
+- After an election, a shard's requests [wait for the storage nodes' marks](bugs/old-shard-serves-until-a-keeper-compares-it.md), which is one round trip if all are up.

@@ -26,3 +26,5 @@ always passes its blocks on.
 A stream that sends a block now and then keeps one credit while memory is plentiful, so it does not
 wait a round trip for each block. Unspent credit counts against the budget, but takes no real
 memory.
+
+**Topic:** Sharing connections and memory. Two blocks for every stream would have taken 1.2 GiB.

@@ -51,3 +51,5 @@ given back has pages, a promised slot has its charge, and nothing is freed twice
 compare every stream's credit with its pages at each tick. No peer may be able to trip these, so a
 test joins two ends on a link that loses, repeats and changes frames, for 5,000 seeds. It also
 requires that the budget is empty afterwards.
+
+**Topic:** Sharing connections and memory. It can then be tested on a simulated clock.

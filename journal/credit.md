@@ -60,3 +60,5 @@ the credit counters cannot see that. The two worst:
 - Slots, the permissions to open a stream, cannot be taken back. When the memory budget is full, few
   are therefore granted before a client has asked for them. [How tenants share
   them](tenant-shares.md) was decided later.
+
+**Topic:** Sharing connections and memory. Counting bytes needed three more rules, for tiny frames and tiny windows.

@@ -81,8 +81,10 @@ is cut off.
 
 - A gateway that is cut off from only one shard, other than the root, or from a minority of storage
   nodes, says nothing. A call for that shard waits 8 s and is retried elsewhere,
-  [on a new connection if need be](bug-client-stays-with-a-gateway-that-lost-a-shard.md).
+  [on a new connection if need be](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
 - The advice has one bit. While the root shard is down for all, it cannot single out a gateway that
   has lost everything else too.
 - A gateway learns of lost storage nodes only from links that it uses. It forgets after a minute
   with no requests, so its clients come back and wait once more.
+
+**Topic:** Failure, repair and collection. It cannot tell its own trouble from an outage that all gateways share.

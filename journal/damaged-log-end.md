@@ -46,3 +46,5 @@ changes took more than 31 ms to apply (one run, in a test build on a busy machin
   died never got its member as far as voting. So it never reached the rule that it was named for.
 - The test of a paused member ignored the answer to its comparison, and that of a lone damaged store
   took any timeout for the damage.
+
+**Topic:** The catalog. One flipped bit could silently drop 8 MB of writes.

@@ -16,3 +16,5 @@ No lock and no timeout is involved, so a gateway that dies in the middle of a de
 The records that closed a deleted bucket stay in the ranges. A gateway whose cache still has the
 bucket meets one at its next commit, and so learns of the delete in a round trip that it was making
 anyway.
+
+**Topic:** Operations on objects and buckets. It then needs no lock and no timeout.

@@ -115,3 +115,5 @@ The largest step is 0.6 to 1 ms at 256 KiB, where an object stops being small: a
 sync, and a get moves to the connection for bulk. A long upload ran at 420 to 600 MB/s. With three
 copies on one disk, the limit is a third of the best that this disk ever took, or 580 MB/s, so that
 is 72% of the limit or more.
+
+**Topic:** Storing bytes. We first chose buffered writes, by a measurement that misled us.

@@ -111,3 +111,5 @@ more](stripe-memory.md#bugs-that-a-second-reader-found) concerned the memory for
   stay so.
 - A stripe and the request that makes its chunk durable are two requests, even when the stripe is
   the whole chunk.
+
+**Topic:** Storing bytes. Converting copies later would write 4.5 times the bytes, in place of 1.5.

@@ -37,3 +37,5 @@ quote alone is well-formed XML. It is botocore that turns a 200 which it cannot 
 - Odd metadata was handled well already.
 - Names with control characters still spoil a listing that does not ask for `encoding-type=url`, as
   they do in S3. Leaving them out would make a `sync` miss them with no error, which is worse.
+
+**Topic:** Clients and the S3 front. One odd ETag had spoiled the listing of a whole bucket.

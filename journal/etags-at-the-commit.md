@@ -30,3 +30,5 @@ showed what it leaves to us:
 
 And ffmpeg closes its connection straight after its last chunk. By default hyper then drops the
 request, and with it the upload.
+
+**Topic:** Clients and the S3 front. The front then keeps no state.

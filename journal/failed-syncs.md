@@ -33,3 +33,5 @@ four were not: dropping the cache in recovery, deleting a duplicate record in re
 failed compaction's output before a delete, and keeping a failed record's slots. Each needs three or
 four rare events in a row, which 256 random histories do not find. Two tests now walk through those
 sequences step by step, and all ten are caught.
+
+**Topic:** Storing bytes. Linux reports success for the next one.

@@ -57,3 +57,5 @@ the very change that began this entry, nine nodes relabelled as three racks, and
 move the nodes out of their racks: it only keeps the cluster from knowing. With `k` pieces of data
 and `m` of parity, such a group now keeps up to `m` pieces in a domain, and takes no new chunks,
 because a write that succeeds with `k + 1` pieces would not survive the loss of a rack that has two.
+
+**Topic:** Failure, repair and collection. Losing one rack had lost objects.

@@ -32,3 +32,5 @@ rule ran to its end before the next began, while one that failed kept all later 
 time, so a name whose orphans lie in many groups is read once for each. The jobs that expire
 checkpoints and multipart uploads scan the shards in order, so a shard that is down delays those
 after it.
+
+**Topic:** Failure, repair and collection. One upload whose parts were sent twice had stopped all collection.

@@ -37,3 +37,5 @@ Two things made an overload worse, and `76e2090` changed both.
 - With every node slow, 70 copies a second were given up merely for being the last of their three.
   Now a copy may lag by eight times what the other two usually take for a write. That change was not
   measured apart.
+
+**Topic:** Storing bytes. A chain of nodes cost 5 to 20% more CPU.

@@ -53,7 +53,7 @@ no cluster map, made a new one. In another run a member had 0 keys at log entry 
 peers had 49,135, and it had been elected leader. A member far behind is sent the leader's database,
 and etcd renames that over its own without syncing the folder. It then closes the old file, which
 stamps it with the *new* place in the log. A power cut undoes the rename, and the old file claims to
-be up to date. [The check that a starting member makes](etcd-rejoin.md) passes, since the log is
+be up to date. [The check that a starting member makes](replaced/etcd-rejoin.md) passes, since the log is
 whole. So do the row checksums, since the old file is consistent in itself. We now sync between the
 rename and the stamp (`swap.go`). It takes over 10,000 entries, then a lost disk, then a power cut,
 so no short run could reach it; it has a test of its own now, which fails with "bucket not found"
@@ -74,7 +74,7 @@ three for some other reason costs a restart and not their data.
 
 **4. A flipped bit gave wrong answers.** A damaged key hid a row after a restart, and a damaged
 value made one member fail a comparison and so lack a saved write. [A reading of the
-code](etcd-row-checksums.md) found this at the same time, and its fix, a running sum of the rows'
+code](replaced/etcd-row-checksums.md) found this at the same time, and its fix, a running sum of the rows'
 checksums, is the one that we kept. The other, comparing a digest with the other members at each
 start, was built and passed the same kind of tests, but it needs a peer and makes three members read
 everything. It was never on main. It would have caught bug 1, which a member's own sum cannot, so it
@@ -106,7 +106,7 @@ time*. Its *garbage note*, the record of its chunks, carried a gateway's time, a
 compared that with its own, so a download could end in "that version no longer exists" seconds after
 an overwrite. The keeper now counts how long it has seen the note. A new leader counts afresh, which
 only delays collection. Beyond 500,000 notes it goes by the wall clocks again, or it could not keep
-up. ([That was later replaced](waits-survive-restarts.md).)
+up. ([That was later replaced](replaced/waits-survive-restarts.md).)
 
 Gateways, storage nodes and keepers gave no wrong answer in any run.
 
@@ -114,7 +114,7 @@ Gateways, storage nodes and keepers gave no wrong answer in any run.
 
 - At a start, bbolt makes a map entry for each page that a page's header says it spans. By our
   reading, a flipped high bit there could use up a machine's memory before the crash that gets the
-  member refilled. No run had shown it. [A later test did](etcd-flipped-bits.md).
+  member refilled. No run had shown it. [A later test did](replaced/etcd-flipped-bits.md).
 
 ## Mistakes in the suite itself
 
@@ -185,7 +185,7 @@ None of them found a violation.
 
 Seed 9 had answered only 99.77% of its calls on the busy machine. All 334 misses came in its first
 round, at a load average of 150. The likely cause was [a gateway that was shut out of a popular
-name](etcd-queued-writes.md#starvation-when-commits-are-slow), which was mended after `73de7e9`.
+name](replaced/etcd-queued-writes.md#starvation-when-commits-are-slow), which was mended after `73de7e9`.
 
 ### Other figures
 
@@ -218,3 +218,5 @@ in place of a day (`f5cda6e`, on the busy machine), they stayed at 84 to 86 MiB 
 minute 12. But it is no small cost. If it stays linear, a day of this light load takes about 7 GiB
 in each member of two shards, and we have not run for a day. [docs/scale.md](../docs/scale.md) says
 how to size for it.
+
+**Topic:** Testing and measuring. The worst bugs that it found were in the etcd member.

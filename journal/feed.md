@@ -99,3 +99,5 @@ CRC of each key that it applies, and that has not been measured apart.
 - A cursor's numbers show how many changes the whole bucket has had, even to a token for one prefix.
 - A feed cannot be added to a bucket that exists. Every range would have to be told before the first
   cursor is given out.
+
+**Topic:** Operations on objects and buckets. A write commits its entry on its own shard, and a split copies the log whole.

@@ -40,3 +40,5 @@ two election timeouts for its successor. Those two needed no constant.
 The count overstates the gain a little: a multiple such as `ROUND / 2` is still a choice. What is
 gained is that it moves with the time that it depends on.
 Nor does it include about twenty times that are fields of a default config, or are written where they are used.
+
+**Topic:** The servers' code. Each mechanism had brought its own constants.

@@ -35,3 +35,5 @@ holds. No reading or buffering at the front can bring those bytes back. Holding 
 client pauses would need a timer and a buffer, and would still lose the race now and then. ffmpeg
 parses no answer to a put, so the front sends none. It is the only place where the front looks at
 who a client is, and it applies only to ffmpeg 5.1 to 7.1, of which only 5.1 was run.
+
+**Topic:** Clients and the S3 front. It had reported success for streams that were incomplete.

@@ -21,7 +21,7 @@ We expected a pass to be cheap from the start. It was not:
 | Build | Chunks | Time for a pass | Catalog's CPU | Storage nodes' CPU | Disk reads |
 |---|---|---|---|---|---|
 | As first written (`315bb45`) | 242,645 | 54 s | 39 s | 13 s | 836,095 |
-| [etcd stops a scan at its limit](etcd-lists.md) (`26a08d1`) | 188,897 | 3.2 s | 1.6 s | 1.1 s | 566,691 |
+| [etcd stops a scan at its limit](replaced/etcd-lists.md) (`26a08d1`) | 188,897 | 3.2 s | 1.6 s | 1.1 s | 566,691 |
 | Nodes list their chunks from memory alone (`73e19cc`) | 265,915 | 3.0 s | 3.0 s | 0.2 s | 0 |
 
 etcd counts the whole range behind a limited read, which made a paged scan quadratic. And a node's
@@ -29,3 +29,5 @@ list of its chunks read each one's header to give its object's name, which only 
 needs; those reads were cached here, and would be seeks on a real node. Passes are now spaced to
 average 2,000 chunks a second, which at these costs is about 3% of one core for the whole cluster.
 The price is that a billion chunks are swept once in six days.
+
+**Topic:** Failure, repair and collection. Asking about each chunk would add three reads to every write.

@@ -36,3 +36,5 @@ somebody's only copy of them, so it is refused, and the report says why. A shard
 must have no rows at all. Otherwise it could take one range, and then be unable to take another.
 
 We chose both by argument, and built nothing else.
+
+**Topic:** The catalog. Old rows had brought deleted objects back.

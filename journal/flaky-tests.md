@@ -31,7 +31,7 @@ no failed call in the reports. The three separate clusters all missed in the sam
 load average on 32 cores was about 200. A call that is still waiting 10 s after its round counts as
 unanswered, so these tests do need CPU: a run of the suite takes 1.4 cores. We changed no limit. A
 machine with fewer than eight cores now runs one such cluster at a time, and all pass on two. We
-later found [a bug behind this](etcd-queued-writes.md#starvation-when-commits-are-slow): with slow
+later found [a bug behind this](replaced/etcd-queued-writes.md#starvation-when-commits-are-slow): with slow
 commits, one gateway could shut the other out of a popular name.
 
 **Go's fuzzer is given a count of runs.** We did not see it fail, but its source has a race in which
@@ -85,3 +85,5 @@ given back once it has been unused for half a second. With both, and without the
 figures were 55 and 42 MiB.
 Our first version gave back every free page. A parked upload then measured 5,109 bytes, over its
 limit; we think that pages were still on their way back to the kernel, but did not confirm it.
+
+**Topic:** Testing and measuring. Three of the first such failures were bugs in the system.

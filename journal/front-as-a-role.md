@@ -37,3 +37,5 @@ signed headers. Neither check has a hook. A copy of the library with two changes
 kept up for ever. So the front verifies such a signature itself and signs the same text again for
 its own region, and it hands a chunked body past the library. In both cases the library still
 verifies a signature over the request.
+
+**Topic:** Clients and the S3 front. It is the one process that anybody can reach.

@@ -42,3 +42,5 @@ Each of these had a passing test beside it, which tried the neighbouring case.
 - **`admin expire kh://b/tmp/` meant the tenant `default`,** whatever the token, so it could delete
   from another bucket than `ls` showed.
 - **`admin revoke` took the start of a token for an id,** and reported success.
+
+**Topic:** Testing and measuring. The fuzzers found nothing, and a reader found five faults.

@@ -26,7 +26,7 @@ two copies by running TLS's record layer ourselves. That would have been a secur
 of the 6% that copying took, so it was not built. ([Later it was](tls-records.md): this was the
 wrong profile to judge by.)
 
-Sending [several blocks of a slow upload at once](gathering-blocks.md) removed many of the wake-ups.
+Sending [several blocks of a slow upload at once](replaced/gathering-blocks.md) removed many of the wake-ups.
 
 ## Work-stealing, or a runtime for each core
 
@@ -53,3 +53,5 @@ filled by reads of 1 MiB, left too few reads in flight, and tried windows of 2 a
 of 256 KiB to 1 MiB. Two runs of each ranged from 620 to 1,330 MB/s in no steady order, so nothing
 was changed. Over a link of 1 Gbit/s with a delay of 20 ms, one stream fills 99.7% of the link up
 and 99.8% down (`bench drill far`).
+
+**Topic:** Speed. Fewer threads are cheaper, but make small requests wait.

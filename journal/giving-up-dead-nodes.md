@@ -6,7 +6,7 @@ also end when every old member that is silent has been given up. Towards any oth
 that fails in the middle of its drain, a move is as patient as it was before.
 
 **Status:** decided in the second version. It adds to [moving a group](moving-a-group.md). Silence
-alone [no longer gives a node up](bug-live-nodes-are-given-up.md): that also takes an audit, or a flag.
+alone [no longer gives a node up](bugs/live-nodes-are-given-up.md): that also takes an audit, or a flag.
 
 ## The problem
 
@@ -72,3 +72,5 @@ unreachable until one of the two returns. Neither leaves the map meanwhile, unle
 
 The audit cannot tell which silent node has what it misses. So while any chunk is lost or
 unreachable, every node that died in its drain stays, until it returns or is given up.
+
+**Topic:** Failure, repair and collection. Two dead nodes could never be removed.

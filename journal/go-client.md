@@ -90,3 +90,5 @@ it just sleeps until the oldest is 1.2 s old.
 Four defects were planted by hand, and each failed its test: no block check, a new key for each
 attempt, never reporting an unknown outcome, and never dropping a stalled download (that one by
 hanging).
+
+**Topic:** Clients and the S3 front. It is about as fast as the Rust command line.

@@ -38,3 +38,5 @@ We chose by argument, and built only those in bold.
 
 The new epoch is one above the nodes' minimum, and not equal to it, so that a late order to drop the
 group, from the history that was given up, is refused.
+
+**Topic:** Failure, repair and collection. A shard that had been made anew passed for healthy.

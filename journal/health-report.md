@@ -34,3 +34,5 @@ goes on in a new chunk. It now requires that every chunk is counted, however man
 Two old disk images that were put back at once kept their ids, so they started no such reading. That
 [has since been mended](audit-of-the-disks.md). A group too large to list in 15 s makes the report
 unhealthy while it moves.
+
+**Topic:** Failure, repair and collection. Scripts wipe the next node as soon as they see "healthy".

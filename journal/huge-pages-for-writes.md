@@ -73,7 +73,7 @@ records](tls-records.md) and [one thread for each connection](threads-and-caches
 The last row shows only the host's noise. On a quiet host, a full-length `farm-peak` had a put p99
 of 16.9 and 15.7 ms, and its control 6.7 ms: **2.3 to 2.5 times**. On a busy one it was 34.8 against
 9.7 ms, which is 3.6 times. Those runs also had [the pacing of repair](pacing-repair.md) and [the
-memory of recent records](etcd-remembering-records.md).
+memory of recent records](replaced/etcd-remembering-records.md).
 
 The price is memory, in steps of 2 MiB, that a node never gives back, up to the buffer's bound. On a
 system without transparent huge pages, the old speed returns.
@@ -83,7 +83,7 @@ system without transparent huge pages, the old speed returns.
 In some runs, after 10 GB or so, the virtual disk fell from over 3,000 MB/s to 560 and stayed there.
 Plain writers showed the same. `farm-peak` writes 600 MB/s, so it then overloads the disk, and a
 small sync takes 30 to 40 ms. With two gateways, [their race for popular
-names](etcd-queued-writes.md) turned that into seconds. We guessed that it came with the amount of
+names](replaced/etcd-queued-writes.md) turned that into seconds. We guessed that it came with the amount of
 data on the disk, but another machine took 21 GB without it.
 
 In that state, writes of 128 KiB cut a plain small sync from 12 ms to 4.6 ms, for 11% of the
@@ -106,3 +106,5 @@ that it is dirtied, and then writes only its changed blocks.
 - **Copying into the buffer past the CPU's cache.** That copy is 11% of a node's time, and the
   checksum 5%, and all disk calls 6%. Streaming stores took 0.10 s/GB against 0.11 in a plain loop,
   which is not worth `unsafe`.
+
+**Topic:** Storing bytes. The memory that a write came from mattered more than the number in flight.

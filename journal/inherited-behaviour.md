@@ -8,8 +8,8 @@ cluster. Do so again when one of these libraries is upgraded.
 **Status:** done at `0924388`, with fsspec 2026.9.0, `object_store` 0.14.3, the CDK 0.51.0 and `s3s`
 0.14.1. The tables say what was found then, beyond the bugs that were known already. Most of it has
 been mended since, and tried again. What is still open is among [the known
-issues](../README.md#known-issues). [`BufReader`](bug-object-store-buffered-reader-mixes-two-versions.md) and [the CDK's
-`Open`](bug-go-cdk-open-takes-an-error-for-an-absence.md) were reproduced later, and the second is mended.
+issues](../README.md#known-issues). [`BufReader`](bugs/object-store-buffered-reader-mixes-two-versions.md) and [the CDK's
+`Open`](bugs/go-cdk-open-takes-an-error-for-an-absence.md) were reproduced later, and the second is mended.
 
 *Heeded* below stands for the rule that a condition, key, checksum or rule is honoured or refused.
 
@@ -57,3 +57,5 @@ These were read, and not run.
 | The XML of tags, CORS, ACLs and new buckets | Heeded | Unknown children of the root, or of a list, were skipped |
 | Content headers, `x-amz-meta-*`, `x-amz-tagging`, the directives | Nothing: they are stored, or refused | Read only |
 | Encryption, locks, grants, storage classes, owners, redirects, offsets | Nothing: they are refused | Read only |
+
+**Topic:** Testing and measuring. Their defaults dropped conditions and skipped XML.

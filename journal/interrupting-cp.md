@@ -16,3 +16,5 @@ encoder that crashes by itself still looks like one that finished, and `--size` 
 `cp -r` moved 20,000 thumbnails (339 MB) up in 2.1 to 4.4 s, and down in 1.9 to 3.5 s. We guessed
 that the download's three blocking calls for each file were its cost, and made them one. It took 2.2
 to 3.5 s, so we did not keep that.
+
+**Topic:** Clients and the S3 front. A signal handler could save half of a piped upload.

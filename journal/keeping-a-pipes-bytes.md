@@ -35,3 +35,5 @@ where asking when full leaves the link idle for each sync and commit, and takes 
 There is no deadlock because a pipe that holds blocks never waits for memory, only for a checkpoint,
 which needs none of ours. An idle pipe asks for one when others are short. A 4.3 GiB pipe peaked at
 98 MiB resident.
+
+**Topic:** Failure, repair and collection. Asking for a checkpoint early keeps a slow link busy.

@@ -49,3 +49,5 @@ waits for the whole allowed lag when a node is paused. That test then passed 14 
 With 2,160 slow uploads and 3,840 slow downloads running, stopping a storage node for 5 s, or
 killing it, gave no error. About 1,000 chunks were sealed early each time, and the worst second's
 p99 for small operations was 36 ms and 80 ms.
+
+**Topic:** Storing bytes. A long wait hid slow nodes, and dropping them at once failed writes.

@@ -18,3 +18,5 @@ A stream that waits for its client may cost [4 KiB](parked-streams.md), and even
 takes room in its future. So the gateway wraps a request's boxed future only when the span is
 enabled, which it is only if some module logs at `debug`. A warning makes its span on the spot. In
 JSON logs, the id has moved from `request` to `span.request`.
+
+**Topic:** The servers' code. The libraries for units would silently change what a config means.

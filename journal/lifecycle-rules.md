@@ -48,3 +48,5 @@ buckets, and the keeper then sent the catalog 17,700 queries a second for ever. 
 rule would have broken short rules that are useful, and not bounded a tenant whose rules all cover
 one large bucket. So a rule now rests for the sum of what all its tenant's rules cost: a tenth of a
 second each, and a second for every 2,000 objects that they spared.
+
+**Topic:** Clients and the S3 front. In the map alone, they could outlive their bucket.

@@ -22,3 +22,5 @@ lagged](late-third-copy.md).
 Now both limits stretch with the time that the other nodes take. A similar run then had 4,927
 hedges, and 1,680 chunks that ended early. The gateway was still overloaded; this only stops it from
 making that worse.
+
+**Topic:** Storing bytes. A fixed limit multiplied an overload.

@@ -110,3 +110,5 @@ had closed before its first byte. It takes a TCP FIN, with no TLS goodbye, after
 PUT that declares a length. A plain Python script then emptied 50 objects of 50; with two bytes of
 body sent, none. So wrong answers are expected in its results. It is a real case of what Keelhaul's
 second promise rules out: an unfinished upload that becomes an object.
+
+**Topic:** Testing and measuring. Its own faults would become our published figures.

@@ -6,8 +6,8 @@ count that the shard's leader advances through its Raft log. No wall clock can s
 
 **Status:** decided in the second version, and still in force. It covers `retention`,
 `retry_window`, `grace`, `abandon_after`, `multipart_expiry` and expiry rules. It mends [the fault
-in `retention`](retention-and-clocks.md), and replaces [a count that keepers
-advanced](waits-survive-restarts.md). Wall clocks are now used only to [recognise old
+in `retention`](replaced/retention-and-clocks.md), and replaces [a count that keepers
+advanced](replaced/waits-survive-restarts.md). Wall clocks are now used only to [recognise old
 retries](refusing-old-dates.md).
 
 ## The problem
@@ -47,3 +47,5 @@ zero, and [now keeps it](restore.md#objects-keep-their-ages).
 
 A *monotonic* clock that runs fast shortens every wait in proportion. [Two
 things](refusing-old-dates.md#what-is-left) still depend on wall clocks.
+
+**Topic:** The catalog. Wrong wall clocks could have a delete applied twice.

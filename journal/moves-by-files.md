@@ -54,3 +54,5 @@ no read at all. A range within one partition needs its median.
 The last is Knuth's estimate of the size of a search tree. It is exact for a small range. It can be
 far off if one of many sibling prefixes holds most of the names and is not among those followed.
 That costs an uneven split, and no more.
+
+**Topic:** The catalog. Copying row by row would have taken hours.

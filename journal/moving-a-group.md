@@ -32,3 +32,5 @@ was taken for dead differ only in who is replaced.
   reached. If it keeps failing it is drained.
 - **A paused leader** that wakes with an order to drop a group is refused by the node, which has
   since recorded a later epoch.
+
+**Topic:** Failure, repair and collection. So there is no progress to record or recover.

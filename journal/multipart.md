@@ -97,3 +97,5 @@ on 32 cores.
 The ranges overlap, and all three copies share a disk, so this shows little more than that parts
 cost nothing. The gain should be on real links, where one TCP connection or one gateway is the
 limit. That has not been measured, and nor has the size above which `cp` uses parts, 128 MiB.
+
+**Topic:** Operations on objects and buckets. A transaction cannot check 10,000 parts.

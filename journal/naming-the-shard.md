@@ -18,3 +18,5 @@ at one of them, it was told that every bucket was missing.
 ## The option that lost
 
 Each response could have named its shard. For a write, that check would come too late.
+
+**Topic:** The catalog. An address can pass to another shard.

@@ -11,3 +11,5 @@ restored the same bytes.
 The S3 front's ETag depends on the bytes, so an old one comes back if an object is changed and then
 changed back. Users of `object_store` build commit logs on `PutMode::Update`, and a version never
 comes back. The price is that one object has different ETags through the two.
+
+**Topic:** Clients and the S3 front. A version never comes back, as a hash of the bytes can.

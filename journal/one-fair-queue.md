@@ -5,7 +5,7 @@ hands out a limited number of *permits* to use it. Of the tenants that wait, the
 fewest goes next. Small operations and bulk have separate permits.
 
 **Status:** decided in the second version, and still in force. It replaces [serving tenants
-round-robin](round-robin-tenants.md). This rule alone did not shorten a modest tenant's wait;
+round-robin](replaced/round-robin-tenants.md). This rule alone did not shorten a modest tenant's wait;
 [pacing the gateway's CPU](pacing-the-cpu.md) did, and that entry has the figures.
 
 ## The problem
@@ -34,3 +34,5 @@ a tenant uses. We have not measured that part: our benchmark has one gateway, an
   that free memory, and the tests of P5.g and P5.l depend on them.
 - **Limits with no tenant:** handshakes, a client's own stream slots, the number of connections
   between servers, and the S3 front's memory.
+
+**Topic:** Sharing connections and memory. A round robin gave more to tenants with large requests.

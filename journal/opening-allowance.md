@@ -13,3 +13,5 @@ up everything behind it, and the receiver would need a second way to receive byt
 
 The allowance is represented as the credit of stream 0, so granting it and taking it back needed no
 new kind of frame.
+
+**Topic:** Sharing connections and memory. Carrying it inside the opening frame would hold up the frames behind it.

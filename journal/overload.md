@@ -26,7 +26,7 @@ began it, and they are gone. What kept it going was general:
 
 | Option | Outcome |
 |---|---|
-| Refuse nothing, as [before](round-robin-tenants.md) | Waits grow until they meet a timeout. |
+| Refuse nothing, as [before](replaced/round-robin-tenants.md) | Waits grow until they meet a timeout. |
 | CoDel, as in routers: drop the waiter at the head once waits have been long for an interval | Not built. The head of a commit queue is a put whose bytes are durable, so this throws away the most work. |
 | Serve the newest first while the queue stays long | Not built. It starves the oldest until they time out, and no call of a burst may fail. |
 | **Ask the queue for its age before starting, and never refuse afterwards** | Built. A refusal costs a decoded request and one lock. |
@@ -59,3 +59,5 @@ storage client give out handles that are bound to one. One `Priority` replaces a
 of the storage nodes and another in the storage node, and all four sizes that meant "small" come
 from one constant. Two exceptions remain: a *manifest*, the chunk that lists a long object's other
 chunks, is always small, and a body of undeclared size counts as small only if it arrives whole.
+
+**Topic:** Sharing connections and memory. A burst of 12 s had stopped puts for 67 s.

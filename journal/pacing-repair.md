@@ -61,7 +61,7 @@ slowed down](huge-pages-for-writes.md#a-disk-that-suddenly-slows-down).
 | catalog leader paused | busy | 7.7, 664, 10 | 32, 725, 2,261 | 3,244 | | 97 |
 | the same | busy | 38, 569, 22 | 164, 1,384, 1,163 | 1,835 | | 100 |
 
-(1) This build also had [changes for popular names](etcd-remembering-records.md#what-it-left) that
+(1) This build also had [changes for popular names](replaced/etcd-remembering-records.md#what-it-left) that
 were not kept.
 
 **Only the first row had a machine that could carry the load.** There, while repair ran, puts took
@@ -77,3 +77,5 @@ election, so those runs cannot tell whether the other shard paused.
 
 We did not try keeping repair's connections open between fetches. There are two handshakes for each
 fetch, of up to 16 MiB.
+
+**Topic:** Failure, repair and collection. Repair had multiplied the wait of small puts.

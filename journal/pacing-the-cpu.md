@@ -6,7 +6,7 @@ work so that this wait stays short. Tenants share that rate through
 small gets from 1.5 s or more to about 30 ms.
 
 **Status:** decided in the second version, and still in force. It replaces the *door*, a fixed limit
-on new requests that came with [the round robin](round-robin-tenants.md).
+on new requests that came with [the round robin](replaced/round-robin-tenants.md).
 
 ## The problem
 
@@ -106,3 +106,5 @@ always run first. With the order mixed, bulk gets averaged 466 against 464 a sec
   520 MB/s to 120. We raised the floor for that reason, and have not measured it there again.
 - The delay is the gateway's own. A storage node that is short of CPU on another machine is held
   only by its fixed number of permits.
+
+**Topic:** Sharing connections and memory. A modest tenant had waited for a core, and not in any queue.

@@ -36,3 +36,5 @@ publishes each result with a put that succeeds only if the name is absent. Our p
 by killing a worker and a gateway. But a dead worker publishes nothing, so that test would pass with
 no condition on the put at all. It therefore also pauses a worker, and wakes it when another has
 published its result. With the condition, `if_absent`, taken away, the test fails.
+
+**Topic:** Running a cluster. The systemd units had never run.

@@ -76,9 +76,11 @@ gateway](../docs/benchmarks/overload.md#the-whole-farm-on-one-gateway), so there
 - An upload has about 200 bytes to spare, so the test will fail when someone adds to its state. That
   is its purpose. It has done so once, at 4,164 bytes, after the writer had grown past 320 bytes and
   into the allocator's next size. Shrinking the writer and the transport's entry won back 128.
-  [Later it grew again](bug-parked-upload-test-fails-now-and-then.md), and the test now parks three times as many.
+  [Later it grew again](bugs/parked-upload-test-fails-now-and-then.md), and the test now parks three times as many.
 - The futures of an append in flight, and of the sync of a chunk that has been open for too long,
   are not charged. They are about 4 and 6 KB, and last for as long as storage takes to answer. No
   client can prolong that, but storage that stops altogether can, for 20 s.
 - A connection is still charged 160 KiB, which is mostly for kernel buffers that an idle one does
   not use.
+
+**Topic:** Sharing connections and memory. It was charged 12 KiB, and nobody had measured it.

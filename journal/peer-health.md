@@ -5,7 +5,7 @@ A client now takes small operations off a lagging gateway within half a second, 
 its reads by the time that it spends waiting for each storage node.
 
 **Status:** decided in the second version, and still in force. It replaces [the first rule for a
-slow gateway](leaving-a-slow-gateway.md), and gives the Go client the same policy. New small
+slow gateway](replaced/leaving-a-slow-gateway.md), and gives the Go client the same policy. New small
 operations now also [go by each connection's latency](choosing-a-connection.md). A *drill* is a
 benchmark that stages one fault.
 
@@ -105,3 +105,5 @@ We hoped that the code would shrink, and it did not. Without tests, Rust grew by
 - Stops shorter than about 300 ms are simply waited out. Hedging small requests between gateways would cut those, at the price of duplicate work.
 - Spreading reads fills more than one page cache with some chunks, and a lone fast download is read from all three replicas. We have not measured that on cold disks.
 - An upload that is under way stays on a slow link, however slow.
+
+**Topic:** Failure, repair and collection. Work leaves a slow peer at once, and a connection only when the trouble lasts.

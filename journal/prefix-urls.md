@@ -28,3 +28,5 @@ These were weighed on paper; only the last was built.
 The bucket and the prefix stay readable after the capability. The front decodes the path once,
 verifies that, and hands on an ordinary path that it encodes from the verified text. So no second
 decoder can find another name in it.
+
+**Topic:** Clients and the S3 front. A presigned URL covers only one name.

@@ -6,7 +6,7 @@ code that fails half-way does not save half an object, even through a wrapper th
 aborting.
 
 **Status:** decided in the first version, and still in force. Since then, a `close()` [from another thread or
-task](bug-python-close-from-another-job.md) is refused.
+task](bugs/python-close-from-another-job.md) is refused.
 
 ## The problem
 
@@ -22,3 +22,5 @@ guarantees](../docs/spec/guarantees.md).
 | Only `commit()` saves | Safe, but then no library that is handed the file can use it. |
 | Only our own `__exit__` aborts | The usual choice. But a wrapper's `close()` comes first, and commits. |
 | **`close()` looks for an exception in flight** | In a `with` or a `finally`, the caller sees the exception that it would have seen anyway. In an `except` block that meant to save, the exception shows the mistake, and `commit()` saves. |
+
+**Topic:** Clients and the S3 front. Wrappers close a file whether or not their caller failed.

@@ -58,3 +58,5 @@ The generator that makes idempotency keys is per thread and is not reseeded by a
 would draw the same bytes. We reseed. We expected the fork test to fail without that, and it does
 not, because its children run one after the other and a key also carries its millisecond. So the
 reseeding stands on argument, and no test guards it.
+
+**Topic:** Clients and the S3 front. No thread of the library then needs the interpreter's lock.

@@ -83,3 +83,5 @@ keeper.
 Now a caller that has been refused for half a second takes the last two steps itself. It was the one
 case in which a gateway wrote the map, so a version of Keelhaul that adds a field to the map must
 not be rolled out in the middle of a move.
+
+**Topic:** The catalog. Pausing writes for the whole copy took 11 s for 100,000 objects.

@@ -2,7 +2,7 @@
 
 Besides testing it, we read the first version's code against each of [the
 guarantees](../docs/spec/guarantees.md), and looked for cases that had no test. That found two ways
-to break a promise. One led to [checksums on every row of the etcd member](etcd-row-checksums.md),
+to break a promise. One led to [checksums on every row of the etcd member](replaced/etcd-row-checksums.md),
 and the other to [buckets that keep their ids](bucket-ids.md).
 
 **Status:** decided in the first version, and still in force. [A later
@@ -31,3 +31,5 @@ counts as progress. A deadline cuts it short.
 | P5.h | No link had limited bandwidth. At 2 MB/s, 350 to 510 KiB of a download arrive while a request for metadata is awaited. |
 
 P5.k's trace is of the transport's server with a slow consumer, and not of a whole gateway.
+
+**Topic:** Testing and measuring. That found two ways to break one.

@@ -7,7 +7,7 @@ so such an upload writes only one key.
 
 **Status:** decided in the first version. The records still stand, and [The
 catalog](../docs/design/catalog.md#what-it-holds) describes them. They were first committed [to etcd
-by compare-and-swap](etcd-compare-and-swap.md). The horizon that is described below has been
+by compare-and-swap](replaced/etcd-compare-and-swap.md). The horizon that is described below has been
 replaced by [spans of dates](refusing-old-dates.md), and most receipts are now [kept for only
 minutes](short-lived-receipts.md).
 
@@ -35,7 +35,7 @@ purging safe:
 | A checkpoint | It lists the saved beginning of a long upload, so that another gateway can continue it. | The upload's commit, or its expiry |
 | A fence | It stops one upload from ever naming a chunk again. | A purge, which raises the horizon |
 | A garbage note | It lists chunks that are probably unused. A download of a replaced version also finds that version's chunks here. | [Collection](collection.md) |
-| An offer (no longer used) | It held [writes to a popular name](etcd-queued-writes.md), which any gateway could commit. | The gateway that committed them |
+| An offer (no longer used) | It held [writes to a popular name](replaced/etcd-queued-writes.md), which any gateway could commit. | The gateway that committed them |
 | A closure | It says that a bucket [is being deleted](deleting-a-bucket.md), or is gone. | The failure of the delete, or making the bucket again |
 
 Tombstones are kept apart from objects, in a key space of their own. That costs an upload to a new
@@ -59,3 +59,5 @@ its commit it waits for the newer attempt's receipt, for as long as that attempt
   checkpoint.
 - Receipts and fences were all kept for a day, which [the farm could not
   afford](short-lived-receipts.md).
+
+**Topic:** The catalog. Every retry must get the same answer.

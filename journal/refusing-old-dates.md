@@ -38,3 +38,5 @@ So it closes the gap that is smallest in proportion to how long ago it ended.
 - Dates from the future are still refused when they really come, so gateways
   [skip them](skipping-dates.md).
 - A wall clock that is behind delays the purge, which costs room.
+
+**Topic:** The catalog. With one cut-off date, a clock that was ahead blocked every write.

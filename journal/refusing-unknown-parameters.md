@@ -50,3 +50,5 @@ checker](checker.md#two-gaps).
 | fsspec's recursive `copy` to a bucket that does not exist | Nothing was copied, and nothing was raised |
 | `keelhaul cp kh://b/x s3://c/x`; a `sync` to an empty path | They succeeded: into a folder called `s3:`, and over the working folder |
 | `keelhaul cp -r kh://b/logs kh://b`, with `logs/logs/x` | `logs/x` was replaced, perhaps before it was read |
+
+**Topic:** Clients and the S3 front. Ignoring one had turned the delete of a part into that of the object.

@@ -6,9 +6,9 @@ members to a new Raft term, which makes its old promises worthless. Until it has
 only for candidates whose logs are as up to date as those members' logs.
 
 **Status:** decided in the second version, and still in force. It replaces [the earlier
-rule](etcd-rejoin.md), which could stall and did not extend to five members. Its price is one quick
-election whenever a member starts. Since then, an empty disk [counts for less](bug-two-bad-disks-of-five.md)
-as a witness, and a member that [knows its disk](bug-three-down-after-one-restart.md) need not wait.
+rule](replaced/etcd-rejoin.md), which could stall and did not extend to five members. Its price is one quick
+election whenever a member starts. Since then, an empty disk [counts for less](bugs/two-bad-disks-of-five.md)
+as a witness, and a member that [knows its disk](bugs/three-down-after-one-restart.md) need not wait.
 
 ## The problem
 
@@ -165,6 +165,8 @@ panic is raft-rs finding that a leader's commit index is beyond its log.
   waits for the dead one or an operator.
 - **A shard of one has no witness.** It believes its disk, even an empty one.
 - **A machine that is restored with its memory** does not rejoin. It is
-  [noticed](bug-member-restored-with-its-memory-votes.md) by any member that has heard from it since.
+  [noticed](bugs/member-restored-with-its-memory-votes.md) by any member that has heard from it since.
 - **A member says that it has caught up one sync before its disk does.** A power cut in that moment
   means that it still counts as having forgotten at its next start.
+
+**Topic:** The catalog. Its disk may be old, and it cannot tell.

@@ -35,4 +35,6 @@ with files that are not its own, as a member always did.
 
 - The report can say "healthy" until the next look: half a second for a member, and one second for a
   storage node, or up to ten if its folder is very large.
-- A member did not notice that single files of its log or store had gone. [It does now](bug-removed-log-file-stays-healthy.md).
+- A member did not notice that single files of its log or store had gone. [It does now](bugs/removed-log-file-stays-healthy.md).
+
+**Topic:** Failure, repair and collection. Writes had been saved into files that no start would find.

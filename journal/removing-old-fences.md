@@ -28,3 +28,5 @@ kept for `retention`, which is a day.
 The only upload that can then be refused is one that has sent less than a block in a whole
 `retry_window`. Its client has every byte, and sends it again. The range's record of its horizons
 got a new format for this.
+
+**Topic:** Failure, repair and collection. They had piled up for a day.

@@ -64,3 +64,5 @@ the times from a wiped node's start until the cluster was healthy:
 
 The rate [gives way to clients](pacing-repair.md), but does not rise above its setting when a node
 is idle. Placement counts groups, not bytes or capacity.
+
+**Topic:** Failure, repair and collection. A queue is wrong after a wiped disk or a lost message.

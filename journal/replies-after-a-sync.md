@@ -18,3 +18,5 @@ for one small put. In each run, all three builds ran at the same time.
 | The same, and a catalog member's thread for clients also runs the task that drives Raft | 3,004 | 3,448 | 3,978 | 41 |
 
 The last gained nothing more, so it was not kept.
+
+**Topic:** Speed. It saves waking another thread.

@@ -55,3 +55,5 @@ of CPU.
 We expected a large download to leave its reserved slot within a round trip. But its HEAD waited to
 share a write with its first blocks, and those waited behind all the other bulk. A third of the
 small gets were still unfinished when that run ended. The gateway now sends such a HEAD at once.
+
+**Topic:** Sharing connections and memory. Slow streams had taken every slot, and 1.3% of small gets were served.

@@ -38,3 +38,5 @@ At first every object's age started again at a restore. That is safe, but it kep
 month's expiry rule for up to another month. A backup now has each object's age, and a restored
 range's [clock](logical-clock.md) starts late enough to hold them all. The time between the backup
 and the restore is not counted, since only a wall clock could tell it.
+
+**Topic:** The catalog. An image of its files would repeat versions, and have later uploads deleted.

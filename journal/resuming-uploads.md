@@ -24,3 +24,5 @@ after 400 MiB, and run again with the same key, sent 1,216 MiB in all.
 Reading the gateway's code showed a bug: after a mismatch the useless checkpoint stayed, so the new
 body could make none of its own. `Put.start_over` throws it away. A pipe never uses it, since it
 could destroy the checkpoint of another process with the same key, which cannot go back.
+
+**Topic:** Failure, repair and collection. Reading the saved bytes again is the cost that resuming is meant to save.

@@ -20,3 +20,5 @@ Only the error `Busy` waits for the budget. If `Unavailable`, which means that a
 reached, did so too, the requests for one dead shard would use it up, and hold back everyone else's.
 The catalog's client has no budget of its own: its retries end at the deadline, and share a fixed
 number of batches in flight.
+
+**Topic:** Sharing connections and memory. Backoff alone sends over a hundred times as many retries.

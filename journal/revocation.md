@@ -6,7 +6,7 @@ whose token has expired or been revoked.
 
 **Status:** decided in the first version, and still in force. It was settled by argument and by
 tests, and its cost on the path of a request was not measured. Since then the gateway that commits
-a revocation also [tells it to the others](bug-revoked-token-works-at-a-cut-off-gateway.md).
+a revocation also [tells it to the others](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 
 ## Where a revocation lives
 
@@ -23,3 +23,5 @@ streams alone, and that error tells a client not to retry, so one with a fresh t
 would fail operations until it happened to redial. Now no request checks anything. One task goes
 through the connections once a second and ends those whose token is no longer good, and clients
 already know how to carry a download or an upload over a lost connection.
+
+**Topic:** Running a cluster. No request then has to check its token.

@@ -14,3 +14,5 @@ keepers with different configs kept undoing each other's changes. A roster now h
 
 We could have kept the roster only in the catalog. But a roster in a config can still repair a
 cluster whose every address has changed.
+
+**Topic:** Running a cluster. Keepers with different configs had undone each other's changes.

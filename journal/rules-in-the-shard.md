@@ -6,8 +6,8 @@ rules against its own keys and replicates only the resulting changes. So there i
 write and no race between gateways, and the mechanisms for coping with that race are gone.
 
 **Status:** decided in the second version, and still in force. It replaces [committing by
-compare-and-swap](etcd-compare-and-swap.md), and [queueing writes to popular
-names](etcd-queued-writes.md).
+compare-and-swap](replaced/etcd-compare-and-swap.md), and [queueing writes to popular
+names](replaced/etcd-queued-writes.md).
 
 ## The problem
 
@@ -55,8 +55,10 @@ of a move. It looks for a receipt first, so a replay still gets its answer. The 
 ## What we had wrong
 
 We expected the crate to shrink, and it did not. Offers, the queues, [the keeper's counter of
-time](waits-survive-restarts.md) and the embedded store came to about a thousand lines. But a
+time](replaced/waits-survive-restarts.md) and the embedded store came to about a thousand lines. But a
 function that runs in the gateway needs no format, and twenty commands with their replies need 550
 lines. The logical clock and [the estimate of where to split a
 range](moves-by-files.md#where-to-split) took the rest. What did shrink is the path of a put, which
 no longer passes through a queue for its name, or a task that drives that queue.
+
+**Topic:** The catalog. Gateways that ran them raced for popular names.

@@ -44,3 +44,5 @@ measured again on a quiet disk of each kind.
   the node runs. If a restart comes first, the chunk is simply missing, which [repair](repair.md)
   notices.
 - Marks of damage are not kept across a restart. Reads and the scrubber find the damage again.
+
+**Topic:** Storing bytes. In a log, damage looks like the end, and a delete needs space.

@@ -41,3 +41,5 @@ that was seen. They needed no change.
 **A wrong guess.** We first took the retry of a copy that had succeeded for the hard part of the
 gateway's fix, and the front for a thin layer that would inherit it. The gateway handled it rightly
 already, and the front wrongly, even with no race.
+
+**Topic:** Operations on objects and buckets. It could undo a write that came in between.

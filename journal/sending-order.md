@@ -26,3 +26,5 @@ ahead, such a thumbnail would wait four times for 127 other streams, and so woul
   stream from 1.6-2.1 to 1.0-1.5 s/GB. With 128 streams it was no better, and may have been worse
   (1.5-2.0 against 1.2-1.7). We kept it for traffic that comes in bursts. rustls [no longer reads
   the socket](tls-records.md).
+
+**Topic:** Sharing connections and memory. A thumbnail must not wait for 127 large transfers.

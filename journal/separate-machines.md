@@ -11,7 +11,7 @@ writes to popular names held the farm back.
 
 ## The machines
 
-[Another entry](first-version-at-scale.md#on-separate-machines) has the figures. The plan was about
+[Another entry](replaced/first-version-at-scale.md#on-separate-machines) has the figures. The plan was about
 150 machines. We could have seven the first time, then sixteen, then 137 for a quarter of an hour,
 and then nine.
 
@@ -25,7 +25,7 @@ For the whole farm we chose many small machines, since the machines were joined 
 tunnel has one thread. That raised the network's *ceiling*, or greatest throughput, which plain TCP
 reaches with little CPU. But Keelhaul needs more CPU, so the share of the ceiling at which it
 delivered all of the load fell from 87% on machines of 8 cores to 27% on those of 2 or 3. We gave
-those machines back to fix [what they had found](etcd-queued-writes.md#a-busy-shard), and could not
+those machines back to fix [what they had found](replaced/etcd-queued-writes.md#a-busy-shard), and could not
 get them again. So the fixes were checked on nine, with the farm's operations and few of its bytes.
 
 The network's ceiling was measured with plain TCP in the farm's own pattern, and not link by link,
@@ -40,8 +40,8 @@ we slowed seven parts in turn. Storage nodes and followers hardly showed: reads 
 second node, and writes need only a majority. A slow link at a gateway held small operations for
 10 s, the catalog leader's slow disk for 7 s, and its slow link for 2.6 s.
 
-We then tried [rules for leaving a slow gateway](leaving-a-slow-gateway.md), and
-[a change for popular names](etcd-shared-log-entries.md).
+We then tried [rules for leaving a slow gateway](replaced/leaving-a-slow-gateway.md), and
+[a change for popular names](replaced/etcd-shared-log-entries.md).
 
 ## Repair could fail an upload
 
@@ -62,4 +62,6 @@ test stages the race.
 - We took a run of 15 s with 99% delivered to mean that puts kept up. Their p99 of 1.4 s, on a
   network of 6 ms, said that there was no room left.
 - When puts collapsed for the second time, we took that for overload too, until we [counted the
-  failures by name](etcd-queued-writes.md#a-name-that-stayed-stuck).
+  failures by name](replaced/etcd-queued-writes.md#a-name-that-stayed-stuck).
+
+**Topic:** Testing and measuring. Only a slow gateway or a slow catalog leader was felt.

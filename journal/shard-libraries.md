@@ -53,3 +53,5 @@ The traps were found by reading the sources of raft-engine 0.4.2 and RocksDB 11.
   and length to be confused by it.
 - **`protobuf` 2.28 overflows its stack on deeply nested input.** Only the shard's own members can
   send it any.
+
+**Topic:** The catalog. We guard against six traps in them.

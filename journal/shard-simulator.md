@@ -46,7 +46,7 @@ a read and to bring every member up to date.
 
 1. The faults just stop.
 2. The power is cut, and one member of five stays down.
-3. A witness loses the uncommitted end of its log, which stalled [the earlier rule](etcd-rejoin.md).
+3. A witness loses the uncommitted end of its log, which stalled [the earlier rule](replaced/etcd-rejoin.md).
 4. Most disks are lost. The shard must first wait, until an operator overrides that.
 5. Too few witnesses are left, with the same wait.
 6. The leader becomes slow, and must hand over within a further minute, since a leader tries that at
@@ -179,3 +179,5 @@ about the dangers that someone has thought of, and weaker evidence about others.
 **That more faults find more.** At first the shard had no leader for much of each history, and 1,000
 histories held only two stale reads for the witnesses to stop. Now some seeds let each fault wait
 for a leader, and some clients leave a silent member.
+
+**Topic:** Testing and measuring. Random faults alone missed five of the removed safeguards.

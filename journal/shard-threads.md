@@ -52,3 +52,5 @@ cell is the median of the four machines, with the range after it. A plain sync's
   that. Only larger entries do, and those need a wait.
 - We first compared these on a machine whose load average was 30 to 90. The order of the options
   changed from run to run, and we threw those figures away.
+
+**Topic:** Speed. It had the highest peak, and keeps heartbeats away from the disk.

@@ -20,3 +20,5 @@ stop with 2 MiB each hold 254 MiB. With a budget of 1 GiB, the last stream of th
 gets its full window. By calculation, with 256 MiB it would get only a fraction. That is why the
 client library [drops a stalled download's unread blocks](stalled-downloads.md), and why windows
 were limited to 2 MiB unless the round trip is long.
+
+**Topic:** Sharing connections and memory. Equal shares cannot be taken back from a stream that has stalled.

@@ -89,3 +89,5 @@ rate has not been run with the default times.**
 We removed eight safeguards at once. Each broke the test that is meant for it, but for one, which
 keeps a commit from leaving its reservation behind. That fault shows only with a record that is
 replaced after the horizon has passed it, and it now has a test of its own.
+
+**Topic:** The catalog. A day of them would have been 1.2 billion keys.

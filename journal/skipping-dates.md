@@ -65,3 +65,5 @@ With gateways that skip nothing, its writes are refused for 100 s, and it fails.
 Gateways learn of the dates from a keeper whose clock is right. If the true time is already among
 them, writes are refused until then, which is about 15 seconds after there is such a keeper. [The
 guarantees](../docs/spec/guarantees.md#p3-at-most-once-with-the-original-result) have the details.
+
+**Topic:** The catalog. After clocks had been ahead, writes were refused when that time really came.

@@ -24,3 +24,5 @@ lets a few syncs through and then stalls. The mean of the five, leaving out the 
 It is not always right. Once, all the clients reconnecting together made a healthy leader hand over,
 and once the first try failed on the slow link, so that it took 5 s. A member yields at most once a
 minute.
+
+**Topic:** The catalog. Raft replaces only a leader that is silent.

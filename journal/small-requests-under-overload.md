@@ -16,7 +16,7 @@ VM](gateway-threads.md) that also ran the clients.
    with thousands of streams, for one page at a time. Hence the share for small requests. Uploads of
    unknown size also counted as small for their first 256 KiB, which put a quarter of the slow
    uploads' bytes on the storage connection for small requests. With both changed, and with [clients
-   gathering blocks](gathering-blocks.md), one gateway thread at twice the load gave a small get p99
+   gathering blocks](replaced/gathering-blocks.md), one gateway thread at twice the load gave a small get p99
    of 0.2 to 0.3 s. Before, it gave 7.7 s at the normal load.
 2. **Writes took every stream slot on a storage node's connection for bulk** when the disk was
    behind, so reads that the page cache could have served waited for the disk. Writes were limited
@@ -38,3 +38,5 @@ Deep in overload, small puts got worse. We guessed that they were now waiting fo
 nodes'* memory, and kept a part of that for small requests too. In three more runs their p99 was 213
 to 236 ms, beside 238 and 287 without, so the guess is unproved. The permits are kept for the last
 two rows, which are where a farm would run.
+
+**Topic:** Sharing connections and memory. An overloaded gateway used to collapse.

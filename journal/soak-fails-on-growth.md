@@ -12,7 +12,7 @@ Two soaks of 36 minutes on `73de7e9` gave no wrong answer. But a storage node's 
 in one, and a catalog member's memory by about 1 MiB a minute.
 
 We had a cause for the first: [no keeper lasted long enough to call an upload
-abandoned](waits-survive-restarts.md). For the second we had a guess: the *fences*, which are
+abandoned](replaced/waits-survive-restarts.md). For the second we had a guess: the *fences*, which are
 records that stop abandoned uploads from committing. The guess was about a third right.
 
 ## Counting the catalog's keys
@@ -102,3 +102,5 @@ the request that makes a chunk durable.
 | A seal waits for another of the same chunk (`f81e8d2`) | Two writers seal one chunk on disks whose syncs take a second. The second stands in for repair, whose timing is a race | `the chunk is being sealed already` |
 | A long handshake lets other tasks run (`dc8220e`) | A hello in records of one byte, all of it already in the socket, must take ten polls | It fails |
 | A delete whose outcome is unknown stays so when its bucket goes | A commit is lost, and the bucket is deleted before the next | It fails if the older of two checks that mark the outcome as unknown is removed. The one that `a3d60ea` added changes nothing for a missing bucket, since the lookup of the bucket already did that: there had been no such bug |
+
+**Topic:** Testing and measuring. Three leaks had gone unnoticed.

@@ -37,7 +37,7 @@ and in what surrounds the protocol.
 | T-31 | Nothing promised an opening allowance before the first request, or its renewal, so one round trip for a small upload could not be counted on. Nor was there a hint of how much is "small". | a trace of frames: 16 blocks, before SLOTS, renewed unasked | T-31 |
 | object.proto | Its first line sent the reader to protocol.md for rules that are in requests.md. | | the comment |
 
-Multipart uploads and [the gathering of slow uploads' blocks](gathering-blocks.md) were added later,
+Multipart uploads and [the gathering of slow uploads' blocks](replaced/gathering-blocks.md) were added later,
 by someone who could read the Rust code too, so they test the text less strictly. It did not say
 that the multipart requests need keys (O-15), that parts cannot share one (O-62), what a `limit` of
 0 gives (O-63), which bit of `parts` is first (O-64), how checksums combine (O-65), which metadata a
@@ -48,3 +48,5 @@ Left as it is: the `conversations` vectors fix one legal order and one window po
 can replay them only if its test steers it. The Go test does, and matches all four byte for byte,
 except that it sends a PING to make the client return unused credit (FORFEIT), which T-27 lets it
 put off.
+
+**Topic:** Clients and the S3 front. That found thirteen gaps, none in the rules for credit.

@@ -25,3 +25,5 @@ shares shrink as memory fills, so the last stream still moved, only more slowly 
 
 So that many can wait, their state is small. A `Download` is 424 bytes, the future of its `next()`
 is 224, and that of a `put` of `Bytes` is 2,080. Paths that are rarely taken are boxed.
+
+**Topic:** Sharing connections and memory. Bytes that have arrived cannot be taken back in any other way.

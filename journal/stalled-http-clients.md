@@ -63,3 +63,5 @@ plain HTTP. A stalled client cost 134, 132 and 138 KiB with its sockets. A small
 
 **Not measured:** HTTPS, where rustls may hold 32 KiB more for each client. **Not bounded so
 tightly:** a client that sends or reads very slowly keeps its pages until the budget runs short.
+
+**Topic:** Clients and the S3 front. 520 stalled puts had blocked an access key.

@@ -23,3 +23,5 @@ accident: a disk that stops for good used to fill those threads, and so get its 
 node now calls itself failing when all 16 are taken and none has started anything for 20 s. With the
 same seed no node was wrongly called down in the three minutes that we watched, and the new one was
 added in 251 s.
+
+**Topic:** Failure, repair and collection. Busy nodes had been taken for dead.

@@ -65,3 +65,5 @@ Slots are never reused and blocks never move. So bulk data is written once, read
 a stale pointer finds zeros and not another chunk's bytes.
 
 The engine uses calls that only Linux has: `preadv2`, `fallocate` and `posix_fadvise`.
+
+**Topic:** Storing bytes. A file for each chunk, and a sparse file, cost more CPU.

@@ -88,3 +88,5 @@ the streams that are running. Both were rejected by argument.
 - During such a flood a gateway with a small budget has a short grace (25 ms at 64 MiB), which a
   distant client may miss.
 - What the kernel has buffered for a connection that is still waiting is not charged to the budget.
+
+**Topic:** Sharing connections and memory. 4,000 silent sockets had locked clients out.

@@ -84,3 +84,5 @@ keeper's metrics, which Prometheus renames to `exported_job` without a word. It 
 Two things are left without the label that one would want, because 40 gateways times 1,000 nodes or
 200 shards, times a histogram's buckets, is too many series: a gateway's latency to each storage
 node (it is in `top`), and its latency to each shard.
+
+**Topic:** Running a cluster. Otherwise every request would pay for it.

@@ -56,3 +56,5 @@ Each has a test on real nodes that failed before it was mended.
 When more uploads share a slow link than the pool has stripes, their stripes are late, and those
 that wait get copies. Judging a stripe by its pace instead would code them all, but a few slow
 clients could then keep a fast one waiting.
+
+**Topic:** Storing bytes. Granting a stripe as credit would have needed a second kind of window.

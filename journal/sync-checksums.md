@@ -12,3 +12,5 @@ times would be faster, but an object's time is that of its upload by a gateway's
 that keeps size and time would be missed for ever. `--size-only` is for those who know better.
 Patterns do not depend on their order, unlike the aws CLI's: there, `--exclude tmp --include '*.ts'`
 selects nearly everything, which is the wrong way for `rm -r` to surprise someone.
+
+**Topic:** Clients and the S3 front. Times would be faster, but can miss an edit for ever.

@@ -11,3 +11,5 @@ They used to rename with no sync, so a power cut could leave an empty file where
 been. The price is two syncs for each file, where there were none.
 
 The folders that `serve` and `cluster up` make for their data were not synced either, and now are.
+
+**Topic:** Clients and the S3 front. A power cut could leave an empty file.

@@ -137,3 +137,5 @@ without it](cluster-simulator.md#what-the-seams-cost), a get cost 139 and 142 us
 - A slice ends by the clock, and we expected that a simulator of whole clusters would have to end it
   by a count of tasks. [The simulator that we then built](cluster-simulator.md) replaces the clock
   itself.
+
+**Topic:** Speed. Waking threads is most of a small operation's cost.

@@ -32,3 +32,5 @@ clients reconnect at once.
 3. A tenant that held less than the average went first in the queue for memory.
 
 A tenant that is alone is affected by neither of the last two.
+
+**Topic:** Sharing connections and memory. Slots and connections cannot be taken back.

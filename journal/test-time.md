@@ -52,3 +52,5 @@ CPU answers too few of its calls ([flaky tests](flaky-tests.md)). So on a small 
 run one at a time, and alone. They are now three fifths of the whole.
 
 Fewer test programs would save some linking, but they are what runs side by side.
+
+**Topic:** Testing and measuring. Most of them wait, and the fault suite computes.

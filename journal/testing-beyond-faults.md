@@ -95,3 +95,5 @@ way to lose data, but four smaller faults, which are mended:
 - The races of faults 4 and 6 have one staged test for each known order of events. A new operation
   that reads a name and then writes it needs its own.
 - An expiry rule names its bucket, and so also applies to a later bucket of that name.
+
+**Topic:** Testing and measuring. Three audits that only broke machines had missed twelve faults.

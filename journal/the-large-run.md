@@ -9,7 +9,7 @@ it leaves the farm's bytes unproven.
 
 ## The problem
 
-[The first version's run](first-version-at-scale.md) delivered 2.7 GB/s in full, and 3.7% of its
+[The first version's run](replaced/first-version-at-scale.md) delivered 2.7 GB/s in full, and 3.7% of its
 calls got no answer under faults. The catalog, the coding and the choice of connections had all been
 replaced since, and tried on 16 machines at most. We could have a large cluster for about twenty
 minutes, which is enough to run each load once.
@@ -190,3 +190,5 @@ class that is not stalled got 98% or more. Plain TCP in the same pattern carried
 network is a tunnel with one thread on each machine, and a gateway's was 87% busy. Of the 64 cores,
 26.5 were busy, and Keelhaul's servers used 8.9 of those. Processors differ by up to twice between
 such machines.
+
+**Topic:** Testing and measuring. It stayed correct through twelve faults, and our short runs had counted bytes that never left the clients.

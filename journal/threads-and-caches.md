@@ -83,3 +83,5 @@ build of 360 s, before the pages were kept by thread. Neither is the default, si
 EPYC, as it is otherwise held by one storage thread. But every download would then depend on three
 disks, and one slow disk would reach three times as many streams. It is the next thing to try for a
 lone stream.
+
+**Topic:** Speed. A second runtime for bulk made the gateway worse.

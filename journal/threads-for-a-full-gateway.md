@@ -45,3 +45,5 @@ operation starved in two. Where we looked at each kind, it was the gets of byte 
 probably wait in the gateway's queue for the CPU behind the first reads of 170,000 downloads, since
 one tenant's bulk is served in order of arrival: several good runs delivered 160% of them, which is
 a backlog being worked off. We have not confirmed that.
+
+**Topic:** Speed. Eight were too few for all of the farm's streams.

@@ -20,10 +20,12 @@ The record lets a later bucket of that name keep its versions rising and its rec
 with the number of *names*, since a name that is used again uses its rows again. A full shard makes no
 new bucket, so they cannot take its reserve. P2.f promises that objects' bytes are reclaimed, and
 tenants have no share of the catalog in any case. But no delete frees this room, so each tenant's
-names [are now counted, and bounded](bug-deleted-buckets-leave-rows-without-bound.md).
+names [are now counted, and bounded](bugs/deleted-buckets-leave-rows-without-bound.md).
 
 **A damaged record's blocks stay until the node starts again.** The record is the only list of its
 chunk's blocks, and blocks say nothing of whose they are. To free them by what a damaged record says
 could free another chunk's. A start finds them safely, as those that no record names. The chunk
 itself is repaired as usual, so the cost is one chunk's room, of 32 MiB at most, for each record that
 is damaged, and no client can cause that. [The runbook](../docs/operate/runbooks.md) says so.
+
+**Topic:** Testing and measuring. A cursor counts, a deleted bucket leaves rows, and a damaged record keeps its blocks.

@@ -121,3 +121,5 @@ The copies are worked out from the count for `memcpy`, which under cachegrind is
 byte of a long copy. Two of rustls's five extra copies are our own doing: it is shown each record in
 a buffer of its own, and its plaintext is copied back to where the record was, so that the socket's
 code is the same for both layers. The benchmark's `KeelhaulRustls` row gives the cost in CPU time.
+
+**Topic:** Speed. It saves three copies of four, and a sixth of a download's CPU.

@@ -67,3 +67,5 @@ to drop it, since a read error can pass and it may be a last copy. The sweep alr
 chunk that the catalog names, so it now removes such a copy if it is unmarked and every manifest
 could be read. Its upload cannot be fenced, and the order may arrive late, so the node obeys only if
 the copy is still damaged.
+
+**Topic:** Failure, repair and collection. Lost means known to be gone, and garbage is never taken for a lack of copies.

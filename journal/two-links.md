@@ -23,3 +23,5 @@ The single link is in `9716572`. We ran `farm-peak` four times with each, altern
 That shows nothing: the machine's noise was far larger than any difference. Two links stay on the
 argument alone, at the cost of a second connection's buffers for each node in use. It should be
 measured again on a quiet machine, and on a link of limited speed, where the argument is strongest.
+
+**Topic:** Storing bytes. Small requests should not queue behind bulk. The measurement was inconclusive.

@@ -38,3 +38,5 @@ mark those places.
 
 The compiler found no bug. It did show each place where a group is taken for a column, and those now
 say so.
+
+**Topic:** The servers' code. Swapped arguments used to compile.

@@ -21,3 +21,5 @@ key settles it.
 
 A client whose budget of retries was empty slowed its retries to one or two a second, and did not
 fail them. Failing would turn a catalog election into errors in the application.
+
+**Topic:** Failure, repair and collection. Otherwise the application can rely on its having failed.

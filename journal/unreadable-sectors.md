@@ -25,3 +25,5 @@ segment stays unreadable. A disk in that state should be replaced anyway. After 
 file, failed reads are no longer retried page by page, since a disk can take seconds over each. Only
 errors that mean damage are treated in this way. A lack of memory or of permission still stops the
 start.
+
+**Topic:** Storing bytes. One bad sector had taken a whole disk out of service.

@@ -67,3 +67,5 @@ Reading further ahead for slow downloads would save requests at the cost of memo
 `farm-mix`, no function of ours had as much as 1% of the gateway's time. The kernel had 41%, and the
 two largest entries were switching and waking threads, so [we looked there
 first](gateway-threads.md).
+
+**Topic:** Storing bytes. The gateway needs no second buffer, and a slow disk slows the sender.

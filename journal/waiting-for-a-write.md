@@ -59,3 +59,5 @@ same ratios are 1.3 and 1.1.
 
 A waiting get takes 4.6 KB of its gateway, and a waiting watch 3.7 KB. Each further subscription
 takes 140 bytes of the shard's leader.
+
+**Topic:** Operations on objects and buckets. Polling costs too much, and a pushed value could be stale.

@@ -39,3 +39,5 @@ The first attempt never started. Every node keeps a link to the root shard, and 
 its members no more memory than a storage node, so they refused most nodes as busy. Their memory now
 grows with the number of nodes. Answering those nodes' polls of the map takes each member 10 to 12%
 of a core.
+
+**Topic:** Failure, repair and collection. Letting nodes ask each other was cheaper, and hid those that the keeper could not reach.

@@ -5,8 +5,8 @@ nodes. A shard whose watermark is lower than they remember has gone back in time
 reports it, and deletes nothing on the catalog's word until an operator has acted.
 
 **Status:** decided in the second version, and still in force. Since then,
-[gateways are witnesses too](bug-old-shard-goes-unnoticed.md), and
-[leave their marks on storage nodes](bug-old-shard-passes-once-its-witnesses-restart.md), which narrows the limits below.
+[gateways are witnesses too](bugs/old-shard-goes-unnoticed.md), and
+[leave their marks on storage nodes](bugs/old-shard-passes-once-its-witnesses-restart.md), which narrows the limits below.
 
 ## The problem
 
@@ -34,7 +34,7 @@ minute.
 
 "Behind" is worked out anew each time, and is not recorded. So putting the real folders back ends it
 with no command. To keep the old ones, the operator runs `resume-collection`, for which a keeper
-[at once](bug-resume-collection-pardons-a-later-loss.md) raises each shard above what is remembered. A new
+[at once](bugs/resume-collection-pardons-a-later-loss.md) raises each shard above what is remembered. A new
 shard is raised so too, since an earlier one may have had its number.
 
 Watermarks are not raised while a [restore](restore.md) holds collection. The folders from before
@@ -59,3 +59,5 @@ report, a watermark that cannot be read is a problem.
   does one from the last minute.
 - A keeper that leads throughout notices within about a second. A chunk that falls due in that second
   can still go.
+
+**Topic:** Failure, repair and collection. An old copy of a shard had made the sweep delete newer objects.

@@ -15,24 +15,24 @@ each but X5 and X16.
 
 | | |
 |---|---|
-| X8 | `keelhaul serve` [no longer takes damage for a torn write](bug-serve-loses-the-end-of-its-log.md). |
-| X14 | A change of settings or of the policy [is unknown once it may have been committed](bug-refused-settings-change-takes-effect.md), in [the libraries](bug-settings-change-reported-as-failed-takes-effect.md) too. It still has no key, and promise 3 is about keys. |
+| X8 | `keelhaul serve` [no longer takes damage for a torn write](bugs/serve-loses-the-end-of-its-log.md). |
+| X14 | A change of settings or of the policy [is unknown once it may have been committed](bugs/refused-settings-change-takes-effect.md), in [the libraries](bugs/settings-change-reported-as-failed-takes-effect.md) too. It still has no key, and promise 3 is about keys. |
 
 ## Narrower
 
 | | Closed | What is left, and why |
 |---|---|---|
-| X1 | [One fast clock](bug-fast-leader-forgets-receipts.md) takes about two seconds off a wait at most. [No number of fast clocks](bug-fast-clocks-forget-a-chosen-key.md) purges a receipt early, or [expires an object](bug-fast-clocks-expire-an-object-early.md), while the wall clocks are right. | Fast clocks on most members, or on a single server, shorten the other waits, and those two if wall clocks are wrong too. That entry shows that no node can tell a run in which all clocks are fast from a right one. |
-| X2 | [A slow clock on the machine that restores](bug-restore-with-a-slow-clock.md) is refused. [A library's key names its restore](bug-slow-gateway-refuses-writes-after-a-restore.md), so no clock lets it apply twice. | A restore undoes later writes, and the receipts of chosen keys, because it is told to. Versions still rest on its clock. Restore one backup twice, on empty members whose clocks all show the same time as before: the second restore has exactly the inputs of the first, so it cannot number its versions above those that followed the first. The same goes for the dates of keys that name no origin. |
-| X3 | [A crowded machine](bug-one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bug-two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
-| X5 | A member that is restored with its memory [is noticed](bug-member-restored-with-its-memory-votes.md) wherever another has heard from it since its snapshot. | That entry shows why no fix is possible otherwise. |
-| X13 | A write [honours its key or refuses it](bug-idempotency-key-not-honoured.md), and the copy of a part refuses it. | With no key, a repeat is byte for byte a new request, and promise 3 is about keys. |
-| X20 | A storage node's [index](bug-index-outgrows-the-budget.md), [open chunks](bug-open-chunks-outgrow-the-budget.md) and [write buffers](bug-disk-engine-outgrows-the-budget.md) are in its budget. So are [a member's write buffers](bug-member-outgrows-its-budget.md), [its cache](bug-members-cache-is-outside-its-budget.md), and [what it holds while a range moves](bug-range-move-outgrows-a-members-budget.md). | The program and the allocator's slack come on top, as do about 2 bytes for each object in a member's store. The check counts promise 73 as broken inside this exception, and [a test](../testing/known-bugs/promises/member-holds-more-than-its-budget.py) shows it. |
-| X22 | A shard of three rides out [a clean restart or a failed sync](bug-three-down-after-one-restart.md) beside a dead member. | After a crash it waits, since that disk may be an old copy. To serve then would break promise 10. |
-| X24 | The audit [waits for the uploads that are under way](bug-late-commit-escapes-the-audit.md). | [Damage that nothing has read](../testing/known-bugs/promises/unread-damage-leaves-the-status-healthy.py) cannot be known. The uploads that it cannot wait for are [fenced](bug-audit-misses-some-late-commits.md), and so is [a commit that outlives its gateway](bug-commit-outlives-its-gateway.md). |
-| X25 | A shard that has gone back [is noticed](bug-old-shard-goes-unnoticed.md) while a gateway that confirmed a lost write still runs, or [a storage node has its mark](bug-old-shard-passes-once-its-witnesses-restart.md). | That entry says what is left if neither is so. It is a known issue. |
-| X26 | A node is given up [only by `--give-up`](bug-power-cut-gives-up-live-nodes.md). | The operator then asks for the loss, and has been told which objects it costs. |
-| X27 | A revocation [reaches a gateway that is cut off](bug-revoked-token-works-at-a-cut-off-gateway.md), or [removed meanwhile](bug-removed-gateway-misses-a-revocation.md), or else it fails. | A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |
+| X1 | [One fast clock](bugs/fast-leader-forgets-receipts.md) takes about two seconds off a wait at most. [No number of fast clocks](bugs/fast-clocks-forget-a-chosen-key.md) purges a receipt early, or [expires an object](bugs/fast-clocks-expire-an-object-early.md), while the wall clocks are right. | Fast clocks on most members, or on a single server, shorten the other waits, and those two if wall clocks are wrong too. That entry shows that no node can tell a run in which all clocks are fast from a right one. |
+| X2 | [A slow clock on the machine that restores](bugs/restore-with-a-slow-clock.md) is refused. [A library's key names its restore](bugs/slow-gateway-refuses-writes-after-a-restore.md), so no clock lets it apply twice. | A restore undoes later writes, and the receipts of chosen keys, because it is told to. Versions still rest on its clock. Restore one backup twice, on empty members whose clocks all show the same time as before: the second restore has exactly the inputs of the first, so it cannot number its versions above those that followed the first. The same goes for the dates of keys that name no origin. |
+| X3 | [A crowded machine](bugs/one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bugs/two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
+| X5 | A member that is restored with its memory [is noticed](bugs/member-restored-with-its-memory-votes.md) wherever another has heard from it since its snapshot. | That entry shows why no fix is possible otherwise. |
+| X13 | A write [honours its key or refuses it](bugs/idempotency-key-not-honoured.md), and the copy of a part refuses it. | With no key, a repeat is byte for byte a new request, and promise 3 is about keys. |
+| X20 | A storage node's [index](bugs/index-outgrows-the-budget.md), [open chunks](bugs/open-chunks-outgrow-the-budget.md) and [write buffers](bugs/disk-engine-outgrows-the-budget.md) are in its budget. So are [a member's write buffers](bugs/member-outgrows-its-budget.md), [its cache](bugs/members-cache-is-outside-its-budget.md), and [what it holds while a range moves](bugs/range-move-outgrows-a-members-budget.md). | The program and the allocator's slack come on top, as do about 2 bytes for each object in a member's store. The check counts promise 73 as broken inside this exception, and [a test](../testing/known-bugs/promises/member-holds-more-than-its-budget.py) shows it. |
+| X22 | A shard of three rides out [a clean restart or a failed sync](bugs/three-down-after-one-restart.md) beside a dead member. | After a crash it waits, since that disk may be an old copy. To serve then would break promise 10. |
+| X24 | The audit [waits for the uploads that are under way](bugs/late-commit-escapes-the-audit.md). | [Damage that nothing has read](../testing/known-bugs/promises/unread-damage-leaves-the-status-healthy.py) cannot be known. The uploads that it cannot wait for are [fenced](bugs/audit-misses-some-late-commits.md), and so is [a commit that outlives its gateway](bugs/commit-outlives-its-gateway.md). |
+| X25 | A shard that has gone back [is noticed](bugs/old-shard-goes-unnoticed.md) while a gateway that confirmed a lost write still runs, or [a storage node has its mark](bugs/old-shard-passes-once-its-witnesses-restart.md). | That entry says what is left if neither is so. It is a known issue. |
+| X26 | A node is given up [only by `--give-up`](bugs/power-cut-gives-up-live-nodes.md). | The operator then asks for the loss, and has been told which objects it costs. |
+| X27 | A revocation [reaches a gateway that is cut off](bugs/revoked-token-works-at-a-cut-off-gateway.md), or [removed meanwhile](bugs/removed-gateway-misses-a-revocation.md), or else it fails. | A write that had reached its gateway whole may still commit, as one that was made just before the revocation would. |
 
 ## No promise is broken, or nothing else is possible
 
@@ -54,3 +54,5 @@ each but X5 and X16.
 | X23 | Promise 5 is about one read of one name. Each name of a list keeps it. |
 | X28 | Promise 1 counts an upload as saved when its success arrives, and ffmpeg reads no answers. No server can change its exit code. |
 | X29 | The object is whole, so promise 2 holds. No protocol can make a commit and the arrival of its answer one event, and the client is told that the outcome is unknown. |
+
+**Topic:** Testing and measuring. Of 29, two are closed, eleven are narrower, and sixteen break no promise or cannot be otherwise.

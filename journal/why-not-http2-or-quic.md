@@ -105,3 +105,5 @@ and memory peaked at 197 MiB of 256 and at 28 MiB of 32.
 
 With [our own framing of TLS records](tls-records.md), both ways of using a stream now cost less
 than bare rustls.
+
+**Topic:** Sharing connections and memory. Neither lets a receiver take credit back, so a stalled stream either freezes its connection or holds memory.

@@ -1,0 +1,432 @@
+# The journal's index
+
+`make format` writes this page. Do not edit it.
+
+## Decisions
+
+- [What the fixes to the known bugs cost](cost-of-the-fixes.md).
+
+### Clients and the S3 front
+
+- [A front caches a bucket's settings for 500 ms, and a change waits that long](bucket-settings.md). So no front has to be told of a change.
+- [The S3 front escapes the ETags that other clients have stored](escaping-etags.md). One odd ETag had spoiled the listing of a whole bucket.
+- [The S3 front sends an ETag at the end of the body, and the catalog tests it](etags-at-the-commit.md). The front then keeps no state.
+- [The S3 front allows for ffmpeg, which never waits for an answer](ffmpeg-puts.md). It had reported success for streams that were incomplete.
+- [The S3 front is a role of the cluster, but has only a client's rights](front-as-a-role.md). It is the one process that anybody can reach.
+- [The Go client is written from the specification, in pure Go](go-client.md). It is about as fast as the Rust command line.
+- [`cp` dies at once on Ctrl-C, unless it has files to remove](interrupting-cp.md). A signal handler could save half of a piped upload.
+- [A lifecycle rule is in force only while both its bucket and the cluster map have it](lifecycle-rules.md). In the map alone, they could outlive their bucket.
+- [`object_store`'s ETag is the version](object-store-etags.md). A version never comes back, as a hash of the bytes can.
+- [A URL for a prefix carries an HMAC in its path](prefix-urls.md). A presigned URL covers only one name.
+- [Closing a Python writer saves nothing if an exception is in flight](python-close.md). Wrappers close a file whether or not their caller failed.
+- [Python's own thread drives each operation of the Python client](python.md). No thread of the library then needs the interpreter's lock.
+- [The S3 front refuses a write that has a parameter which it does not know](refusing-unknown-parameters.md). Ignoring one had turned the delete of a part into that of the object.
+- [The specification was tested by writing a client from it alone](specification-gaps.md). That found thirteen gaps, none in the rules for credit.
+- [A stalled HTTP client costs the S3 front little, and holds back no other](stalled-http-clients.md). 520 stalled puts had blocked an access key.
+- [`sync` compares checksums, and not times](sync-checksums.md). Times would be faster, but can miss an edit for ever.
+- [A downloaded file is synced before it is renamed into place](syncing-downloads.md). A power cut could leave an empty file.
+
+### Failure, repair and collection
+
+- [Each connection is assigned a gateway, and returns to it](assigning-gateways.md). Random choice left the fullest gateway at 1.3 times the mean.
+- [The keeper keeps checking that the disks have every chunk that the catalog names](audit-of-the-disks.md). 200 of 300 objects were unreadable while the cluster called itself healthy.
+- [Small operations go to the connections that answer quickly](choosing-a-connection.md). Ejection missed noisy machines, and let slow downloads fill the other connections.
+- [A client leaves a silent gateway only when another answers](client-recovery.md). Leaving for silence alone dropped every connection at each short pause.
+- [A replaced version is collected with no fence](collecting-old-versions.md). Its upload has committed, and cannot do so again.
+- [Garbage is removed in large commands, several at once](collection-keeps-up.md). Clients had made garbage twice as fast as the keeper freed it.
+- [An upload is stopped from committing before its chunks are deleted](collection.md). So no clock decides whether a deletion is safe.
+- [A gateway that is cut off from the cluster tells its clients, and goes on serving](cut-off-gateways.md). It cannot tell its own trouble from an outage that all gateways share.
+- [When failure domains change, copies move until they are apart](failure-domains.md). Losing one rack had lost objects.
+- [The keeper reads a name's records once in a pass, however much garbage it has](fair-collection.md). One upload whose parts were sent twice had stopped all collection.
+- [Orphaned chunks are found with a Bloom filter of the catalog](finding-orphans.md). Asking about each chunk would add three reads to every write.
+- [A storage node that is removed while it is dead counts as an empty disk](giving-up-dead-nodes.md). Two dead nodes could never be removed.
+- [The health report reads every key range, and compares storage nodes' epochs with the map](health-by-observation.md). A shard that had been made anew passed for healthy.
+- [The health report is made afresh for each request](health-report.md). Scripts wipe the next node as soon as they see "healthy".
+- [A pipe's bytes stay in memory until they are durable](keeping-a-pipes-bytes.md). Asking for a checkpoint early keeps a slow link busy.
+- [Moving a placement group is a repair](moving-a-group.md). So there is no progress to record or recover.
+- [A storage node paces its own repairs, and gives way to clients](pacing-repair.md). Repair had multiplied the wait of small puts.
+- [Clients and gateways judge their peers with one measure of health](peer-health.md). Work leaves a slow peer at once, and a connection only when the trouble lasts.
+- [A node stops when its files are removed, and takes only an empty folder for a new disk](removed-files.md). Writes had been saved into files that no start would find.
+- [A fence is removed within minutes, unless an older upload is still running](removing-old-fences.md). They had piled up for a day.
+- [The keeper finds what to repair by comparing nodes, and keeps no queue](repair.md). A queue is wrong after a wiped disk or a lost message.
+- [A resumed upload is verified with one running checksum](resuming-uploads.md). Reading the saved bytes again is the cost that resuming is meant to save.
+- [A storage node answers for its status on threads of their own](status-threads.md). Busy nodes had been taken for dead.
+- [A report that is true in both directions](true-health-report.md). Lost means known to be gone, and garbage is never taken for a lack of copies.
+- [A write's outcome is unknown only if an attempt sent its whole body](unknown-outcomes.md). Otherwise the application can rely on its having failed.
+- [The keeper asks every storage node itself](watching-storage-nodes.md). Letting nodes ask each other was cheaper, and hid those that the keeper could not reach.
+- [Storage nodes remember how far each shard has come, so an old copy of one deletes nothing](watermarks.md). An old copy of a shard had made the sweep delete newer objects.
+
+### Operations on objects and buckets
+
+- [A generation number keeps a deleted bucket's uploads out of its successor](bucket-generations.md). Keeping the id had kept the old uploads too.
+- [A bucket that is made again keeps its id](bucket-ids.md). A write that is resent after the delete is still recognised.
+- [Any writer finishes the delete of a bucket](deleting-a-bucket.md). It then needs no lock and no timeout.
+- [A bucket's feed is one log in each range of the catalog](feed.md). A write commits its entry on its own shard, and a split copies the log whole.
+- [A part is an ordinary write, and completing an upload moves no bytes](multipart.md). A transaction cannot check 10,000 parts.
+- [A copy of an object onto itself commits only over the version that it read](self-copies.md). It could undo a write that came in between.
+- [A waiting request is told only that a key may have changed](waiting-for-a-write.md). Polling costs too much, and a pushed value could be stale.
+
+### Running a cluster
+
+- [A bucket's size is added up by the audit, and not counted at each put](bucket-usage.md). A counter would be one more key in every put.
+- [Each machine is given a bundle with only its own files](bundles.md). A thousand machines should not each hold a list of a thousand.
+- [A node's connections to other nodes may take only half of its memory](connections-in-the-budget.md). With 500 nodes they had taken all of the keeper's.
+- [Packages are made by one script, and tested under a real systemd](packages.md). The systemd units had never run.
+- [Revoked tokens are listed in the cluster map, and their connections are ended](revocation.md). No request then has to check its token.
+- [The list of nodes has a revision, and the newest wins](roster.md). Keepers with different configs had undone each other's changes.
+- [A gateway works out what its streams are waiting for only when it is asked](stream-census.md). Otherwise every request would pay for it.
+
+### Sharing connections and memory
+
+- [A request is charged for all the memory that it holds](charging-requests.md). Real memory had been several times the budget.
+- [A stream has no credit until it asks](credit-on-request.md). Two blocks for every stream would have taken 1.2 GiB.
+- [The credit policy has no I/O and no clock](credit-policy-core.md). It can then be tested on a simulated clock.
+- [Credit is counted in blocks, and each is backed by a page of memory](credit.md). Counting bytes needed three more rules, for tiny frames and tiny windows.
+- [At every shared resource, the tenant that holds least goes next](one-fair-queue.md). A round robin gave more to tenants with large requests.
+- [A small upload is sent on its connection's credit](opening-allowance.md). Carrying it inside the opening frame would hold up the frames behind it.
+- [Under overload, new work is refused before anything is written](overload.md). A burst of 12 s had stopped puts for 67 s.
+- [A gateway starts work only as fast as its cores can run it](pacing-the-cpu.md). A modest tenant had waited for a core, and not in any queue.
+- [A stream that waits for its client costs a gateway 4 KiB](parked-streams.md). It was charged 12 KiB, and nobody had measured it.
+- [Each connection can reserve four slots for small operations](reserved-slots.md). Slow streams had taken every slot, and 1.3% of small gets were served.
+- [A client's retries are limited by a budget that its successes refill](retry-budget.md). Backoff alone sends over a hundred times as many retries.
+- [New streams are sent first, in writes of half a millisecond](sending-order.md). A thumbnail must not wait for 127 large transfers.
+- [Spare memory is shared in proportion to what is still free](sharing-spare-memory.md). Equal shares cannot be taken back from a stream that has stalled.
+- [Bulk that is backed up cannot take the memory of small requests](small-requests-under-overload.md). An overloaded gateway used to collapse.
+- [A client that is short of memory drops a stalled download's unread blocks](stalled-downloads.md). Bytes that have arrived cannot be taken back in any other way.
+- [Connections that show no credentials are evicted, oldest first](strangers.md). 4,000 silent sockets had locked clients out.
+- [A lone tenant may fill a gateway, but memory above that is kept for others](tenant-shares.md). Slots and connections cannot be taken back.
+- [Keelhaul has its own protocol, and not HTTP/2 or QUIC](why-not-http2-or-quic.md). Neither lets a receiver take credit back, so a stalled stream either freezes its connection or holds memory.
+
+### Speed
+
+- [Benchmarks compare Keelhaul with a bare relay](bare-relay.md). Keelhaul could go below the "limit" that they used before.
+- [Work is batched, but never waits for a batch](batch-without-waiting.md). The wait matters more than the CPU.
+- [A storage node serves bulk on threads of its own](bulk-threads.md). Small requests had waited while bulk was encrypted.
+- [A read that the page cache can serve stays on its thread](cached-reads.md). Handing it to another thread cost over three times as much.
+- [A gateway keeps its shard busy, and sends it fewer batches of commands](catalog-round-trips.md). Small gets had slowed down by waiting for the catalog. About a third of the loss is back.
+- [We did not halve the cost of a small operation, and kept its hops](cost-of-small-operations.md). Every aim was missed, and this says why.
+- [The gateway has one work-stealing runtime, with threads to spare](gateway-threads.md). Fewer threads are cheaper, but make small requests wait.
+- [The thread that has synced writes the replies](replies-after-a-sync.md). It saves waking another thread.
+- [A catalog member gives Raft one thread, clients a pool, and its log's syncs another](shard-threads.md). It had the highest peak, and keeps heartbeats away from the disk.
+- [A task runs on the thread that woke it](tasks-run-where-woken.md). Waking threads is most of a small operation's cost.
+- [A storage node serves each connection on one thread, to keep bytes in one core's cache](threads-and-caches.md). A second runtime for bulk made the gateway worse.
+- [A gateway's threads grow with its memory](threads-for-a-full-gateway.md). Eight were too few for all of the farm's streams.
+- [Our own code frames TLS records, and rustls does the handshake](tls-records.md). It saves three copies of four, and a sixth of a download's CPU.
+
+### Storing bytes
+
+- [A client moves a slow transfer a stripe at a time](bursts.md). A gateway has no memory to collect a stripe from each slow upload.
+- [Decoded blocks are checked by one checksum for each row](checking-parity.md). It does the work of a checksum for every block.
+- [A storage node's index is short sorted vectors, at 49 bytes a chunk](chunk-index.md). A hash table paused for 641 ms, and a B-tree took twice the memory.
+- [A storage node treats each position in a coded group as a group of its own](coded-columns.md). A node may return to a group at another position.
+- [A storage node writes large chunks with direct I/O, from one shared buffer](direct-writes.md). We first chose buffered writes, by a measurement that misled us.
+- [Large uploads are erasure-coded in the gateway, as they pass](erasure-coding.md). Converting copies later would write 4.5 times the bytes, in place of 1.5.
+- [A storage node trusts nothing that a failed sync covered](failed-syncs.md). Linux reports success for the next one.
+- [The gateway sends each block to all three storage nodes itself](fan-out-not-chain.md). A chain of nodes cost 5 to 20% more CPU.
+- [Direct writes are made from huge pages, and kept short beside small puts](huge-pages-for-writes.md). The memory that a write came from mattered more than the number in flight.
+- [A write does not wait long for its third copy](late-third-copy.md). A long wait hid slow nodes, and dropping them at once failed writes.
+- [The wait before a read goes to a second node grows with the load](limiting-hedges.md). A fixed limit multiplied an overload.
+- [A storage node's records have a table at the front, and no log to replay](segment-tables.md). In a log, damage looks like the end, and a delete needs space.
+- [A storage node writes all uploads' blocks in the order of their arrival](storage-layout.md). A file for each chunk, and a sparse file, cost more CPU.
+- [A stripe takes over the pages that its blocks arrived in](stripe-memory.md). Granting a stripe as credit would have needed a second kind of window.
+- [A gateway has two connections to each storage node](two-links.md). Small requests should not queue behind bulk. The measurement was inconclusive.
+- [A storage node starts in spite of an unreadable sector](unreadable-sectors.md). One bad sector had taken a whole disk out of service.
+- [An upload reaches three disks as short requests that share its pages](uploads-as-appends.md). The gateway needs no second buffer, and a slow disk slows the sender.
+
+### Testing and measuring
+
+- [A fault test may be changed only if it stays as strict](changing-fault-tests.md). Reviews found two changes too lax.
+- [The checker applies plain rules first, and then searches for a linearization](checker.md). The rules name the promise that was broken, and the search catches the rest.
+- [Load generators on several machines measure their clocks against each other](clocks-across-machines.md). A fixed allowance for clocks could neither clear the store nor blame it.
+- [A whole cluster is simulated by replacing the C library beneath it](cluster-simulator.md). The servers' own threads then run unchanged.
+- [The fault suite breaks real processes from outside](fault-suite.md). The worst bugs that it found were in the etcd member.
+- [A test that fails now and then is a bug until its cause is known](flaky-tests.md). Three of the first such failures were bugs in the system.
+- [Every decoder is fuzzed, and the code is also read for security](fuzzing.md). The fuzzers found nothing, and a reader found five faults.
+- [What we inherit from fsspec, `object_store`, the Go CDK and `s3s` was listed and tried](inherited-behaviour.md). Their defaults dropped conditions and skipped XML.
+- [The load generator is cheap, and counts time from when an operation was due](load-generator.md). Its own faults would become our published figures.
+- [The code is also read against each promise](reading-against-promises.md). That found two ways to break one.
+- [The farm was tested on many small machines, and in parts on a few](separate-machines.md). Only a slow gateway or a slow catalog leader was felt.
+- [A catalog shard is tested by simulation, and the simulator by removing safeguards](shard-simulator.md). Random faults alone missed five of the removed safeguards.
+- [A long run under faults fails if anything keeps growing](soak-fails-on-growth.md). Three leaks had gone unnoticed.
+- [The tests run side by side, apart from the fault suite](test-time.md). Most of them wait, and the fault suite computes.
+- [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md). Three audits that only broke machines had missed twelve faults.
+- [The farm was run once, at the load that its network could carry](the-large-run.md). It stayed correct through twelve faults, and our short runs had counted bytes that never left the clients.
+- [Three limits were judged against the promises, and stay](three-limits-that-stay.md). A cursor counts, a deleted bucket leaves rows, and a damaged record keeps its blocks.
+- [Each place where the documents promised less was judged](where-the-documents-promise-less.md). Of 29, two are closed, eleven are narrower, and sixteen break no promise or cannot be otherwise.
+
+### The catalog
+
+- [A move of a key range is called off by removing its destination](calling-off-a-move.md). A lost destination had left a move that could never end.
+- [The catalog is our own Raft shard, and no longer etcd](catalog-on-raft.md). Why etcd was chosen, why it lost, and what we now have to test ourselves.
+- [A read that fails twice marks a catalog member's disk as damaged](catalog-read-errors.md). Counting the first failure could discard every disk of a shard.
+- [A read asks the leader for the keys, and another member for its term](catalog-reads.md). It is linearizable in one round trip, with no lease. The figures are from etcd.
+- [A catalog member tells a damaged log from a torn one](damaged-log-end.md). One flipped bit could silently drop 8 MB of writes.
+- [A shard's members are fixed, and keys move only to a place that is empty](fixed-shards.md). Old rows had brought deleted objects back.
+- [Every wait is counted by the shard's own clock](logical-clock.md). Wrong wall clocks could have a delete applied twice.
+- [A key range moves as files and a log of changes](moves-by-files.md). Copying row by row would have taken hours.
+- [A caller names the shard that it wants when it connects](naming-the-shard.md). An address can pass to another shard.
+- [A range of keys is copied while it is written, and no process locks the move](range-moves.md). Pausing writes for the whole copy took 11 s for 100,000 objects.
+- [A write stores its result in the commit of its object](receipts.md). Every retry must get the same answer.
+- [Late retries are refused by spans of dates](refusing-old-dates.md). With one cut-off date, a clock that was ahead blocked every write.
+- [A catalog member rejoins by moving its shard to a new term](rejoin-term.md). Its disk may be old, and it cannot tell.
+- [A restore writes the catalog's records anew, and holds back collection](restore.md). An image of its files would repeat versions, and have later uploads deleted.
+- [The catalog's rules run in the shard](rules-in-the-shard.md). Gateways that ran them raced for popular names.
+- [A catalog member trusts RocksDB and raft-engine only for checksums and recovery](shard-libraries.md). We guard against six traps in them.
+- [Most writes' results are kept for 15 minutes, and not for a day](short-lived-receipts.md). A day of them would have been 1.2 billion keys.
+- [Gateways skip the refused dates that are still to come](skipping-dates.md). After clocks had been ahead, writes were refused when that time really came.
+- [A catalog leader that is slow hands over to a faster member](slow-leader.md). Raft replaces only a leader that is silent.
+
+### The servers' code
+
+- [Timeouts are derived from a few named times](fewer-timers.md). Each mechanism had brought its own constants.
+- [Libraries replace our own signer, histogram and HTTP loops, but not our parser of units](libraries-in-the-servers.md). The libraries for units would silently change what a config means.
+- [Each kind of id has a type of its own](typed-ids.md). Swapped arguments used to compile.
+
+## Bugs
+
+### In gateways and the S3 front
+
+- [A stranger at a metrics port could take all of a node's memory](bugs/abandoned-scrapes-fill-memory.md).
+- [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
+- [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
+- [A download that had to be decoded waited for credit that was never given back](bugs/decoding-waits-for-unanswered-take-backs.md).
+- [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
+- [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
+- [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
+- [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
+- [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
+- [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
+- [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
+- [An `Idempotency-Key` was unknown at another front](bugs/idempotency-key-unknown-at-another-front.md).
+- [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
+- [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
+- [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
+- [Overtaken uploads froze a gateway for all tenants](bugs/overtaken-uploads-freeze-a-gateway.md).
+- [A body that failed its digest was saved](bugs/payload-hash-not-checked.md).
+- [A policy with CR LF came back as text that was not JSON](bugs/policy-with-crlf-comes-back-corrupt.md).
+- [A queue of status calls took over a minute](bugs/queued-status-calls-take-minutes.md).
+- [An S3 request that was refused had taken effect](bugs/refused-request-takes-effect.md).
+- [A gateway that was removed while it was cut off missed revocations](bugs/removed-gateway-misses-a-revocation.md).
+- [The repeat of an S3 part could lack its checksum](bugs/repeated-part-lacks-its-checksum.md).
+- [One forged S3 request allocated over a gigabyte](bugs/repeated-signed-header-takes-a-gigabyte.md).
+- [After a large put was damaged, its retry with the same key was refused](bugs/retry-after-bad-digest-refused.md).
+- [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
+- [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
+- [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
+- [After a restore, clocks decided which writes were refused](bugs/slow-gateway-refuses-writes-after-a-restore.md).
+- [A nearly full gateway answered small downloads too early, and they ended as busy](bugs/small-download-is-answered-too-early.md).
+- [Small downloads kept their pages with no credit](bugs/small-downloads-keep-pages-without-credit.md).
+- [Puts that stalled inside a block stopped every other request](bugs/stalled-puts-stop-the-front.md).
+- [A stolen owner's token outlived its revocation, through S3](bugs/stolen-token-outlives-revocation-through-s3.md).
+- [A stranger could make the S3 front hold gigabytes](bugs/stranger-exhausts-front-memory.md).
+- [A stranger could ask a gateway which nodes it could not reach](bugs/strangers-can-question-a-gateway.md).
+- [Credit that was never given back starved its own tenant](bugs/unanswered-take-backs-starve-their-own-tenant.md).
+- [Downloads on sockets that were never read starved their own tenant](bugs/unread-sockets-starve-their-own-tenant.md).
+- [Uploads that ended during a pause of the catalog deadlocked their gateway](bugs/uploads-deadlock-on-working-memory.md).
+
+### In the catalog
+
+- [One member's bad sector stopped the shard's clock](bugs/bad-sector-stops-the-shards-clock.md).
+- [A gateway that was cut off confirmed puts into a bucket that an override had lost](bugs/cut-off-gateway-writes-to-a-lost-bucket.md).
+- [An override forgot a new shard, or the move of a range](bugs/cut-off-gateway-writes-to-a-lost-shard.md).
+- [Nothing checked a running member's log](bugs/damaged-logs-stay-healthy.md).
+- [A delete is not confirmed while the only storage node is down or very slow](bugs/delete-needs-a-storage-node.md).
+- [Deleted buckets left rows in the catalog without bound](bugs/deleted-buckets-leave-rows-without-bound.md).
+- [Deletes of names that did not exist filled a full shard's disks](bugs/deletes-of-nothing-stop-a-full-shard.md).
+- [A leader's fast clock let a retry apply twice](bugs/fast-leader-forgets-receipts.md).
+- [In a member's first run, its log could grow without bound](bugs/first-run-never-frees-moved-log-entries.md).
+- [The report told the operator to wipe a new shard that was well](bugs/fresh-shard-is-reported-as-used.md).
+- [On a full cluster, the repeat of a saved put got `StorageFull`](bugs/full-cluster-denies-a-saved-write.md).
+- [Deletes ended as unknown once every storage disk was full](bugs/full-disks-leave-deletes-unknown.md).
+- [A member that was too full to answer counted as having room](bugs/full-members-take-the-shard-down.md).
+- [A gateway that missed a restore confirmed puts into a bucket that was gone](bugs/gateway-that-missed-a-restore-loses-writes.md).
+- [The cluster was healthy while a member was too slow to vote](bugs/healthy-while-a-member-is-too-slow-to-vote.md).
+- [The cluster was healthy while two members could not reach each other](bugs/healthy-while-two-members-cannot-meet.md).
+- [The keeper deleted saved bytes on the word of an old shard](bugs/keeper-collects-by-an-old-shard.md).
+- [A leader whose disk had failed once could stay silent for good](bugs/leader-never-reopens-its-files.md).
+- [A leader whose disk answered no reads kept the lead](bugs/leader-whose-reads-hang-keeps-the-lead.md).
+- [A bucket that the root had lost passed to another tenant](bugs/lost-bucket-passes-to-another-tenant.md).
+- [A catalog member held more than its budget and its cache](bugs/member-outgrows-its-budget.md).
+- [A member that was restored with its memory voted with an old log](bugs/member-restored-with-its-memory-votes.md).
+- [A catalog member's cache was outside its budget](bugs/members-cache-is-outside-its-budget.md).
+- [A thread that could not start counted as damage](bugs/no-thread-counts-as-damage.md).
+- [An old copy of a shard forgot the move of a range](bugs/old-copy-forgets-a-move.md).
+- [One old disk overwrote a shard that had been created again](bugs/old-disk-overwrites-a-restored-shard.md).
+- [A gateway that was cut off with a storage node went on using a forgotten shard](bugs/old-root-misses-a-gateway-cut-off-with-a-storage-node.md).
+- [A gateway went on writing to a shard that the root and the storage nodes had forgotten](bugs/old-root-passes-if-storage-is-as-old.md).
+- [A shard that had gone back in time could go unnoticed](bugs/old-shard-goes-unnoticed.md).
+- [A write was confirmed though no storage node had its mark](bugs/old-shard-passes-if-no-storage-node-has-its-marks.md).
+- [An old shard passed for sound once its witnesses had restarted](bugs/old-shard-passes-once-its-witnesses-restart.md).
+- [An old shard served until a keeper had compared it](bugs/old-shard-serves-until-a-keeper-compares-it.md).
+- [An old copy of a move's source did not serve the keys that it kept, and could be made to serve the others](bugs/old-source-does-not-serve-the-keys-that-it-kept.md).
+- [One failed read made a member cut off its log](bugs/one-failed-read-cuts-the-log.md).
+- [One failed lookup made a member delete its store](bugs/one-failed-stat-deletes-the-store.md).
+- [One thread that could not start could end a node](bugs/one-failed-thread-ends-a-node.md).
+- [One machine with two members of five came back from a snapshot, and a saved write was lost](bugs/one-restored-machine-loses-a-saved-write.md).
+- [A move's destination waited for `resume-collection`, and the status did not ask for it](bugs/overridden-destination-waits-unasked.md).
+- [An override could go without a new era, and the status did not name the root's wait](bugs/override-begins-no-new-era.md).
+- [After the override two cluster maps had one epoch](bugs/override-forks-the-cluster-map.md).
+- [A put that waited to be sent was confirmed in a bucket that an override had lost](bugs/queued-write-crosses-an-era.md).
+- [A range move took a catalog member past its budget](bugs/range-move-outgrows-a-members-budget.md).
+- [A member whose store took half of its disk could not come back](bugs/refill-needs-room-for-two-stores.md).
+- [Under steady load a refill never ended](bugs/refill-never-ends-under-load.md).
+- [A bucket's record forgot a refusal whose stamp was zero](bugs/refusal-at-time-zero-is-forgotten.md).
+- [A change of settings was answered "no effect" after its commit](bugs/refused-settings-change-takes-effect.md).
+- [A member whose files were removed stayed healthy](bugs/removed-log-file-stays-healthy.md).
+- [The repeat of a saved write failed once its bucket was deleted](bugs/replay-after-bucket-delete-fails.md).
+- [A restore left lost objects that nobody could delete](bugs/restore-leaves-records-with-no-bucket.md).
+- [A restore with a slow clock let a retry apply twice](bugs/restore-with-a-slow-clock.md).
+- [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
+- [`keelhaul serve` silently lost the end of its log](bugs/serve-loses-the-end-of-its-log.md).
+- [The Rust library reported a change of settings as failed, and it was in force](bugs/settings-change-reported-as-failed-takes-effect.md).
+- [A short stall of a member's disk stopped its scrub for a long time](bugs/stall-stops-a-members-scrub.md).
+- [Storage nodes vouched for an era that had ended, if the root went back twice](bugs/storage-vouches-for-an-era-that-has-ended.md).
+- [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
+- [Two bad disks of five lost writes](bugs/two-bad-disks-of-five.md).
+- [Vouching stopped other shards when the root lost two machines](bugs/vouching-stops-other-shards-in-a-root-outage.md).
+
+### In the clients and commands
+
+- [A change gave up waiting when one request for the status timed out](bugs/change-gives-up-on-one-late-status.md).
+- [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
+- [No client left a gateway that was already slow when it was dialled](bugs/clients-stay-on-a-gateway-that-was-slow-when-dialled.md).
+- [A copy could fail while one gateway was cut off from one shard](bugs/copy-stays-with-a-gateway-that-lacks-a-shard.md).
+- [`cp -r` of many large files failed behind its own uploads](bugs/cp-of-many-large-files-times-out-behind-itself.md).
+- [An S3 request that is held up can commit after its resend has failed for certain](bugs/delayed-s3-request-commits-after-a-definite-resend.md).
+- [A delete that was reported as a definite failure took effect later](bugs/delete-reported-as-failed-takes-effect.md).
+- [An edit that kept a file's time was saved torn, and `mv` removed the file](bugs/edit-that-keeps-the-mtime-is-lost-by-mv.md).
+- [An upload missed an edit that moved none of its file's times](bugs/edit-that-moves-no-time-is-saved-torn.md).
+- [A file behind one of fsspec's caches was saved after an exception](bugs/fsspec-cache-saves-after-an-exception.md).
+- [Behind one of fsspec's caches, `exists` took an outage for an absence](bugs/fsspec-cache-takes-an-outage-for-an-absence.md).
+- [A transaction of fsspec's `filecache` failed, and took effect](bugs/fsspec-caches-transaction-fails-and-takes-effect.md).
+- [One call of fsspec's `cat_ranges` gave bytes of two versions](bugs/fsspec-cat-ranges-mixes-two-versions.md).
+- [A compressed write through fsspec ended cleanly, and saved nothing](bugs/fsspec-compressed-write-saves-nothing.md).
+- [fsspec's exclusive open behind a cache replaced an object](bugs/fsspec-exclusive-open-behind-a-cache-replaces-an-object.md).
+- [fsspec's exclusive open called the resend of a saved write a failure](bugs/fsspec-exclusive-open-ignores-its-keys-result.md).
+- [fsspec's `glob` left out folders that it could not list](bugs/fsspec-glob-is-short-after-an-outage.md).
+- [fsspec ignored conditions, keys, versions and modes](bugs/fsspec-ignores-keywords.md).
+- [fsspec left files out of a transfer, and hid the errors of a mapping](bugs/fsspec-leaves-files-out.md).
+- [An fsspec mapping took a key for a pattern](bugs/fsspec-mapping-takes-a-key-for-a-pattern.md).
+- [A mapping from `fsspec.get_mapper` took an outage for an absence](bugs/fsspec-mapping-takes-an-outage-for-an-absence.md).
+- [fsspec's `mv` copied several sources onto one name, and deleted them all](bugs/fsspec-mv-destroys-sources-with-one-name.md).
+- [`fs.open(path, version=V)` ended at the size of the current version](bugs/fsspec-pinned-version-is-cut-short.md).
+- [fsspec's `put` with a depth or a pattern left files out](bugs/fsspec-put-with-a-depth-leaves-files-out.md).
+- [fsspec took a name with brackets for a pattern](bugs/fsspec-takes-a-name-for-a-pattern.md).
+- [One call of `get_ranges` gave bytes of two versions](bugs/get-ranges-mixes-two-versions.md).
+- [The Go CDK's `Open` took an error for an absence](bugs/go-cdk-open-takes-an-error-for-an-absence.md).
+- [The Go CDK's `Open` took an object for the folder of its name](bugs/go-cdk-open-takes-an-object-for-a-folder.md).
+- [One Go CDK reader gave bytes of two versions](bugs/go-cdk-reader-mixes-two-versions.md).
+- [The Go CDK's `Upload` replaced a good object with a partial one](bugs/go-cdk-upload-saves-a-partial-object.md).
+- [Running Go clients never used a gateway that had been added](bugs/go-clients-never-use-a-new-gateway.md).
+- [Go's `Put` saved a prefix of a file that shrank](bugs/go-put-saves-a-file-that-shrinks.md).
+- [A slow upload from a file was refused as too old](bugs/go-slow-file-outlives-its-key.md).
+- [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
+- [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
+- [`mv` of two objects kept only one, if one name in DEST was a link to the other](bugs/mv-lands-two-objects-on-one-file.md).
+- [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).
+- [`mv -r` followed a link among its sources](bugs/mv-removes-files-through-a-link.md).
+- [A node that was started just after its predecessor was killed exited](bugs/node-meets-its-killed-predecessor.md).
+- [`object_store`'s `BufReader` mixes two versions](bugs/object-store-buffered-reader-mixes-two-versions.md).
+- [`object_store` reported two writes that had taken effect as definite failures](bugs/object-store-denies-a-write.md).
+- [One failed call on its data folder stopped `keelhaul serve`](bugs/one-failed-mkdir-stops-serve.md).
+- [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).
+- [A Python writer that another thread closed saved half a job](bugs/python-close-from-another-job.md).
+- [Ctrl-C during a wrapper's last flush saved a short object](bugs/python-ctrl-c-in-a-wrappers-close-saves-a-short-object.md).
+- [In an `ExitStack`, a wrapped Python writer was saved although the job raised](bugs/python-exit-stack-saves-a-partial-object.md).
+- [A Python child that was forked during a transfer could hang for good](bugs/python-forked-child-hangs.md).
+- [Python's `get_file` kept the setuid bit of the file that it replaced](bugs/python-get-file-keeps-the-setuid-bit.md).
+- [Python's `put_file` saved a file in `/proc` as empty](bugs/python-put-file-saves-a-proc-file-as-empty.md).
+- [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
+- [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
+- [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
+- [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
+- [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).
+- [`rm -r --idempotency-key`, run again, deleted newer objects](bugs/rm-r-with-a-key-is-applied-again.md).
+- [A call with a short timeout spent all of it at a gateway that lacked a shard](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).
+- [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).
+- [Time spent reading a file counted against the timeout](bugs/slow-file-counts-against-the-timeout.md).
+- [A small upload through a writer never got a reserved slot](bugs/small-writer-misses-the-reserved-slots.md).
+- [A stalled upload added up its lost connections, and gave up](bugs/stalled-upload-runs-out-of-retries.md).
+- [`cluster start` succeeded for a node that took long to refuse its folder](bugs/start-succeeds-for-a-node-that-fails-late.md).
+- [`cluster start` succeeded for a node that then refused its data folder](bugs/start-succeeds-for-a-node-that-refuses-its-folder.md).
+- [`cluster start` took another program's answer for the node's](bugs/start-takes-a-stranger-for-the-node.md).
+- [`sync --delete --include` deleted a folder that it could not list](bugs/sync-delete-empties-a-folder-it-cannot-read.md).
+- [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
+- [One future that was not polled blocked every new operation of a Rust client](bugs/unpolled-waiter-blocks-the-whole-client.md).
+- [`cluster up` waited in vain for nodes that were started under another group](bugs/up-waits-in-vain-for-another-group.md).
+- [Uploads that shared a slow link timed out while they were sending](bugs/uploads-on-a-slow-link-time-out-while-they-move.md).
+
+### In the keeper and storage
+
+- [Storage nodes that were given other machines counted as empty disks](bugs/apply-succeeds-though-data-did-not-move.md).
+- [The audit began again with each leader](bugs/audit-begins-again-with-each-leader.md).
+- [The audit missed some uploads that committed after their chunks were lost](bugs/audit-misses-some-late-commits.md).
+- [The audit stood still while leaders' terms were short](bugs/audit-stands-still-in-short-terms.md).
+- [One tenant's cancelled puts stopped other tenants' large uploads](bugs/cancelled-puts-fill-the-open-chunks.md).
+- [`cluster add` deleted the folders of nodes that were still draining](bugs/cluster-add-wipes-draining-nodes.md).
+- [A commit that outlived its gateway escaped the audit](bugs/commit-outlives-its-gateway.md).
+- [A storage node's disk engine was outside its memory budget](bugs/disk-engine-outgrows-the-budget.md).
+- [What a failed write left on a node that was cut off held up its groups' moves](bugs/failed-write-holds-up-a-move.md).
+- [A failing disk was never replaced in a group that was already moving](bugs/failing-disk-blocks-its-own-replacement.md).
+- [Files that were replaced under a running storage node went unnoticed](bugs/files-replaced-under-running-node.md).
+- [A storage node whose budget was full of pages refused the appends that held them](bugs/full-budget-refuses-appends.md).
+- [A cluster that filled up after a node's death could not be grown](bugs/full-cluster-cannot-grow-after-a-death.md).
+- [A full disk forgot damage that it had found](bugs/full-disk-forgets-known-damage.md).
+- [A full disk of small objects stayed full after deletions](bugs/full-disk-keeps-deleted-space.md).
+- [A node with no free block could not delete the groups that had left it](bugs/full-node-cannot-drop-groups.md).
+- [Uploads failed with `StorageFull` while a tenth of each disk was garbage](bugs/full-while-a-tenth-is-garbage.md).
+- [`--give-up` accepted any loss](bugs/give-up-accepts-any-loss.md).
+- [Groups could move to a node before the gateways were asked about it](bugs/groups-move-before-gateways-are-asked.md).
+- [The cluster was healthy while no gateway could read anything](bugs/healthy-while-gateways-cannot-read.md).
+- [The cluster was healthy while a path to a storage node lost large packets](bugs/healthy-while-large-packets-are-lost.md).
+- [Beside a hung disk, chunks never got their third copy](bugs/hung-disk-is-never-repaired.md).
+- [A storage node's index outgrew its memory budget](bugs/index-outgrows-the-budget.md).
+- [A keeper that reached no storage node kept the lead](bugs/keeper-that-reaches-no-disk-keeps-the-lead.md).
+- [A large cluster would have been unhealthy whenever groups moved](bugs/large-cluster-is-unhealthy-while-groups-move.md).
+- [An upload that committed after the audit hid the loss of its chunks](bugs/late-commit-escapes-the-audit.md).
+- [Nodes that the keeper could not reach were given up, and `apply` succeeded](bugs/live-nodes-are-given-up.md).
+- [A new cluster was unhealthy for its first second](bugs/new-cluster-is-unhealthy-for-a-second.md).
+- [A new leader gave groups to a disk that kept failing](bugs/new-leader-forgets-a-broken-disk.md).
+- [A storage node did not start on a read-only disk](bugs/no-start-on-a-read-only-disk.md).
+- [Silent nodes were let go while a gateway could still commit what they held](bugs/nodes-go-before-a-late-commit.md).
+- [A storage node's table of open chunks was outside its budget](bugs/open-chunks-outgrow-the-budget.md).
+- [A power cut during a change of nodes gave up nodes that were never dead](bugs/power-cut-gives-up-live-nodes.md).
+- [A disk that had turned read-only could not be read, and stopped repair](bugs/read-only-disk-blocks-repair.md).
+- [A disk that had recovered was not used to make up a lost copy](bugs/recovered-disk-is-not-used-for-repair.md).
+- [Repair deleted the last readable copy before it had written the new one](bugs/repair-deletes-the-last-copy.md).
+- [A dead node's groups went to a node that could not copy them, and stayed there](bugs/repair-waits-for-a-cut-off-node.md).
+- [A restart turned a known loss into healthy](bugs/restart-forgets-known-loss.md).
+- [Under fast writes the scrubber never left its first group](bugs/scrubber-chases-new-chunks.md).
+- [A `.small` file that was cut short still counted as good copies](bugs/short-segment-passes-the-audit.md).
+- [Two sick disks in one group kept its move from ever ending](bugs/two-sick-disks-hold-up-a-move.md).
+
+### In the tests
+
+- [The checker passed a put that was wrongly told that its condition failed](bugs/checker-passes-wrong-conditions.md).
+- [The test of a parked upload's memory failed in one run of six](bugs/parked-upload-test-fails-now-and-then.md).
+- [The simulator took a shard that was added again for the one that had been removed](bugs/simulator-confuses-two-creations-of-a-shard.md).
+- [The simulator passed although saved objects had vanished](bugs/simulator-misses-lost-records.md).
+- [The simulator crashed in a history with very many restarts](bugs/simulator-runs-out-of-mappings.md).
+- [The test of lists that nobody reads timed out on a busy machine](bugs/test-of-unread-lists-times-out-under-load.md).
+- [The tests passed although a node panicked or aborted](bugs/tests-pass-though-a-node-panics.md).
+
+## Replaced
+
+- [Gateways spoke a batch protocol to etcd, and commits were batched at both ends](replaced/etcd-batch-protocol.md).
+- [Requests to etcd were batched, but never delayed](replaced/etcd-batching.md).
+- [Gateways ran the catalog's rules, and committed to etcd by compare-and-swap](replaced/etcd-compare-and-swap.md).
+- [A request to etcd was given up when the leader changed](replaced/etcd-failover.md).
+- [An etcd member checked its index and its pages for flipped bits](replaced/etcd-flipped-bits.md).
+- [The etcd member stopped a scan at its limit](replaced/etcd-lists.md).
+- [Gateways that raced for one name queued their writes in the catalog](replaced/etcd-queued-writes.md).
+- [An etcd member that started asked both others how far their logs went](replaced/etcd-rejoin.md).
+- [A gateway remembered the last records that it had written](replaced/etcd-remembering-records.md).
+- [An etcd member checked a checksum on every row](replaced/etcd-row-checksums.md).
+- [Commits that raced for one name shared an entry of etcd's log](replaced/etcd-shared-log-entries.md).
+- [An etcd member was tuned to spend less CPU and to elect sooner](replaced/etcd-tuning.md).
+- [The first version's runs at scale were too slow, and left puts unanswered](replaced/first-version-at-scale.md).
+- [A client gathered eight blocks of a slow upload before it sent them](replaced/gathering-blocks.md).
+- [A client left a gateway whose pings were late](replaced/leaving-a-slow-gateway.md).
+- [The results of writes were removed by wall clocks](replaced/retention-and-clocks.md).
+- [Tenants were served round-robin at each shard and storage node](replaced/round-robin-tenants.md).
+- [The keeper's waits are counted in the catalog, so they survive its restarts](replaced/waits-survive-restarts.md).

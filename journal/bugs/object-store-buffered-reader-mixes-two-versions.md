@@ -1,0 +1,32 @@
+# `object_store`'s `BufReader` mixes two versions
+
+**Status:** open. No store can mend it and still serve the ranges of an object that has been replaced.
+
+**How it showed.** An object was replaced between two reads of one `BufReader`, which gave one old byte and
+one new, with no error.
+
+**Cause.** `BufReader` is given the object's description, but keeps only its name and size. It calls
+`get_range(name, range)` for each buffer.
+
+**Why no fix is possible.** Take two programs. Each reads the first byte through a `BufReader`, and then replaces
+the object. One reads the second byte through that reader, and the other with a `get_range` of its own. The
+store gets the same calls from both. Promise 4 forbids giving the second program the old byte, and the first
+must not get the new one. To fail both would be to refuse every range of an object that has been replaced. Nor
+can the name carry the version, since `object_store`'s own suite requires the name that was asked for.
+`BufReader` would have to send the ETag that it was given.
+
+**A second reading** of `object_store` 0.14.3 looked for another sign. A `Path` is a bare string, which the reader
+clones, and `get_range` is not a method that a store can replace. Promise 4 does allow an error, so a store could refuse
+a range of a version that it has not described. But any `head` or list would have to lift that, and the first reader
+would then mix versions as now. Never to lift it breaks P1.f. A patched `object_store` would not reach the programs that
+use this crate. P4.e expects separate ranges to straddle an overwrite, and asks for a way to pin them, which is `if_match`.
+
+**Two attempts** wrapped the store, and ran on a real node. The first pins each bare range to the version that `head` last
+described. The reader then got an error in place of the new byte. But so did the program with its own `get_range`, and after one more `head` the
+reader mixed two versions again. The second pins only if the call stack names `BufReader`'s source file. In the tests' optimised
+build it never did, so the reader mixed them as now. Neither was kept.
+
+**Test.** `testing/known-bugs/clients/object-store-buffered-reader-mixes-two-versions.py`, which runs both programs,
+and is expected to fail.
+
+**Topic:** In the clients and commands.
