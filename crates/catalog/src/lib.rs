@@ -28,7 +28,6 @@ pub use client::purge::{Purged, Retention};
 pub use client::request::{Source, WriteRequest};
 pub use client::scanner::{Cursor, Garbage, MultipartState, Page, Scanner, Unfinished};
 pub use client::waiter::Waiter;
-pub use client::watermarks::{Progress, Watermarks};
 pub use client::write::{Body, Checkpoint, Refusal, Resume, Write};
 pub use client::{Catalog, Options};
 pub use format::commands::WriteKey;

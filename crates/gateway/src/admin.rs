@@ -11,7 +11,7 @@ use keelhaul_model::object::{AdminApply, AdminPolicy, AdminView};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Credit, Dialer, Open};
 use keelhaul_node::Role;
-use keelhaul_node::document::{self, PREPARE_RESUMPTION, RESUME_COLLECTION, stream_error};
+use keelhaul_node::document::{self, stream_error};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::OnceCell;
@@ -112,28 +112,14 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         if revocation.is_some_and(|entry| author.is_revoked_by(entry)) {
             author.spare_for(2 * revoking::PATIENCE);
         }
-        let mut policy = policy::change(catalog, change.clone(), author).await?;
-        match &change {
-            Some(Change::PrepareResumption(_)) => {
-                let state = ask_while_awaited(call, PREPARE_RESUMPTION).await?;
-                policy.resumption = Some(Message::decode(&*state).map_err(validate::undecodable)?);
-            }
-            Some(Change::ResumeCollection(seen)) => {
-                ask_while_awaited(call, &[RESUME_COLLECTION, &seen.encode_to_vec()].concat())
-                    .await?;
-            }
-            _ => {}
-        }
-        is_committed = change.is_some();
+        let policy = policy::change(catalog, change.clone(), author).await?;
+        is_committed = !matches!(change, None | Some(Change::PrepareResumption(_)));
         if let Some(entry) = revocation {
             revoking::tell_every_gateway(call, entry).await?;
         }
         // This comes last, so that a token is refused everywhere even if no storage node is up.
-        if !matches!(
-            change,
-            None | Some(Change::PrepareResumption(_) | Change::ResumeCollection(_))
-        ) {
-            catalog.deposit_mark_of_map().await?;
+        if is_committed {
+            catalog.confirm_map().await?;
         }
         Ok(policy.encode_to_vec())
     })
@@ -146,34 +132,16 @@ fn check_token(call: Call<'_>) -> Result<(), Error> {
     call.session.pass.claims.admin.then_some(()).ok_or_else(forbidden)
 }
 
-/// Stops when the operator gives up.
-async fn ask_while_awaited(call: Call<'_>, request: &[u8]) -> Result<Vec<u8>, Error> {
-    tokio::select! {
-        biased;
-        error = call.stream.closed() => Err(gone(error)),
-        answer = ask_any_keeper(call, request) => answer,
-    }
-}
-
 async fn ask_any_keeper(call: Call<'_>, request: &[u8]) -> Result<Vec<u8>, Error> {
     let (budget, _turn) = call.gateway.memory.for_a_keeper().await;
     let dialer = call.gateway.node.dialer(keelhaul_mux::Config::default());
     let dialer = Dialer { budget: budget.clone(), ..dialer };
     let map = call.gateway.maps.borrow().clone();
     let mut reason = "no keeper answers".to_owned();
-    for (asked_before, keeper) in map.keepers.iter().enumerate() {
+    for keeper in &map.keepers {
         match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, request)).await {
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
-            Ok(Err(error)) if error.kind == ErrorKind::ConditionFailed => {
-                // An earlier keeper may have done a part of it, but to send it again cannot help.
-                let unknown = Error::new(ErrorKind::OutcomeUnknown, error.to_string());
-                return Err(if asked_before == 0 {
-                    error
-                } else {
-                    unknown.retry_after(Duration::MAX)
-                });
-            }
             Ok(Err(error)) => {
                 tracing::debug!(keeper = keeper.name, %error, "no answer");
                 reason = format!("no keeper confirms it ({}: {error})", keeper.name);

@@ -19,7 +19,6 @@ mod context;
 mod copy;
 mod cpu_queue;
 mod get;
-mod marks;
 mod memory;
 mod metrics;
 mod multipart;
@@ -40,7 +39,6 @@ mod unnamed;
 mod validate;
 pub mod view;
 mod wait;
-mod witnesses;
 
 use std::sync::Arc;
 
@@ -108,7 +106,6 @@ pub async fn run(
     let storage_config = memory.lend_to(keelhaul_chunks::Config { links, ..config.storage() });
     let storage =
         StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), storage_config);
-    marks::lend_storage(&catalog, storage.clone(), maps.clone());
     let metrics = Metrics::default();
     node.register(|registry| {
         metrics.register(registry);
@@ -155,7 +152,6 @@ pub async fn run(
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
         () = revoking::sign_off(&gateway) => {}
-        () = marks::deposit(&gateway) => {}
         () = gateway.reach.watch(&gateway) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}

@@ -7,7 +7,8 @@ use std::future::ready;
 
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::policy_change::Change;
-use keelhaul_model::cluster::{ClusterMap, ExpiryRule, Policy, Revocation};
+use keelhaul_model::cluster::resume_collection::Restore;
+use keelhaul_model::cluster::{ClusterMap, ExpiryRule, Policy, ResumeCollection, Revocation};
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Rejected;
@@ -36,7 +37,11 @@ pub(crate) async fn change(
         let applied = change.clone().map_or(Ok(()), |it| apply(it, &mut map));
         ready(applied.map(|()| map))
     };
-    edit(catalog, MAX_POLICY_BYTES, changed).await
+    let mut policy = edit(catalog, MAX_POLICY_BYTES, changed).await?;
+    if let Some(Change::PrepareResumption(_)) = change {
+        policy.resumption = Some(resumption_of(&*catalog.map().await));
+    }
+    Ok(policy)
 }
 
 /// What to answer for an error that comes when a change has been committed. Every other code would
@@ -110,14 +115,25 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
                 map.expiry_rules.push(rule);
             }
         }
-        Change::ResumeCollection(seen) if seen.reigns.is_empty() => {
-            return Err(invalid("the request does not say what it accepts; use a newer client"));
+        Change::ResumeCollection(seen) if seen != resumption_of(map) => {
+            let reason =
+                "the request is not for the catalog's latest restore; run the command again";
+            return Err(Error::new(ErrorKind::ConditionFailed, reason));
         }
-        // Those are for a keeper to do.
-        Change::PrepareResumption(_) | Change::ResumeCollection(_) => {}
+        Change::PrepareResumption(_) | Change::ResumeCollection(_)
+            if map.restored.is_some_and(|restored| !restored.audited) =>
+        {
+            return Err(invalid("the keeper has yet to audit the restored catalog"));
+        }
+        Change::PrepareResumption(_) => {}
+        Change::ResumeCollection(_) => map.restored = None,
         Change::ForgetGateway(name) => map.former_gateways.retain(|it| it.name != name),
     }
     Ok(())
+}
+
+fn resumption_of(map: &ClusterMap) -> ResumeCollection {
+    ResumeCollection { restore: Some(Restore { origin: map.origin }) }
 }
 
 fn has_same_target(a: &Revocation, b: &Revocation) -> bool {

@@ -16,7 +16,6 @@
 //! | drops a group from a node | the node refuses if it has heard of a later epoch |
 //! | moves a key range | each step compares what the last one left in the shards |
 
-mod acceptance;
 mod compare;
 mod config;
 mod domains;
@@ -39,7 +38,6 @@ mod storage_admin;
 mod survey;
 mod timers;
 mod walk;
-mod watermarks;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -112,7 +110,6 @@ pub async fn run(
         reaches: Default::default(),
         audit_progress: Default::default(),
         audit_awaited_since: Default::default(),
-        watermarks: Default::default(),
     });
     keeper.node.set_ready(true);
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
@@ -145,7 +142,6 @@ struct Keeper {
     /// When a report first [waited](report::make) for the audit that is due. A long one delays only the
     /// first reports.
     audit_awaited_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
-    watermarks: watermarks::KnownWatermarks,
 }
 
 impl Keeper {

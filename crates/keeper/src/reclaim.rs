@@ -189,10 +189,9 @@ impl Reclaimer<'_> {
         Ok(())
     }
 
-    /// After a restore, they are all that is left of whatever was saved since the backup. The same
-    /// goes for a shard that has gone back in time.
+    /// After a restore, they are all that is left of whatever was saved since the backup.
     pub(crate) fn spares_orphans(self) -> bool {
-        self.0.map().restored.is_some() || !self.0.watermarks.trusts_catalog()
+        self.0.map().restored.is_some()
     }
 
     /// Those of `candidates` that nothing names, or ever will.

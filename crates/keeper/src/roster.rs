@@ -173,10 +173,7 @@ impl Roster {
         map.gateways = gateways.map(|(name, address)| Gateway { name, address }).collect();
         let keepers = self.keepers.clone().into_iter();
         map.keepers = keepers.map(|(name, address)| cluster::Keeper { name, address }).collect();
-        let known = map.shards.len();
         self.enrol_shards(&mut map.shards);
-        // Storage nodes may remember the watermark of an earlier shard that had the same number.
-        map.shards[known..].iter_mut().for_each(|added| added.is_new = known > 0);
         self.enrol_storage(map);
     }
 
@@ -205,7 +202,6 @@ impl Roster {
         let known: HashSet<_> = map.storage_nodes.iter().map(|node| node.name.clone()).collect();
         let highest = map.storage_nodes.iter().map(|node| node.id).max().unwrap_or(NodeId(0));
         map.last_storage_id = map.last_storage_id.max(highest);
-        let is_first_map = map.last_storage_id == NodeId(0);
         for name in self.storage.keys().filter(|name| !known.contains(*name)) {
             map.last_storage_id.0 += 1;
             let (id, name) = (map.last_storage_id, name.clone());
@@ -229,7 +225,6 @@ impl Roster {
                 move_to_next_site(node);
             }
         }
-        map.record_staying_set(is_first_map);
     }
 }
 

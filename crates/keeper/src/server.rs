@@ -1,21 +1,19 @@
 //! Serves operators, through gateways. A stream with no body asks for the health report, and one
-//! with a body brings a roster, or a step of [`acceptance`].
+//! with a body brings a roster.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_env::net::TcpListener;
-use keelhaul_model::cluster::ResumeCollection;
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
-use keelhaul_node::document::{self, PREPARE_RESUMPTION, RESUME_COLLECTION, stream_error};
+use keelhaul_node::document::{self, stream_error};
 use keelhaul_node::{Peer, Role, Shutdown};
-use prost::Message;
 use tokio::sync::Semaphore;
 
 use crate::own_status::OwnStatus;
-use crate::{Keeper, Roster, acceptance, report, roster};
+use crate::{Keeper, Roster, report, roster};
 
 /// A report asks something of every node. Requests cannot share one, since each is owed a view
 /// that is no older than itself.
@@ -63,15 +61,6 @@ impl Reporter {
     async fn answer(&self, stream: &ServerStream) -> Result<(), Error> {
         match &document::receive(stream, MAX_ROSTER_BYTES).await?[..] {
             [] => self.send_report(stream).await,
-            PREPARE_RESUMPTION => {
-                let state = acceptance::prepare(&self.keeper).await?;
-                document::send(stream, &state.encode_to_vec()).await.map_err(stream_error)
-            }
-            request if request.starts_with(RESUME_COLLECTION) => {
-                let seen = ResumeCollection::decode(&request[RESUME_COLLECTION.len()..]);
-                let seen = seen.map_err(|it| Error::new(ErrorKind::Invalid, it.to_string()))?;
-                acceptance::accept_catalog(&self.keeper, &seen).await
-            }
             roster => self.apply(roster).await.map_err(|error| match error {
                 crate::Error::Roster(_) => Error::new(ErrorKind::Invalid, error.to_string()),
                 _ => Error::new(ErrorKind::Unavailable, error.to_string()),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use keelhaul_model::chunk::{GroupDigest, LastMoves, NodeStatus, Status};
+use keelhaul_model::chunk::{GroupDigest, NodeStatus, Status};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::column::{Column, Holder};
 use keelhaul_model::{Epoch, Error, GroupId, NodeId};
@@ -48,17 +48,6 @@ impl Survey {
     /// `None` if the node did not answer.
     pub(crate) fn status(&self, node: NodeId) -> Option<&NodeStatus> {
         self.statuses.get(&node)?.as_ref().ok()
-    }
-
-    /// Whether those that answered would have the marks of any writes that a shard has lost.
-    pub(crate) fn has_enough_witnesses(&self) -> bool {
-        self.map.are_enough_witnesses(|node| self.status(node).is_some())
-    }
-
-    /// The moves of key ranges that each node which answered has on its disk.
-    pub(crate) fn last_moves(&self) -> Vec<(NodeId, LastMoves)> {
-        let moves = |&node| Some((node, self.status(node)?.last_moves.clone()?));
-        self.statuses.keys().filter_map(moves).collect()
     }
 
     /// Whether every node answered both, and said nothing new that placement or repair looks at.

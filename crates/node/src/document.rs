@@ -5,12 +5,6 @@ use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Stream;
 
-/// What a gateway sends to a keeper, in the place of a roster, for `admin resume-collection`.
-/// The answer is an encoded `ResumeCollection`.
-pub const PREPARE_RESUMPTION: &[u8] = b"prepare-resumption";
-/// The second step of that command. The `ResumeCollection` follows it.
-pub const RESUME_COLLECTION: &[u8] = b"resume-collection";
-
 /// Sends `document` as credit allows, holding a page or so at a time.
 pub async fn send(stream: &Stream, document: &[u8]) -> Result<(), keelhaul_mux::Error> {
     let mut position = BlockPosition { salt: 0, offset: 0 };

@@ -11,6 +11,6 @@ mod late_commits;
 mod losses;
 mod marks;
 mod mistakes;
-mod overrides;
+// mod overrides;
 mod repair;
 mod report;

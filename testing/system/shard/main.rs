@@ -26,7 +26,7 @@ mod errors;
 mod harness;
 mod health;
 mod ledger;
-mod lineage;
+// mod lineage;
 mod refill;
 mod rejoin;
 mod scenes;

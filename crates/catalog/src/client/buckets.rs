@@ -1,7 +1,6 @@
 //! Making, deleting and finding buckets.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +12,6 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
 use super::list;
-use super::map::History;
 use super::refusals::{self, Age, Found};
 use super::retry::Retry;
 use super::router::{Bounds, Destination, Router};
@@ -51,8 +49,8 @@ impl BucketName<'_> {
 pub(super) struct Cache(RwLock<HashMap<Bytes, Cached>>);
 
 impl Cache {
-    pub(super) fn get(&self, name: &[u8], history: History) -> Option<Cached> {
-        self.0.read().get(name).filter(|it| *it.history == history).cloned()
+    pub(super) fn get(&self, name: &[u8]) -> Option<Cached> {
+        self.0.read().get(name).cloned()
     }
 }
 
@@ -63,8 +61,6 @@ pub(super) struct Cached {
     pub(super) generation: u64,
     /// That of [`Bucket::refused_ms`].
     pub(super) since_refusal: Option<Age>,
-    /// A restore or a loss removes the later buckets, and leaves no closure to show it.
-    history: Arc<History>,
 }
 
 /// A bucket as it was when this process last looked.
@@ -76,9 +72,6 @@ pub(super) struct Known {
     pub(super) has_feed: bool,
     /// It had been deleted.
     pub(super) is_gone: bool,
-    /// Each [`Retry`] of a call that uses `id` must have it. It is shared because every parked upload
-    /// holds one of these (P5.l).
-    pub(super) history: Arc<History>,
 }
 
 /// The catalog's buckets. Get it from [`Catalog::buckets`](crate::Catalog::buckets).
@@ -100,7 +93,7 @@ pub struct Buckets<'a> {
     pub(super) cache: &'a Cache,
 }
 
-impl<'a> Buckets<'a> {
+impl Buckets<'_> {
     /// Makes a bucket, or replays the result that `key` had.
     pub async fn create(self, bucket: BucketName<'_>, key: WriteKey) -> Result<BucketInfo> {
         self.make(bucket, key, false).await
@@ -131,13 +124,13 @@ impl<'a> Buckets<'a> {
             };
         self.cache.0.write().remove(&name);
         let retry = &mut self.router.retry();
-        while let Ok((history, clock, [record, _])) = self.look_up(&name, retry).await
+        while let Ok((clock, [record, _])) = self.look_up(&name, retry).await
             && let Ok(Some(record)) = format::decode_value::<Bucket>(&record)
         {
             // A key that has just been refused must work as soon as the caller hears of the bucket.
             let is_ready = record.refused_ms.is_none_or(|it| refusals::is_past(Stamp(it), clock));
             if is_ready || Instant::now() + 3 * SUSPECT_AFTER >= retry.deadline {
-                self.through(&self.router.within(history)).reopen_everywhere(record).await;
+                self.reopen_everywhere(record).await;
                 break;
             }
             sleep(SUSPECT_AFTER).await;
@@ -150,10 +143,6 @@ impl<'a> Buckets<'a> {
     pub async fn delete(self, bucket: BucketName<'_>, key: WriteKey) -> Result<()> {
         let (name, retry) = (bucket.tuple(), &mut self.router.retry());
         let request = BucketRequest { name: name.clone(), key, has_feed: false };
-        let history = self.history(retry).await?;
-        retry.history = Some(history);
-        let router = self.router.within(history);
-        let buckets = self.through(&router);
         let mut begin = BeginBucketDelete { request, examined: None, was_empty: false };
         loop {
             let action = Action::BeginBucketDelete(begin.clone());
@@ -164,10 +153,10 @@ impl<'a> Buckets<'a> {
                 }
                 Reply::Bucket(marked) if marked.deleter.is_some() => {
                     retry.in_doubt = true;
-                    buckets.finish_delete(&name, marked).await
+                    self.finish_delete(&name, marked).await
                 }
                 Reply::Bucket(Bucket { id, .. }) => {
-                    let is_empty = buckets.is_empty(id).await;
+                    let is_empty = self.is_empty(id).await;
                     is_empty.map(|empty| (begin.examined, begin.was_empty) = (Some(id.0), empty))
                 }
                 other => Err(other.unexpected()),
@@ -225,10 +214,9 @@ impl<'a> Buckets<'a> {
 
     /// The same, but it also finds a bucket that has been deleted.
     async fn resolve_ever(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
-        let (name, history) = (bucket.tuple(), self.history(retry).await?);
-        if let Some(Cached { id, has_feed, history, .. }) = self.cache.get(&name, history) {
-            retry.history = Some(*history);
-            return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false, history });
+        let name = bucket.tuple();
+        if let Some(Cached { id, has_feed, .. }) = self.cache.get(&name) {
+            return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false });
         }
         Ok(self.refresh(&name, retry).await?.0)
     }
@@ -239,9 +227,8 @@ impl<'a> Buckets<'a> {
         name: &[u8],
         retry: &mut Retry,
     ) -> Result<(Known, Option<Age>)> {
-        let (history, clock, [current, former]) = self.look_up(name, retry).await?;
-        retry.history = Some(history);
-        let (history, is_gone) = (Arc::new(history), current.is_none());
+        let (clock, [current, former]) = self.look_up(name, retry).await?;
+        let is_gone = current.is_none();
         let Bucket { id, has_feed, generation, refused_ms, .. } =
             format::decode_value(&current.or(former))?.ok_or(Error::BucketNotFound)?;
         let since_refusal = refused_ms.map(|it| Age::of(Stamp(it), clock));
@@ -250,11 +237,10 @@ impl<'a> Buckets<'a> {
             if cache.len() >= MAX_CACHED {
                 cache.clear();
             }
-            let history = history.clone();
-            let cached = Cached { id, has_feed, generation, since_refusal, history };
+            let cached = Cached { id, has_feed, generation, since_refusal };
             cache.insert(Bytes::copy_from_slice(name), cached);
         }
-        Ok((Known { name: name.into(), id, has_feed, is_gone, history }, since_refusal))
+        Ok((Known { name: name.into(), id, has_feed, is_gone }, since_refusal))
     }
 
     /// Like [`Self::locate`], for a write. Its receipt outlives its bucket (P3.e), so only the range
@@ -304,7 +290,6 @@ impl<'a> Buckets<'a> {
         action: impl Fn() -> Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
-        retry.history = Some(*bucket.history);
         let mut is_gone = false;
         loop {
             match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await {
@@ -355,11 +340,9 @@ impl<'a> Buckets<'a> {
     ) -> Result<()> {
         let record = self.current_record(known, &mut Retry::new(retry.attempt())).await;
         let record = record.map_err(|error| retry.failure(error))?;
-        let router = self.router.within(*known.history);
-        let buckets = self.through(&router);
         let helped = match record.deleter {
-            Some(_) => buckets.finish_delete(&Bytes::copy_from_slice(&known.name), record).await,
-            None => buckets.in_range(position.as_bytes(), Action::ReopenBucket(record)).await,
+            Some(_) => self.finish_delete(&Bytes::copy_from_slice(&known.name), record).await,
+            None => self.in_range(position.as_bytes(), Action::ReopenBucket(record)).await,
         };
         // Doubts about this work are not doubts about the caller's write.
         helped.map_err(|error| {
@@ -369,40 +352,19 @@ impl<'a> Buckets<'a> {
 
     /// Fails if the bucket is gone. Otherwise, what a reader found beside a closure stands.
     pub(super) async fn current_record(self, known: &Known, retry: &mut Retry) -> Result<Bucket> {
-        retry.history = Some(*known.history);
-        let (_, _, [record, _]) = self.look_up(&known.name, retry).await?;
+        let (_, [record, _]) = self.look_up(&known.name, retry).await?;
         format::decode_value(&record)?.ok_or_else(|| {
             self.cache.0.write().remove(&*known.name);
             Error::BucketNotFound
         })
     }
 
-    /// The one in which a bucket's record that is read *afterwards* may be used. It fails if the call
-    /// is tied to another.
-    async fn history(self, retry: &mut Retry) -> Result<History> {
-        let routes = self.router.routes(retry).await?;
-        Ok(retry.history.unwrap_or_else(|| self.router.maps.history(&routes)))
-    }
-
-    /// A name's current and former records, the history in which they hold, and the root's clock.
-    async fn look_up(
-        self,
-        name: &[u8],
-        retry: &mut Retry,
-    ) -> Result<(History, Clock, [Option<Bytes>; 2])> {
-        loop {
-            let history = self.history(retry).await?;
-            let query = Query::keys([Space::Bucket.key(name), Space::FormerBucket.key(name)]);
-            if let Some(answer) = self.router.maps.root.shard.try_read(query, retry).await? {
-                let (clock, mut values) = (answer.clock, answer.values.into_iter());
-                return Ok((history, clock, std::array::from_fn(|_| values.next().flatten())));
-            }
-        }
-    }
-
-    /// The work on a delete takes many calls, so it needs a router that is [tied](Router::within).
-    fn through(self, router: &'a Router) -> Self {
-        Self { router, ..self }
+    /// A name's current and former records, and the root's clock.
+    async fn look_up(self, name: &[u8], retry: &mut Retry) -> Result<(Clock, [Option<Bytes>; 2])> {
+        let query = Query::keys([Space::Bucket.key(name), Space::FormerBucket.key(name)]);
+        let answer = self.router.maps.root.shard.read(query, retry).await?;
+        let (clock, mut values) = (answer.clock, answer.values.into_iter());
+        Ok((clock, std::array::from_fn(|_| values.next().flatten())))
     }
 
     /// Decides the delete that marked `marked`. Any number of processes may do so at once.

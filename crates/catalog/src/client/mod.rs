@@ -24,17 +24,15 @@ pub(crate) mod scanner;
 mod settings;
 mod shard;
 pub(crate) mod waiter;
-pub(crate) mod watermarks;
 pub(crate) mod write;
 
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, try_join_all};
-use keelhaul_model::chunk::Recollection;
+use futures::future::try_join_all;
+use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
-use keelhaul_model::{NodeId, ShardId};
 use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -47,7 +45,6 @@ use self::objects::Objects;
 use self::retry::Retry;
 use self::router::{Destination, Router};
 use self::scanner::Scanner;
-use self::watermarks::Watermarks;
 use crate::transport::{self, MemberStatus, Query};
 use crate::{BackupError, Buckets, Leadership, Purged, Result, Retention};
 
@@ -110,27 +107,6 @@ impl Catalog {
         self.router.maps.gateway.get_or_init(|| name.to_owned());
     }
 
-    /// Says how to ask a storage node which moves it knows of. Without that, this process cannot have
-    /// the root serve again after a loss. Only the first call counts.
-    pub fn recall_moves_with(
-        &self,
-        recall: impl Fn(NodeId) -> BoxFuture<'static, Option<Recollection>> + Send + Sync + 'static,
-    ) {
-        self.router.maps.recall.get_or_init(|| Box::new(recall));
-    }
-
-    /// The era that the root's last accepted loss began, as of this process's latest look at the map.
-    /// It is 0 if there was none. A root that has lost writes may have lost later eras with them, so
-    /// there is no answer until it has chosen a new one.
-    pub fn era_of_last_loss(&self) -> Option<u64> {
-        *self.router.maps.era_of_last_loss.read()
-    }
-
-    /// The map that the root shard has now, even if this process has seen a later one.
-    pub async fn stored_map(&self) -> Result<ClusterMap> {
-        self.router.maps.stored(&mut self.router.retry()).await
-    }
-
     /// Makes every range refuse the chunks of attempts that began under a map before `map`, except
     /// those for which the gateways of `map` answer when they are probed.
     pub async fn raise_audit_fence(&self, map: &ClusterMap) -> Result<()> {
@@ -140,11 +116,6 @@ impl Catalog {
     /// Puts the fence of `map` in the place of any whose own map the root shard has lost.
     pub async fn mend_audit_fence(&self, map: &ClusterMap) -> Result<()> {
         audit_fence::mend(&self.router, map).await
-    }
-
-    /// The marks of this process's writes, if it is a gateway.
-    pub fn deposits(&self) -> Option<Arc<transport::Deposits>> {
-        self.router.maps.cluster.deposits()
     }
 
     /// Exports how long the shards take, and how often they do not answer.
@@ -185,11 +156,6 @@ impl Catalog {
     /// For moving key ranges between shards.
     pub fn moves(&self) -> Moves<'_> {
         Moves(&self.router)
-    }
-
-    /// For noticing that a shard has gone back in time.
-    pub fn watermarks(&self) -> Watermarks<'_> {
-        Watermarks(&self.router)
     }
 
     /// Makes one pass over the receipts, tombstones and fences, and removes those that are due.
@@ -270,10 +236,10 @@ impl Catalog {
         map::update(&self.router.maps, next).await
     }
 
-    /// Waits until a loss of the map in force would be noticed, even after this gateway has ended.
-    /// Other writes wait for that by themselves, and [`Self::update_map`] does not.
-    pub async fn deposit_mark_of_map(&self) -> Result<()> {
-        map::deposit_mark(&self.router.maps, &mut self.router.retry()).await
+    /// Waits until the root cannot lose the map in force and go on serving. Other writes wait for that
+    /// by themselves, and [`Self::update_map`] does not.
+    pub async fn confirm_map(&self) -> Result<()> {
+        self.router.maps.confirm().await
     }
 
     /// Reads from each range that the map gives `shard`, as a request would, for at most `timeout`.

@@ -82,8 +82,7 @@ impl Objects<'_> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let bucket = buckets.resolve(BucketName { tenant, name: &request.bucket }, retry).await?;
-        let router = &buckets.router.within(*bucket.history);
-        let (page, closed) = list::page(router, bucket.id, request, retry).await?;
+        let (page, closed) = list::page(buckets.router, bucket.id, request, retry).await?;
         if closed {
             buckets.current_record(&bucket, retry).await?;
         }

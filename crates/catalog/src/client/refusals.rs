@@ -44,7 +44,6 @@ impl Buckets<'_> {
         let note = Action::NoteRefusal(NoteRefusal { bucket, object, key: *key });
         // Doubts about the note are not doubts about the caller's write.
         let own = &mut Retry::new(retry.attempt());
-        own.history = retry.history;
         match self.router.execute(Destination::Root, note, own).await {
             Ok(Reply::Done(())) => Ok(Found::Nothing),
             Ok(Reply::Bucket(_)) => Ok(Found::Former),
@@ -66,7 +65,7 @@ impl Buckets<'_> {
     ) -> Result<Option<Duration>> {
         // What is cached is about any key. That nearly always does, and needs no root.
         if key.generation == Some(FIRST_QUESTION)
-            && let Some(cached) = self.cache.get(&known.name, *known.history)
+            && let Some(cached) = self.cache.get(&known.name)
             && cached.generation == generation
         {
             return Ok(cached.since_refusal.map(Age::now));

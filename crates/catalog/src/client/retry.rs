@@ -5,7 +5,6 @@ use std::time::Duration;
 use keelhaul_queue::Tenant;
 use tokio::time::{Instant, sleep_until};
 
-use super::map::History;
 use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
 use crate::transport::AttemptContext;
 use crate::{Error, Result};
@@ -18,8 +17,6 @@ pub(crate) struct Retry {
     pause: Duration,
     /// Some command of this call may have been applied, or may yet be.
     pub(crate) in_doubt: bool,
-    /// The call uses a bucket's id or record, which holds only in this.
-    pub(crate) history: Option<History>,
 }
 
 impl Retry {
@@ -27,15 +24,14 @@ impl Retry {
         Self::new(AttemptContext { tenant: Tenant::default(), deadline, era: None })
     }
 
-    /// For another call with the same tenant and deadline. It is tied to no history yet.
+    /// For another call with the same tenant and deadline.
     pub(crate) fn new(AttemptContext { tenant, deadline, .. }: AttemptContext) -> Self {
         let pause = 2 * ROUND_TRIP;
-        Self { deadline, halfway: None, tenant, pause, in_doubt: false, history: None }
+        Self { deadline, halfway: None, tenant, pause, in_doubt: false }
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {
-        let era = self.history.and_then(|history| history.era);
-        AttemptContext { tenant: self.tenant, deadline: self.deadline, era }
+        AttemptContext { tenant: self.tenant, deadline: self.deadline, era: None }
     }
 
     /// Whether the call has too little time left to be sure of another attempt.

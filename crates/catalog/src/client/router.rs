@@ -11,9 +11,9 @@ use keelhaul_queue::RequestContext;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::map::{History, Maps};
+use super::map::Maps;
 use super::retry::Retry;
-use super::routes::{Range, Routes};
+use super::routes::Range;
 use super::{Options, moves};
 use crate::evaluate::Clock;
 use crate::format::commands::{Action, Command};
@@ -76,25 +76,12 @@ pub(crate) struct Router {
     handing_over: Arc<Mutex<()>>,
     /// The request that its calls belong to.
     pub(super) context: RequestContext,
-    /// The only one in which its calls may be made, if there is such a limit. It is boxed because
-    /// every parked upload holds a router (P5.l).
-    history: Option<Box<History>>,
 }
 
 impl Router {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let maps = Arc::new(Maps::new(cluster, options));
-        Self {
-            maps,
-            handing_over: Arc::default(),
-            context: RequestContext::default(),
-            history: None,
-        }
-    }
-
-    /// A router for work of many calls, all of which rest on what was read in `history`.
-    pub(super) fn within(&self, history: History) -> Self {
-        Self { history: Some(Box::new(history)), ..self.clone() }
+        Self { maps, handing_over: Arc::default(), context: RequestContext::default() }
     }
 
     /// Starts a call's time.
@@ -102,7 +89,6 @@ impl Router {
         let deadline = self.context.step_deadline(self.maps.options.timeout);
         let mut retry =
             Retry::new(AttemptContext { tenant: self.context.tenant, deadline, era: None });
-        retry.history = self.history.as_deref().copied();
         let now = Instant::now();
         let halfway = self.context.deadline.map(|end| now + (end - now) / 2);
         retry.halfway = halfway.filter(|it| *it < deadline);
@@ -190,7 +176,7 @@ impl Router {
             let Some(mut answer) = range.shard.try_read(query, retry).await? else { continue };
             let guard: Guard =
                 format::decode_value(&answer.values.pop().flatten())?.unwrap_or_default();
-            if guard.epoch == range.epoch && !is_in_doubt(&range, &guard, retry).await? {
+            if guard.epoch == range.epoch {
                 return Ok((range, guard, answer));
             }
             self.relocate(&range, &mut wait, retry).await?;
@@ -246,23 +232,10 @@ impl Router {
         Ok(rows)
     }
 
-    /// Fails if this process has learnt of another [`History`] since the call looked its bucket up.
-    /// An attempt that is past this check still names its own era, and a restore gives every range a
-    /// new epoch, so the shards refuse that one.
-    pub(crate) async fn routes(&self, retry: &mut Retry) -> Result<Arc<Routes>> {
-        self.maps.start_checks();
-        let routes = self.maps.routes(retry).await?;
-        if retry.history.is_some_and(|history| history != self.maps.history(&routes)) {
-            return Err(retry.failure(Error::Unavailable("it has just been restored".into())));
-        }
-        Ok(routes)
-    }
-
     async fn locate(&self, place: Destination<'_>, retry: &mut Retry) -> Result<Arc<Range>> {
         Ok(match place {
-            Destination::Root if retry.history.is_none() => self.maps.root.clone(),
-            Destination::Root => self.routes(retry).await.map(|_| self.maps.root.clone())?,
-            Destination::At(position) => self.routes(retry).await?.range_at(position).clone(),
+            Destination::Root => self.maps.root.clone(),
+            Destination::At(position) => self.maps.routes(retry).await?.range_at(position).clone(),
         })
     }
 
@@ -285,13 +258,6 @@ impl std::fmt::Debug for Router {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Router")
     }
-}
-
-/// Only a range that is moving costs this second read.
-async fn is_in_doubt(range: &Range, guard: &Guard, retry: &mut Retry) -> Result<bool> {
-    let Some(departure) = &guard.departure else { return Ok(false) };
-    let [lineage] = Box::pin(range.shard.values([keys::LINEAGE], retry)).await?;
-    format::lineage::Lineage::doubts(&lineage, departure)
 }
 
 /// How long one call has been held up by a move.

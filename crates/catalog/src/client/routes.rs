@@ -13,21 +13,14 @@ use crate::{Error, Result};
 
 pub(crate) struct Routes {
     pub(crate) partitions: u32,
-    /// The map's.
-    pub(crate) origin: u64,
     /// In order. The first starts at the empty position.
     pub(crate) ranges: Vec<Arc<Range>>,
     shards: Vec<(ShardId, Shard)>,
 }
 
 impl Routes {
-    /// Checks `map`. `shards` are its shards, by id. A range whose owner an old copy of the root may
-    /// not know of is reached through `guard`.
-    pub(crate) fn new(
-        map: &ClusterMap,
-        shards: Vec<(ShardId, Shard)>,
-        guard: impl Fn(Shard) -> Shard,
-    ) -> Result<Self> {
+    /// Checks `map`. `shards` are its shards, by id.
+    pub(crate) fn new(map: &ClusterMap, shards: Vec<(ShardId, Shard)>) -> Result<Self> {
         let invalid = |what| Error::Invalid(format!("a cluster map must have {what}"));
         if !(1..=256).contains(&map.partitions) {
             return Err(invalid("1 to 256 partitions"));
@@ -41,13 +34,10 @@ impl Routes {
             let owner = shards.iter().find(|(id, _)| *id == range.shard && range.epoch > Epoch(0));
             let (_, shard) = owner.ok_or_else(|| invalid("a shard and an epoch for each range"))?;
             let end = map.ranges.get(index + 1).map(|next| next.start.clone());
-            // A range that has never moved has the same owner in every map.
-            let is_always_known = range.epoch == Epoch(1) || range.shard == shards[0].0;
-            let shard = if is_always_known { shard.clone() } else { guard(shard.clone()) };
-            Ok(Arc::new(Range::new(shard, range.start.clone().into(), end, range.epoch)))
+            Ok(Arc::new(Range::new(shard.clone(), range.start.clone().into(), end, range.epoch)))
         };
         let ranges = map.ranges.iter().enumerate().map(range).collect::<Result<_>>()?;
-        Ok(Self { partitions: map.partitions, origin: map.origin, ranges, shards })
+        Ok(Self { partitions: map.partitions, ranges, shards })
     }
 
     pub(crate) fn range_at(&self, position: &[u8]) -> &Arc<Range> {

@@ -4,7 +4,6 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use keelhaul_client::Client;
-use keelhaul_model::ErrorKind;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{ExpiryRule, Policy, PrepareResumption, Revocation, TenantLimits};
 use keelhaul_model::units::{Size, Time};
@@ -59,14 +58,9 @@ pub(crate) enum Command {
         #[arg(long)]
         tenant: Option<String>,
     },
-    /// After a restore, or when a shard has gone back in time: accept the catalog as it is, and let
-    /// the keeper delete, for good, all that it does not know of
-    ResumeCollection {
-        /// Accept even a root shard from before the move of a key range, and lose the keys that moved.
-        /// First stop, for good, every shard that was added since
-        #[arg(long)]
-        forget_moves: bool,
-    },
+    /// After a restore or a recovery: let the keeper delete, for good, every chunk that the catalog does
+    /// not know of
+    ResumeCollection,
 }
 
 pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> anyhow::Result<()> {
@@ -92,30 +86,16 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
             let tenant = tenant.unwrap_or_else(own_tenant);
             Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms, ..Default::default() })
         }
-        Command::ResumeCollection { forget_moves } => {
-            return resume_collection(client, forget_moves).await;
+        Command::ResumeCollection => {
+            let prepare = Change::PrepareResumption(PrepareResumption {});
+            let seen = client.admin_policy(Some(prepare)).await?.resumption;
+            Change::ResumeCollection(
+                seen.context("the gateway does not say which restore is held")?,
+            )
         }
     };
     client.admin_policy(Some(change)).await?;
     Ok(())
-}
-
-/// The second request accepts only what the first has seen, however late it arrives.
-async fn resume_collection(client: &Client, forget_moves: bool) -> anyhow::Result<()> {
-    // An ordinary election between the two has it refused too.
-    let mut tries_left = 2;
-    loop {
-        let prepare = Change::PrepareResumption(PrepareResumption {});
-        let seen = client.admin_policy(Some(prepare)).await?.resumption;
-        let mut seen = seen.context("the gateway does not say what would be accepted")?;
-        seen.forget_moves = forget_moves;
-        match client.admin_policy(Some(Change::ResumeCollection(seen))).await {
-            Err(error) if error.kind() == ErrorKind::ConditionFailed && tries_left > 0 => {
-                tries_left -= 1;
-            }
-            outcome => return Ok(outcome.map(drop)?),
-        }
-    }
 }
 
 /// A bare id does not say when its token expires, so that revocation is kept for good.

@@ -12,7 +12,6 @@ mod repair;
 mod reshard;
 mod sweep;
 mod watch;
-mod watermarks;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,32 +33,12 @@ trait Job {
 /// Runs every job, until it is dropped.
 pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
     let (watch, observations) = watch::Watch::new();
-    keeper.watermarks.set_trust(false);
-    let while_trusted = async {
-        loop {
-            keeper.watermarks.until_trust_is(true).await;
-            tokio::select! {
-                biased;
-                () = keeper.watermarks.until_trust_is(false) => {}
-                () = run_on_catalog(keeper) => {}
-            }
-        }
-    };
     tokio::join!(
         run(keeper, watch),
-        run(keeper, watermarks::Watermarks::new(observations.clone())),
         run(keeper, place::Placement::new(observations.clone())),
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
-        run(keeper, reshard::Reshard::default()),
-        while_trusted,
-    );
-}
-
-/// The jobs that delete things on the catalog's word. If a shard had gone back in time,
-/// they would destroy what its real folders could still bring back.
-async fn run_on_catalog(keeper: &Arc<Keeper>) {
-    tokio::join!(
+        run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),
         run(keeper, collect::Expire),
         run(keeper, multipart::Multiparts),

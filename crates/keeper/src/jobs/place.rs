@@ -188,9 +188,9 @@ impl Job for Placement {
         }
         let arrivals = sites::arrivals(keeper, &seen.survey).await;
         let troubles = Troubles::find(keeper, &seen.survey).await;
-        // A shard that is off the map gets switched off, so no override may bring back its keys.
+        // A shard that is off the map gets switched off, so the root must not lose the moves of its keys.
         let drained = Some(keeper.map()).filter(|map| roster::has_drained_shard(map));
-        let is_kept = drained.is_some() && keeper.catalog.moves().check_root().await.is_ok();
+        let is_kept = drained.is_some() && keeper.catalog.confirm_map().await.is_ok();
         let update = keeper.edit_map(|map| {
             self.update(map, &seen, &troubles, &keeper.config);
             let may_remove = is_kept && drained.as_ref().is_some_and(|it| it.ranges == map.ranges);

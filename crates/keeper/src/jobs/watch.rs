@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::NodeId;
-use keelhaul_model::chunk::{LastMoves, Status};
+use keelhaul_model::chunk::Status;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -67,9 +67,6 @@ impl Job for Watch {
             digests: true,
             skip_from_ms: now_ms.saturating_sub(UNSETTLED_MS),
             skip_to_ms: now_ms + UNSETTLED_MS,
-            watermarks: keeper.watermarks.all(),
-            // For the nodes that were down during the move, or are new since.
-            last_moves: Some(LastMoves::published(&keeper.map())),
             ..Status::default()
         };
         let survey = Survey::take(&keeper.storage, keeper.map(), &settled).await;

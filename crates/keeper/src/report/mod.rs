@@ -79,10 +79,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         probe_shards,
     );
     problems.extend(unserved);
-    let watermarks = agreement::watermark_problems(keeper, &survey, &shards).await;
-    let collection_held =
-        map.restored.is_some() || watermarks.iter().any(|it| it.holds_collection());
-    problems.extend(watermarks.iter().map(ToString::to_string));
+    let collection_held = map.restored.is_some();
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards, &members));
     let warnings = warnings::all(&survey, &members, &keeper.config);

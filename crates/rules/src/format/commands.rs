@@ -441,7 +441,4 @@ pub struct Release {
     /// How many entries the destination has.
     #[prost(uint64, tag = "2")]
     pub delivered: u64,
-    /// They are the same entries only if this is still the source's last pardon.
-    #[prost(fixed64, tag = "3")]
-    pub source_pardon: u64,
 }

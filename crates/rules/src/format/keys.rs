@@ -47,8 +47,6 @@ pub const LAST_BUCKET_ID: Bytes = Bytes::from_static(b"Mlast bucket id");
 /// The guard of the records that belong to no range.
 pub const ROOT_GUARD: Bytes = Bytes::from_static(b"Mguard");
 
-/// Each shard's own: see the client's `Watermarks`.
-pub const WATERMARK: Bytes = Bytes::from_static(b"=watermark");
 /// Each shard's own: see [`Lineage`](super::lineage::Lineage).
 pub const LINEAGE: Bytes = Bytes::from_static(b"=lineage");
 
@@ -188,24 +186,6 @@ impl MoveKeys {
 
     /// On the source: the epoch of the last move that it released. Waiters subscribe to it.
     pub const RELEASED: Bytes = Bytes::from_static(b"-released");
-
-    /// On a source that has forgotten a move, for ever: it may have rows outside its ranges, which
-    /// no mover will sweep. It sorts just after all the keys of [`Self::all_leftovers`].
-    pub const UNSWEPT: Bytes = Bytes::from_static(b"-leftovers\xff");
-
-    /// On such a source: the [`Skip`](super::records::Skip) of the guard at `range_start`.
-    pub fn skip(range_start: &[u8]) -> Bytes {
-        Space::Move.suffixed(b"skip", range_start)
-    }
-
-    pub fn all_skips() -> KeySpan {
-        KeySpan { start: Self::skip(&[]), end: Space::Move.key(b"skiq") }
-    }
-
-    /// The keys of every move's [leftovers](Self::leftovers).
-    pub fn all_leftovers() -> KeySpan {
-        KeySpan { start: Self(Epoch(0)).leftovers(), end: Self::UNSWEPT }
-    }
 
     /// On the destination: how far the move has come.
     pub fn arrival(self) -> Bytes {

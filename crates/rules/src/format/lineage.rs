@@ -9,7 +9,6 @@ use keelhaul_model::{Epoch, Term, now_ms};
 use prost::Message;
 
 use super::commands::{Action, Command, Entry, Swap};
-use super::guard::Departure;
 use super::keys;
 use crate::format;
 
@@ -130,11 +129,6 @@ impl Lineage {
     /// From the value of [`Self::KEY`].
     pub fn read(value: &Option<Bytes>) -> crate::Result<Self> {
         Ok(format::decode_value(value)?.unwrap_or_default())
-    }
-
-    /// Whether a shard with this `lineage` may have given a range up, and have forgotten that.
-    pub fn doubts(lineage: &Option<Bytes>, departure: &Departure) -> crate::Result<bool> {
-        Ok(Self::read(lineage)?.last_pardon != departure.pardon)
     }
 
     /// The command that puts this in the place of the value `old`, unless that has changed.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::{ChangeKind, Metadata, ObjectInfo, PartInfo, Tag};
-use keelhaul_model::{BucketId, Epoch, Stamp, Version};
+use keelhaul_model::{BucketId, Stamp, Version};
 use prost::{Enumeration, Message};
 
 use super::guard::Guard;
@@ -30,21 +30,9 @@ pub struct Arrival {
     /// The range is this shard's.
     #[prost(bool, tag = "4")]
     pub active: bool,
-    /// The source's last pardon before the copy began. After another, it may have lost what was copied.
+    /// It means nothing. A record that has it must encode as it was stored, since each delivery compares it.
     #[prost(fixed64, tag = "5")]
-    pub source_pardon: u64,
-}
-
-/// Says that a guard has its epoch from the map, since its shard had forgotten some moves of the range.
-#[derive(Clone, PartialEq, Message)]
-#[prost(prost_path = "keelhaul_model::proto")]
-pub struct Skip {
-    /// The shard still has all the rows of the range as it was at this epoch.
-    #[prost(message, required, tag = "1")]
-    pub from: Epoch,
-    /// The record is void once the guard has any other.
-    #[prost(message, required, tag = "2")]
-    pub to: Epoch,
+    pub unused: u64,
 }
 
 /// A live object, with what its write's [`Receipt`] needs beyond `info`.

@@ -23,7 +23,6 @@ use self::view::View;
 pub use self::write::holds;
 use crate::context::{Context, Effect, Keys};
 use crate::format::commands::{Action, Command};
-use crate::format::lineage::Lineage;
 use crate::format::replies::Reply;
 use crate::format::{self, keys};
 use crate::{Error, Result};
@@ -44,11 +43,6 @@ pub(crate) fn run(
 
     let is_of_move = moves::is_step(&action);
     let departure = view.guard.departure.clone();
-    if let Some(departure) = departure.as_ref().filter(|_| !is_of_move)
-        && Lineage::doubts(&view.bytes(&keys::LINEAGE), departure)?
-    {
-        return Ok((Reply::NotHere(()), Vec::new()));
-    }
     let is_tenants = is_tenants(&action);
     let reply = apply(&mut view, action)?;
     if is_tenants && view.context.is_full && view.only_adds() {

@@ -6,7 +6,6 @@ use crate::context::Effect;
 use crate::format::commands::{Action, Changes, Entry, Release};
 use crate::format::guard::Departure;
 use crate::format::keys::{MoveKeys, Space};
-use crate::format::lineage::Lineage;
 use crate::format::records::Counter;
 use crate::format::replies::Reply;
 use keelhaul_model::Epoch;
@@ -70,11 +69,10 @@ pub(super) fn thaw(view: &mut View<'_>, frozen: &Departure) -> Reply {
 
 /// What stays behind gets the move's epoch too, so every older map is refused.
 pub(super) fn release(view: &mut View<'_>, release: Release) -> Result<Reply> {
-    let Release { epoch, delivered, source_pardon } = release;
+    let Release { epoch, delivered } = release;
     let keys = MoveKeys(epoch);
-    let has_lost_nothing = Lineage::read(&view.bytes(&Lineage::KEY))?.last_pardon == source_pardon;
     let is_departing = view.guard.departure.as_ref().is_some_and(|it| it.epoch == epoch);
-    if !is_departing || !has_lost_nothing || view.count(&keys.log_length())? != delivered {
+    if !is_departing || view.count(&keys.log_length())? != delivered {
         return Ok(Reply::DECLINED);
     }
     view.guard.epoch = epoch;

@@ -73,11 +73,6 @@ impl StorageService {
 
     async fn status(&self, request: Status) -> Result<NodeStatus, Error> {
         self.store.upkeep().raise_watermarks(request.watermarks);
-        // A disk that takes no writes still has a status, which shows the keeper what it lacks.
-        let saved = self.store.upkeep().save_moves(request.last_moves.unwrap_or_default()).await;
-        if let Err(error) = saved {
-            tracing::debug!(%error, "cannot save the last move of a key range");
-        }
         let mut digests = Vec::new();
         if request.digests {
             let skipped_ms = request.skip_from_ms..request.skip_to_ms;

@@ -119,7 +119,7 @@ impl StorageService {
     }
 
     fn era(&self) -> Option<u64> {
-        let era = self.catalog.as_ref().map_or(Some(0), Catalog::era_of_last_loss);
+        let era = self.catalog.as_ref().map(|_| 0);
         era.filter(|_| self.has_read_root())
     }
 

@@ -194,16 +194,6 @@ impl Upkeep<'_> {
         self.0.core.superblock.lock().last_moves.clone().unwrap_or_default()
     }
 
-    /// Returns once `moves`, or later ones, are durable.
-    pub(crate) async fn save_moves(self, moves: LastMoves) -> Result<(), Error> {
-        if self.last_moves().covers(&moves) {
-            return Ok(());
-        }
-        let add =
-            move |next: &mut Superblock| next.last_moves.get_or_insert_default().merge(&moves);
-        self.0.blocking(|core| core.edit_superblock(add)).await
-    }
-
     /// Raises a group's minimum epoch and deletes its chunks, for as long as `epoch` is its latest.
     pub(crate) async fn drop_group(self, column: ColumnId, epoch: Epoch) -> Result<(), Error> {
         self.0.core.epochs.check(column.group(), epoch)?;

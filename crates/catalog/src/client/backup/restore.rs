@@ -236,7 +236,7 @@ fn after_restore(
 fn map_after_restore(mut map: ClusterMap, shards: &[Vec<String>], leap: u64) -> ClusterMap {
     let shard = |(id, endpoints)| Shard { id, endpoints, ..Shard::default() };
     map.shards = (0..).map(ShardId).zip(shards.iter().cloned()).map(shard).collect();
-    (map.ranges, map.range_move, map.moves_given_up_us) = (Vec::new(), None, 0);
+    (map.ranges, map.range_move) = (Vec::new(), None);
     let mut map = ClusterMap { epoch: Epoch(leap), origin: leap, ..map::complete(map) };
     map.ranges.iter_mut().for_each(|range| range.epoch = Epoch(leap));
     map.groups.iter_mut().for_each(|group| group.epoch = Epoch(leap));

@@ -228,7 +228,6 @@ impl FeedReader {
         mut retry: Retry,
     ) -> Result<Option<Fetched>> {
         let (known, id) = (&self.logs[index].range, self.bucket.id);
-        retry.history = Some(*self.bucket.history);
         let query = |Range { start, .. }: &Range| Query {
             keys: vec![keys::bucket_state(start, id)],
             span: (limit > 0).then(|| Span {

@@ -9,7 +9,6 @@ use prost::Message;
 
 use super::delta::Delta;
 use super::{Head, Maps, delta_key};
-use crate::client::retry::Retry;
 use crate::client::routes::Range;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::Guard;
@@ -62,7 +61,7 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
     let base = head(&next);
     (next.epoch, next.stamp) = (next.epoch.next(), rand::random());
     maps.plan(&next)?;
-    let (root, retry) = (&maps.home, &mut maps.retry());
+    let (root, retry) = (&maps.root.shard, &mut maps.retry());
     loop {
         let stored = root.get::<ClusterMap>(MAP, retry).await?;
         if stored.as_ref() == Some(&next) {
@@ -92,14 +91,6 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
     Ok(next)
 }
 
-/// The command changes nothing, but its answer has a mark that covers every earlier write. So it also
-/// does for a change that another gateway made, or whose answer was lost.
-pub(crate) async fn deposit_mark(maps: &Maps, retry: &mut Retry) -> Result<()> {
-    let Some(deposits) = maps.cluster.deposits() else { return Ok(()) };
-    maps.home.swap(Swap::default(), retry).await?;
-    deposits.until_kept(retry.deadline).await.map_err(|fault| Error::Unavailable(fault.to_string()))
-}
-
 /// The records that put `map` in force.
 pub(crate) fn entries(map: &ClusterMap) -> [Entry; 2] {
     [Entry::new(MAP, Some(map)), Entry::new(MAP_EPOCH, Some(&head(map)))]
@@ -123,7 +114,7 @@ pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
         let range = |(index, shard): (u32, &Shard)| {
             let partition = (index.saturating_mul(map.partitions) / shards) as u8;
             let start = if index == 0 { Vec::new() } else { vec![partition] };
-            KeyRange { start, shard: shard.id, epoch: Epoch(1), kept_since: None }
+            KeyRange { start, shard: shard.id, epoch: Epoch(1) }
         };
         map.ranges = (0..).zip(&map.shards).map(range).collect();
     }

@@ -8,7 +8,6 @@ use crate::format::commands::{Changes, Entry, KeySpan, Swap};
 use crate::format::guard::Guard;
 use crate::format::keys::{self, MoveKeys, Space};
 use crate::format::records::{Arrival, Counter};
-use crate::transport::remote::lineage::Lineage;
 use crate::transport::{Answer, Query, Span};
 use crate::{Error, Result, format};
 
@@ -44,8 +43,7 @@ impl MovingKeys {
         Self::states_of(&self.range)
     }
 
-    /// Goes with the removal of their rows, so that no guard which is left at their start can
-    /// [skip](super::forgotten) back to them.
+    /// Goes with the removal of their rows, so that a salvage does not take this shard for their owner.
     pub(super) fn vacant_guard(&self) -> Entry {
         let guard = Guard { epoch: Guard::VACANT, ..Guard::default() };
         Entry::new(Space::Guard.key(&self.start), Some(&guard))
@@ -74,7 +72,7 @@ impl MovingKeys {
 
 impl Mover<'_> {
     /// Makes the next delivery of the copy: files of records, and after those the bucket states.
-    pub(super) async fn copy(&self, arrival: Option<Arrival>, source_pardon: u64) -> Result<()> {
+    pub(super) async fn copy(&self, arrival: Option<Arrival>) -> Result<()> {
         let (mut swap, from) = match &arrival {
             None => (self.claim_destination().await?, Bytes::new()),
             Some(arrival) => (Swap::default(), arrival.next.clone()),
@@ -89,14 +87,8 @@ impl Mover<'_> {
             swap.writes.extend(rows.map(|row| self.moving.on_arrival(row)));
         }
         let (copied, next) = (next.is_none(), next.unwrap_or_default());
-        let next = Arrival { copied, next, source_pardon, ..Arrival::default() };
+        let next = Arrival { copied, next, ..Arrival::default() };
         self.deliver(arrival.as_ref(), &next, swap).await
-    }
-
-    /// Removes all that has been delivered, so that the copy begins again.
-    pub(super) async fn discard_copy(&self, arrival: &Arrival, source_pardon: u64) -> Result<()> {
-        let swap = Swap { removals: self.moving.on_destination(), ..Swap::default() };
-        self.deliver(Some(arrival), &Arrival { source_pardon, ..Arrival::default() }, swap).await
     }
 
     /// Exports records from the key `from` on. Gives the key to go on from, unless that was all.
@@ -159,14 +151,12 @@ impl Mover<'_> {
     /// refused, and so is one at which a move that was called off may yet deliver more. The first
     /// delivery of such a move is refused once a later one has begun.
     ///
-    /// But a shard that has ranges cannot be added again, and may know that it has stale rows.
-    /// The live ones take their place.
+    /// But a shard that has ranges cannot be added again, so its stale rows make way for the live ones.
     pub(super) async fn claim_destination(&self) -> Result<Swap> {
         let (shard, retry) = (&self.destination, &mut self.maps.retry());
         // First, so that rows which another mover has just delivered count as a conflict.
         let has_rows = self.destination_has_rows().await?;
-        let clearing = self.clear_stale_rows().await?;
-        let mut is_used = has_rows && !(clearing.is_some() && self.destination_has_ranges());
+        let mut is_used = has_rows && !self.destination_has_ranges();
         let latest = shard.get::<Counter>(MoveKeys::LATEST, retry).await?;
         if let Some(Counter { value: epoch }) = latest {
             if Epoch(epoch) >= self.plan.epoch {
@@ -187,34 +177,13 @@ impl Mover<'_> {
                 self.plan.destination
             )));
         }
-        let mut swap = clearing.unwrap_or_default();
-        swap.checks.extend(checks);
+        let mut swap = Swap { checks, ..Swap::default() };
+        if has_rows {
+            swap.removals = self.moving.on_destination();
+            swap.writes.push(self.moving.vacant_guard());
+        }
         swap.writes.push(Entry::new(MoveKeys::LATEST, Some(&Counter { value: self.plan.epoch.0 })));
         Ok(swap)
-    }
-
-    /// What makes way for this move, if the destination has forgotten an earlier one, or its sweep.
-    async fn clear_stale_rows(&self) -> Result<Option<Swap>> {
-        let leftovers = MoveKeys::all_leftovers();
-        let end = keys::just_after(&MoveKeys::UNSWEPT).into();
-        let mut query = Query::span(leftovers.start.clone(), end, Some(1));
-        query.keys.push(Lineage::KEY);
-        let mut answer = self.destination.read(query, &mut self.maps.retry()).await?;
-        if answer.rows.is_empty() {
-            return Ok(None);
-        }
-        // The rows may be served again if this mover has slept through the end of its move.
-        let map = self.maps.stored(&mut self.maps.retry()).await?;
-        if (&map.ranges, &map.range_move) != (&self.map.ranges, &self.map.range_move) {
-            return Err(Error::Conflict);
-        }
-        // From here on no earlier mover may sweep, and no guard may skip back over these keys.
-        let mut removals = self.moving.on_destination();
-        removals.extend([leftovers, MoveKeys::all_skips()]);
-        // If this is delayed, it must not land on other folders.
-        let checks = vec![Entry { key: Lineage::KEY, value: answer.values.pop().flatten() }];
-        let writes = vec![Entry::new(MoveKeys::UNSWEPT, Some(&())), self.moving.vacant_guard()];
-        Ok(Some(Swap { checks, writes, removals, ..Swap::default() }))
     }
 
     fn destination_has_ranges(&self) -> bool {

@@ -3,20 +3,15 @@
 //! `journal/moves-by-files.md` has the alternatives and the measurements.
 
 mod copy;
-mod forgotten;
 mod median;
 mod plan;
-mod recovery;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_model::Epoch;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
 use self::copy::MovingKeys;
-pub(super) use self::forgotten::check_on_demand;
-pub(super) use self::recovery::recover_root;
 use super::map::{self, Maps};
 use super::retry::Retry;
 use super::router::Router;
@@ -28,7 +23,6 @@ use crate::format::keys::{MoveKeys, Space};
 use crate::format::records::Arrival;
 use crate::format::replies::Reply;
 use crate::transport::Query;
-use crate::transport::remote::lineage::Lineage;
 use crate::{Error, Result, format};
 
 /// So few entries of the log are delivered with the range frozen.
@@ -90,19 +84,6 @@ impl Moves<'_> {
         }
     }
 
-    /// Fails unless every member of the root has this process's map, so that no override can lose it.
-    pub async fn check_root(self) -> Result<()> {
-        recovery::check_members(&self.0.maps, self.0.maps.latest().await.shards.first()).await
-    }
-
-    /// The epoch of the move in this process's map, unless it is published, or due to be called off.
-    pub async fn ahead(self) -> Result<Option<Epoch>> {
-        let (maps, map) = (&self.0.maps, self.0.maps.latest().await);
-        let Some(plan) = &map.range_move else { return Ok(None) };
-        let mover = Mover::new(maps, &map, plan)?;
-        Ok((!mover.is_published() && !mover.is_unwanted()).then_some(plan.epoch))
-    }
-
     /// Takes the next step of the move in this process's map, if there is one.
     pub async fn advance(self) -> Result<Option<Step>> {
         let (maps, map) = (&self.0.maps, self.0.maps.latest().await);
@@ -118,9 +99,6 @@ impl Moves<'_> {
 /// range can be served again.
 pub(super) async fn finish_hand_over(maps: &Arc<Maps>, range: &Range) {
     let map = maps.latest().await;
-    if let Err(error) = recovery::recover_ended(maps, &map, range).await {
-        tracing::debug!(%error, "cannot tell whether a shard has forgotten the end of a move");
-    }
     let Some(Ok(mover)) = map.range_move.as_ref().map(|plan| Mover::new(maps, &map, plan)) else {
         return;
     };
@@ -143,7 +121,6 @@ struct State {
     now_ms: u64,
     is_released: bool,
     is_called_off: bool,
-    source_pardon: u64,
 }
 
 /// Its methods fail with [`Error::Conflict`] when what they read has changed.
@@ -200,50 +177,49 @@ impl<'a> Mover<'a> {
             return self.sweep().await;
         }
         // This is decided on the source alone, since the destination may never answer again.
-        let keys = [self.keys.called_off(), self.source.guard_key.clone(), Lineage::KEY];
-        let [called_off, guard, lineage] =
-            self.source.shard.values(keys, &mut self.maps.retry()).await?;
-        let guard: Guard = format::decode_value(&guard)?.unwrap_or_default();
+        let keys = [self.keys.called_off(), self.source.guard_key.clone()];
+        let [called_off, stored] = self.source.shard.values(keys, &mut self.maps.retry()).await?;
+        let guard: Guard = format::decode_value(&stored)?.unwrap_or_default();
         if called_off.is_some() {
             self.finish().await
         } else if self.is_unwanted() && guard.epoch == self.source.epoch {
-            self.call_off(&guard, lineage).await
+            self.call_off(guard, stored).await
         } else {
             self.carry().await
         }
     }
 
-    /// A source that has been pardoned may have given the range up, and have forgotten that. So the
-    /// map is first written anew, which stops any mover that was about to publish the move. The rest
-    /// holds only under the same `lineage`, so it cannot land on a copy that is put in place later.
-    async fn call_off(&self, guard: &Guard, lineage: Option<Bytes>) -> Result<Step> {
-        if Lineage::read(&lineage)?.pardons > 0 {
-            map::update(self.maps, self.map.clone()).await?;
-        }
-        let mut swap = recovery::call_off(&self.source, guard, self.plan.epoch);
-        swap.checks.push(Entry { key: Lineage::KEY, value: lineage });
+    /// It leaves a record for ever, so that a mover which wakes late cannot begin the move again.
+    async fn call_off(&self, mut guard: Guard, stored: Option<Bytes>) -> Result<Step> {
+        guard.departure.take_if(|it| it.epoch == self.plan.epoch);
+        let key = &self.source.guard_key;
+        let swap = Swap {
+            checks: vec![Entry { key: key.clone(), value: stored }],
+            writes: vec![
+                Entry::new(key.clone(), Some(&guard)),
+                Entry::new(self.keys.called_off(), Some(&())),
+            ],
+            removals: vec![self.keys.log()],
+            ..Swap::default()
+        };
         self.swap(&self.source.shard, swap).await.map(|()| Step::CalledOff)
     }
 
     async fn state(&self, retry: &mut Retry) -> Result<State> {
         let arrival = self.destination.get::<Arrival>(self.keys.arrival(), retry).await?;
         let guard_key = self.source.guard_key.clone();
-        let keys = [guard_key, self.keys.leftovers(), self.keys.called_off(), Lineage::KEY];
+        let keys = [guard_key, self.keys.leftovers(), self.keys.called_off()];
         let answer = self.source.shard.read(Query::keys(keys), retry).await?;
         let guard: Guard = format::decode_value(&answer.values[0])?.unwrap_or_default();
         let [is_released, is_called_off] = [1, 2].map(|at| answer.values[at].is_some());
-        let source_pardon = Lineage::read(&answer.values[3])?.last_pardon;
         let now_ms = guard.now_ms(answer.clock);
-        Ok(State { arrival, guard, now_ms, is_released, is_called_off, source_pardon })
+        Ok(State { arrival, guard, now_ms, is_released, is_called_off })
     }
 
     /// The steps before the map changes.
     async fn carry(&self) -> Result<Step> {
-        let state = self.state(&mut self.maps.retry()).await?;
-        if let Some(step) = self.recover(&state).await? {
-            return Ok(step);
-        }
-        let State { arrival, guard, now_ms, is_released, is_called_off, source_pardon } = state;
+        let State { arrival, guard, now_ms, is_released, is_called_off } =
+            self.state(&mut self.maps.retry()).await?;
         match (arrival, &guard.departure) {
             _ if is_called_off => Err(Error::Conflict),
             (Some(arrival), _) if arrival.active => self.publish().await,
@@ -251,35 +227,30 @@ impl<'a> Mover<'a> {
                 self.activate(arrival, now_ms, guard).await
             }
             _ if guard.epoch != self.source.epoch => Err(Error::Conflict),
-            (_, None) => self.mark(source_pardon).await,
+            (_, None) => self.mark().await,
             (_, Some(departure)) if departure.epoch != self.plan.epoch => Err(Error::Conflict),
             (Some(arrival), Some(departure)) if arrival.copied => match departure.frozen {
                 false => self.freeze(arrival).await,
                 true => self.release(arrival).await,
             },
-            (arrival, Some(_)) => self.copy(arrival, source_pardon).await.map(|()| Step::Copied),
+            (arrival, Some(_)) => self.copy(arrival).await.map(|()| Step::Copied),
         }
     }
 
-    async fn mark(&self, pardon: u64) -> Result<Step> {
-        self.check_root_keeps_plan().await?;
-        // The source should not begin a log for a move that could not end.
-        self.check_source().await?;
+    async fn mark(&self) -> Result<Step> {
+        // If the root lost the plan, nothing would lead to the keys that had moved.
+        self.maps.confirm().await?;
+        if self.maps.refresh().await?.range_move.as_ref() != Some(self.plan) {
+            return Err(Error::Conflict);
+        }
         let (epoch, start) = (self.plan.epoch, self.plan.start.clone());
-        self.tell_source(Action::BeginMove(Departure {
-            epoch,
-            start,
-            pardon,
-            ..Departure::default()
-        }))
-        .await?;
+        self.tell_source(Action::BeginMove(Departure { epoch, start, ..Departure::default() }))
+            .await?;
         Ok(Step::Marked)
     }
 
     /// Delivers the log first, until little is added to it meanwhile, or no less than before.
     async fn freeze(&self, mut arrival: Arrival) -> Result<Step> {
-        self.check_source().await?;
-        self.check_destination().await?;
         let mut last_count = u64::MAX;
         loop {
             let before = arrival.delivered;
@@ -294,8 +265,8 @@ impl<'a> Mover<'a> {
     }
 
     async fn release(&self, arrival: Arrival) -> Result<Step> {
-        let Arrival { delivered, source_pardon, .. } = self.deliver_log(arrival).await?;
-        let release = Release { epoch: self.plan.epoch, delivered, source_pardon };
+        let Arrival { delivered, .. } = self.deliver_log(arrival).await?;
+        let release = Release { epoch: self.plan.epoch, delivered };
         self.tell_source(Action::Release(release)).await?;
         Ok(Step::Released)
     }
@@ -305,8 +276,6 @@ impl<'a> Mover<'a> {
     /// The range's time goes on from `time_ms`. It was read before the destination's clock, and is
     /// reached only at that clock's next tick. So the move makes no record older than it is.
     async fn activate(&self, arrival: Arrival, time_ms: u64, released: Guard) -> Result<Step> {
-        // There is more only if the destination has lost some.
-        let arrival = self.deliver_log(arrival).await?;
         let query = Query::keys([self.keys.arrival()]);
         let clock = self.destination.read(query, &mut self.maps.retry()).await?.clock;
         let offset_ms = time_ms.wrapping_sub(clock.stamp_ms()).cast_signed();
@@ -322,9 +291,8 @@ impl<'a> Mover<'a> {
         let mut map = self.map.clone();
         let at = map.ranges.partition_point(|range| range.start < self.source.start);
         let kept = map.ranges.drain(at..=at).next().filter(|old| old.start < start);
-        let since = |old: &KeyRange| old.kept_since.or(Some(old.epoch.0));
-        let kept = kept.map(|old| KeyRange { epoch, kept_since: since(&old), ..old });
-        let moved = KeyRange { start, shard: destination, epoch, kept_since: None };
+        let kept = kept.map(|old| KeyRange { epoch, ..old });
+        let moved = KeyRange { start, shard: destination, epoch };
         map.ranges.splice(at..at, kept.into_iter().chain([moved]));
         map::update(self.maps, map).await?;
         Ok(Step::Published)
@@ -337,12 +305,10 @@ impl<'a> Mover<'a> {
         let [value @ Some(_)] = self.source.shard.values([key.clone()], retry).await? else {
             return self.finish().await;
         };
-        let State { arrival, guard, now_ms, .. } = self.state(retry).await?;
-        let arrival = arrival.filter(|it| it.copied).ok_or(Error::Conflict)?;
-        if !arrival.active {
-            return self.activate(arrival, now_ms, guard).await;
+        let arrival = self.destination.get::<Arrival>(self.keys.arrival(), retry).await?;
+        if !arrival.is_some_and(|it| it.active) {
+            return Err(Error::Conflict);
         }
-        self.check_destination().await?;
         let mut removals = self.moving.records();
         removals.push(self.keys.log());
         let checks = vec![Entry { key: key.clone(), value }];
@@ -356,11 +322,7 @@ impl<'a> Mover<'a> {
     }
 
     async fn finish(&self) -> Result<Step> {
-        let mut next = ClusterMap { range_move: None, ..self.map.clone() };
-        if !self.is_published() {
-            next.called_off_move = self.plan.epoch.0;
-        }
-        map::update(self.maps, next).await?;
+        map::update(self.maps, ClusterMap { range_move: None, ..self.map.clone() }).await?;
         Ok(Step::Finished)
     }
 

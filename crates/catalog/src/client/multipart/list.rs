@@ -23,7 +23,7 @@ pub(super) async fn page(
 ) -> Result<MultipartPage> {
     let retry = &mut buckets.router.retry();
     let bucket = buckets.resolve(BucketName { tenant, name: &request.bucket }, retry).await?;
-    let router = &buckets.router.within(*bucket.history);
+    let router = buckets.router;
     let partitions = 0..router.maps.routes(retry).await?.partitions;
     let scans =
         partitions.map(|partition| partition_uploads(router, partition as u8, bucket.id, request));

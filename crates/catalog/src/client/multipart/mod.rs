@@ -152,8 +152,8 @@ impl Multiparts<'_> {
 
     /// Starts to read the parts of an upload that has not ended.
     pub async fn assemble(self, upload: MultipartName<'_>) -> Result<Assembly> {
-        let (router, position, upload) = self.open(&self.0.router, upload).await?;
-        Ok(Assembly { router, position, upload, after: 0 })
+        let (position, upload) = self.open(upload).await?;
+        Ok(Assembly { router: self.0.router.clone(), position, upload, after: 0 })
     }
 
     /// Up to `limit` of an upload's parts, from after number `after`.
@@ -163,13 +163,13 @@ impl Multiparts<'_> {
         after: u32,
         limit: u32,
     ) -> Result<PartPage> {
-        let (router, position, record) = self.open(&self.0.router, upload).await?;
+        let (position, record) = self.open(upload).await?;
         let limit = limit.min(MAX_LIST_PARTS);
         let mut parts = Vec::new();
         if limit > 0 {
-            parts = parts_after(&router, &position, record.id, after, limit + 1).await?;
+            parts = parts_after(&self.0.router, &position, record.id, after, limit + 1).await?;
             // Parts are cleared only after their upload has ended, so none was missed.
-            self.open(&router, upload).await?;
+            self.open(upload).await?;
         }
         Ok(PartPage {
             upload: Some(list::describe(upload.name.to_owned(), record)),
@@ -197,13 +197,9 @@ impl Multiparts<'_> {
         buckets.execute_when_open(&bucket, &position, key, || action(position.clone()), retry).await
     }
 
-    /// The upload's record, unless it has ended, and a router for the calls that rest on it.
-    async fn open(
-        self,
-        router: &Router,
-        upload: MultipartName<'_>,
-    ) -> Result<(Router, NamePosition, Multipart)> {
-        let (buckets, retry) = (self.0.buckets(), &mut router.retry());
+    /// The upload's record, unless it has ended.
+    async fn open(self, upload: MultipartName<'_>) -> Result<(NamePosition, Multipart)> {
+        let (buckets, retry) = (self.0.buckets(), &mut self.0.router.retry());
         let (bucket, at) = buckets.locate(upload.bucket, upload.name, retry).await?;
         let key = at.multipart(parse_id(upload.id)?);
         let query = |Range { start, .. }: &Range| {
@@ -219,11 +215,7 @@ impl Multiparts<'_> {
                 let generation = format::decode_value::<Counter>(generation)?.unwrap_or_default();
                 let record = format::decode_value::<Multipart>(record)?;
                 let record = record.filter(|record| record.is_open(generation.value));
-                return Ok((
-                    router.within(*bucket.history),
-                    at,
-                    record.ok_or(Error::UploadNotFound)?,
-                ));
+                return Ok((at, record.ok_or(Error::UploadNotFound)?));
             }
             buckets.settle(&bucket, &at, retry).await?;
         }
