@@ -73,10 +73,15 @@ impl Dialer {
             return Err(invalid("the credentials are too long").into());
         }
         let connecting = Socket::connect(address, name.to_owned(), self.tls.clone());
-        let mut socket = Box::new(connecting.await?);
+        let (mut socket, protocol) = connecting.await.map(|it| (Box::new(it.0), it.1))?;
+        let unspoken = self.tls.alpn_protocols.first().filter(|own| **own != protocol);
+        let hello = if unspoken.is_some() { Bytes::new() } else { hello };
         socket.write_one(Frame::connection(Content::Hello(hello))).await?;
-        let reply = socket.read_one().await?;
-        Ok((socket, reply.content))
+        let reply = socket.read_one().await?.content;
+        match unspoken {
+            Some(own) => Err(crate::foreign::loss(own, &reply)),
+            None => Ok((socket, reply)),
+        }
     }
 }
 

@@ -60,6 +60,9 @@ pub enum Loss {
     /// The peer does not speak this version of the protocol.
     #[error("the peer does not speak keelhaul/1")]
     WrongProtocol,
+    /// The peer is a node of another version, or of another generation.
+    #[error("{0}")]
+    Foreign(Arc<str>),
     /// The peer broke the protocol.
     #[error("the peer broke the protocol: {0}")]
     Violation(#[from] Violation),

@@ -19,6 +19,7 @@ mod config;
 mod dial;
 mod driver;
 mod error;
+mod foreign;
 mod health;
 mod listen;
 mod open;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use keelhaul_env::net::{TcpListener, TcpStream};
-use keelhaul_wire::{Code, Content, Frame, StreamId, Violation};
+use keelhaul_wire::{ALPN, Code, Content, Frame, StreamId, Violation};
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::runtime::Handle;
@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::budget::{Budget, Charge, OwnPage, Purpose};
 use crate::config::PEER_GRACE;
 use crate::driver::Driver;
+use crate::foreign::Refusals;
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
 use crate::task::{self, Task};
@@ -81,6 +82,8 @@ pub trait Service: Send + Sync + 'static {
 pub struct Hello {
     /// The payload of HELLO.
     pub payload: Bytes,
+    /// What its TLS hello and the server's have agreed on.
+    pub protocol: Vec<u8>,
     /// Where it is.
     pub address: SocketAddr,
     /// Its certificate, verified, if the server asks for one.
@@ -130,6 +133,7 @@ impl Server {
         shutdown: impl Future,
     ) {
         let mut shutdown = pin!(shutdown);
+        let refusals = Refusals::default();
         let mut handshakes = FuturesUnordered::new();
         let affordable = self.budget.usage().limit / HANDSHAKE_DIVISOR / self.handshake_bytes();
         let permits = affordable.min(MAX_HANDSHAKES) as u32;
@@ -140,7 +144,7 @@ impl Server {
             tokio::select! {
                 _ = &mut shutdown => break,
                 Some(incoming) = incoming.next() => {
-                    handshakes.push(self.handshake(incoming, &*service));
+                    handshakes.push(self.handshake(incoming, &*service, &refusals));
                 }
                 Some(accepted) = handshakes.next() => {
                     if let Some(accepted) = accepted {
@@ -163,10 +167,11 @@ impl Server {
         &self,
         Incoming { socket, address, permit, .. }: Incoming,
         service: &S,
+        refusals: &Refusals,
     ) -> Option<Accepted<S::Session>> {
         let result = tokio::select! {
             biased;
-            result = self.authenticate(socket, address, service) => result.inspect(|_| permit.confirm()),
+            result = self.authenticate(socket, address, service, refusals) => result.inspect(|_| permit.confirm()),
             () = sleep(self.config.handshake_timeout) => Err(Loss::Silent),
             () = permit.evicted() => Err(Loss::Silent),
         };
@@ -178,13 +183,19 @@ impl Server {
         tcp: TcpStream,
         address: SocketAddr,
         service: &S,
+        refusals: &Refusals,
     ) -> Result<Accepted<S::Session>, Loss> {
         let handshake_charge =
             self.budget.wait_for(Purpose::Handshake, self.handshake_bytes()).await;
-        let (mut socket, certificate) = Socket::accept(tcp, self.tls.clone()).await?;
+        let (mut socket, protocol, certificate) = Socket::accept(tcp, self.tls.clone()).await?;
 
         let verdict = match socket.read_one().await.map(|frame| frame.content) {
-            Ok(Content::Hello(payload)) => service.admit(&Hello { payload, address, certificate }),
+            Ok(Content::Hello(_)) if certificate.is_some() && protocol == ALPN => {
+                Err(refusals.refuse(&self.tls.alpn_protocols[0], address))
+            }
+            Ok(Content::Hello(payload)) => {
+                service.admit(&Hello { payload, protocol, address, certificate })
+            }
             Ok(_) => Err((Violation::UnexpectedFrame.code(), Bytes::new())),
             Err(Loss::Violation(violation)) => Err((violation.code(), Bytes::new())),
             Err(loss) => return Err(loss),

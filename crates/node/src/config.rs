@@ -21,6 +21,10 @@ pub struct Config {
     pub name: String,
     /// Keeps a node from using another cluster's map or data.
     pub cluster_id: String,
+    /// Which life of the cluster it belongs to. `keelhaul recover` begins each after the first,
+    /// which is 0. It talks to no node, and uses no catalog data, of another.
+    #[serde(default, skip_serializing_if = "is_first")]
+    pub generation: u64,
     /// Where it serves the Keelhaul protocol.
     pub listen: SocketAddr,
     /// Where it serves `/metrics`, `/healthz` and `/readyz`, if anywhere.
@@ -40,6 +44,10 @@ pub struct Config {
     /// Which code encrypts and decrypts its TLS records.
     #[serde(default)]
     pub tls_records: RecordLayer,
+}
+
+fn is_first(generation: &u64) -> bool {
+    *generation == 0
 }
 
 /// The `[catalog]` table.

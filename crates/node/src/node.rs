@@ -48,8 +48,13 @@ impl Node {
         let mutual = role != Role::Gateway;
         let server_tls = rotating.server_config(mutual).map_err(Error::credentials)?;
         let client_tls = rotating.client_config().map_err(Error::credentials)?;
-        let server_tls = config.tls_records.for_server(server_tls);
-        let client_tls = config.tls_records.for_client(client_tls);
+        let server_tls = match role {
+            Role::Catalog | Role::Storage => tls::Dialect::Recovery.for_server(server_tls),
+            _ => server_tls,
+        };
+        let dialect = tls::Dialect::Node(config.generation);
+        let server_tls = dialect.for_server(config.tls_records.for_server(server_tls));
+        let client_tls = dialect.for_client(config.tls_records.for_client(client_tls));
         let rotation = follow_certificates(pem, config.clone(), role, rotating);
         let rotation = AbortOnDropHandle::new(tokio::spawn(rotation));
 
@@ -59,7 +64,7 @@ impl Node {
         let version = env!("CARGO_PKG_VERSION");
         let monitor = start_monitor(config, role, &budget).await?;
 
-        tracing::info!(%role, name = config.name, listen = %config.listen, %memory, tls_records = ?config.tls_records, version, "starting");
+        tracing::info!(%role, name = config.name, generation = config.generation, listen = %config.listen, %memory, tls_records = ?config.tls_records, version, "starting");
         let config = config.clone();
         let shared = Shared {
             config,

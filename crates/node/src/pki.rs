@@ -3,8 +3,10 @@
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use keelhaul_mux::tls;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
@@ -45,6 +47,16 @@ impl Pem {
         files::write(&dir.join("ca.pem"), &self.ca)?;
         files::write_private(&dir.join(format!("{stem}.key")), &self.key)?;
         files::write(&dir.join(format!("{stem}.pem")), &self.certificate)
+    }
+
+    /// Settings for a command that dials nodes with these credentials.
+    pub fn client_tls(&self, dialect: tls::Dialect) -> Result<Arc<tls::ClientConfig>, Error> {
+        let settings = || {
+            let identity =
+                tls::Identity::from_pem(self.certificate.as_bytes(), self.key.as_bytes());
+            tls::client_config(&tls::Trust::from_pem(self.ca.as_bytes())?, Some(&identity?))
+        };
+        settings().map(|it| dialect.for_client(it)).map_err(Error::credentials)
     }
 
     /// The node that these belong to.
@@ -137,6 +149,7 @@ impl Authority {
         Ok(Config {
             name: name.to_owned(),
             cluster_id: self.cluster_id.clone(),
+            generation: 0,
             listen,
             metrics: None,
             ca: dir.join("ca.pem").into(),

@@ -7,6 +7,7 @@
 //! rustls does the handshake, checks the certificates and derives every key. What happens to each
 //! record afterwards is the work of this crate or of rustls, as [`RecordLayer`] chooses.
 
+mod dialect;
 mod handshake;
 mod records;
 mod rotating;
@@ -22,6 +23,7 @@ use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{RootCertStore, ServerConfig};
 
+pub use self::dialect::{Dialect, NODE_PROTOCOL};
 pub use self::handshake::{Negotiated, accept, connect};
 #[cfg(fuzzing)]
 pub use self::records::forged::fuzz as fuzz_records;
@@ -85,7 +87,7 @@ impl Clone for Identity {
     }
 }
 
-/// Settings for dialling. Nodes show an `identity`; clients have none.
+/// Settings for dialling. Nodes show an `identity`, and are of generation 0; clients have none.
 pub fn client_config(
     trust: &Trust,
     identity: Option<&Identity>,
@@ -93,10 +95,12 @@ pub fn client_config(
     let builder = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .with_root_certificates(trust.0.clone());
-    Ok(finish_client(match identity.cloned() {
-        Some(Identity { chain, key }) => builder.with_client_auth_cert(chain, key)?,
-        None => builder.with_no_client_auth(),
-    }))
+    Ok(match identity.cloned() {
+        Some(Identity { chain, key }) => {
+            Dialect::Node(0).for_client(finish_client(builder.with_client_auth_cert(chain, key)?))
+        }
+        None => finish_client(builder.with_no_client_auth()),
+    })
 }
 
 fn finish_client(mut config: ClientConfig) -> Arc<ClientConfig> {
@@ -111,7 +115,8 @@ pub fn is_untrusted(error: &std::io::Error) -> bool {
     matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
 }
 
-/// Settings for listening. With a `client_ca`, every peer must show a certificate from it.
+/// Settings for listening. With a `client_ca`, every peer must show a certificate from it, and be of
+/// generation 0.
 pub fn server_config(
     identity: &Identity,
     client_ca: Option<&Trust>,
@@ -125,7 +130,8 @@ pub fn server_config(
         None => builder.with_no_client_auth(),
     };
     let Identity { chain, key } = identity.clone();
-    Ok(finish_server(builder.with_single_cert(chain, key)?))
+    let config = finish_server(builder.with_single_cert(chain, key)?);
+    Ok(if client_ca.is_some() { Dialect::Node(0).for_server(config) } else { config })
 }
 
 fn finish_server(mut config: ServerConfig) -> Arc<ServerConfig> {

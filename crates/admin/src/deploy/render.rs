@@ -55,6 +55,7 @@ fn defaults(
     let common = Config {
         name: node.name.clone(),
         cluster_id: cluster_id.to_owned(),
+        generation: 0,
         listen: machine.bind(node.port),
         metrics: Some(machine.bind(node.metrics_port())),
         ca: ConfigPath("ca.pem".into()),

@@ -93,9 +93,7 @@ async fn back_up(catalog: &Catalog, path: &Path) -> anyhow::Result<u64> {
 fn connect(config: &Config) -> anyhow::Result<Catalog> {
     let endpoints = config.catalog.endpoints.clone();
     ensure!(!endpoints.is_empty(), "catalog.endpoints is empty");
-    let Pem { ca, certificate, key } = Pem::load(&config.node)?;
-    let identity = tls::Identity::from_pem(certificate.as_bytes(), key.as_bytes())?;
-    let tls = tls::client_config(&tls::Trust::from_pem(ca.as_bytes())?, Some(&identity))?;
+    let tls = Pem::load(&config.node)?.client_tls(tls::Dialect::Node(config.node.generation))?;
     // Long enough for members that have only just been started.
     let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
     Ok(Catalog::new(Arc::new(transport::Remote::new(endpoints, &tls)), options))

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 
 use keelhaul_env::net::TcpStream;
 use keelhaul_tls::{Negotiated, Records};
-use keelhaul_wire::{ALPN, Frame};
+use keelhaul_wire::Frame;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -43,33 +43,32 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
+    /// Also returns the protocol that was agreed on.
     pub(crate) async fn connect(
         address: &str,
         name: ServerName<'static>,
         tls: Arc<ClientConfig>,
-    ) -> Result<Self, Loss> {
+    ) -> Result<(Self, Vec<u8>), Loss> {
         let mut tcp = TcpStream::connect(address).await?;
         tune(&tcp)?;
         let agreed = keelhaul_tls::connect(&mut tcp, tls, name).await?;
         Self::new(tcp, agreed)
     }
 
-    /// Also returns the peer's certificate, if it showed one.
+    /// Also returns that protocol, and the peer's certificate if it showed one.
     pub(crate) async fn accept(
         mut tcp: TcpStream,
         tls: Arc<ServerConfig>,
-    ) -> Result<(Self, Option<CertificateDer<'static>>), Loss> {
+    ) -> Result<(Self, Vec<u8>, Option<CertificateDer<'static>>), Loss> {
         tune(&tcp)?;
         let mut agreed = keelhaul_tls::accept(&mut tcp, tls).await?;
         let certificate = agreed.certificate.take();
-        Ok((Self::new(tcp, agreed)?, certificate))
+        Self::new(tcp, agreed).map(|(socket, protocol)| (socket, protocol, certificate))
     }
 
-    fn new(tcp: TcpStream, Negotiated { records, protocol, .. }: Negotiated) -> Result<Self, Loss> {
-        if protocol.as_deref() != Some(ALPN) {
-            return Err(Loss::WrongProtocol);
-        }
-        Ok(Self { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() })
+    fn new(tcp: TcpStream, agreed: Negotiated) -> Result<(Self, Vec<u8>), Loss> {
+        let (records, protocol) = (agreed.records, agreed.protocol.ok_or(Loss::WrongProtocol)?);
+        Ok((Self { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() }, protocol))
     }
 
     /// Adds whole frames to `frames`. It is ready when its quota is used up and more may be waiting.

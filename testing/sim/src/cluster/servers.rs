@@ -48,6 +48,7 @@ impl Server {
         let node = keelhaul_node::Config {
             name: machine.name.to_owned(),
             cluster_id: CLUSTER_ID.to_owned(),
+            generation: 0,
             listen: machine.address(),
             metrics: None,
             ca: credentials.path("ca.pem").into(),
