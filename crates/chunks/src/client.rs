@@ -176,6 +176,12 @@ impl StorageClient {
         self.topology().reaches_most_nodes()
     }
 
+    /// Whether this node serves the least of requests just now.
+    pub async fn serves(&self, node: NodeId) -> bool {
+        let Ok(node) = self.topology().node(node) else { return false };
+        node.call(&self.scope, Operation::Echo(Vec::new()), Vec::new()).await.is_ok()
+    }
+
     /// Whether a request to this node is answered. Several are sent together, to fill the largest
     /// packets in both directions, since a path can lose those and still carry pings.
     pub async fn reaches(&self, node: NodeId) -> bool {

@@ -15,6 +15,7 @@ mod checkpoints;
 mod clock;
 mod config;
 mod connections;
+mod contact;
 mod context;
 mod copy;
 mod cpu_queue;
@@ -56,6 +57,7 @@ use access::Access;
 use admin::NextReport;
 use clock::Welcomes;
 use connections::Observer;
+use contact::Contact;
 use cpu_queue::CpuQueue;
 use metrics::Metrics;
 use observe::Gauges;
@@ -119,6 +121,7 @@ pub async fn run(
         node,
         cpu: Arc::new(CpuQueue::new()),
         reach: Reachability::default(),
+        contact: Contact::new(),
         prober: Prober::default(),
         unnamed: Default::default(),
         welcomes: Welcomes::default(),
@@ -153,6 +156,7 @@ pub async fn run(
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
         () = revoking::sign_off(&gateway) => {}
         () = gateway.reach.watch(&gateway) => {}
+        () = gateway.contact.keep(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}
         () = gateway.welcomes.watch(&gateway.maps) => {}

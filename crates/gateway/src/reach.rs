@@ -2,12 +2,14 @@
 //!
 //! That is only advice, and every request is served as before. A gateway cannot know whether the
 //! trouble is its own or everyone's. A client can, by asking another gateway. The
-//! exception is a gateway that the map does not list, which then hears of no revocation (O-3).
+//! exceptions are a gateway that the map does not list, which then hears of no revocation (O-3), and
+//! one that is [alone](crate::contact).
 
 use keelhaul_mux::Probe;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use crate::contact::Moment;
 use crate::revoking;
 use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
@@ -38,7 +40,12 @@ impl Reachability {
         let Gateway { catalog, storage, .. } = gateway;
         let mut reached_storage = true;
         loop {
-            let reaches_root = catalog.reaches_root(PEER_TIMEOUT).await;
+            let asked = Moment::now();
+            let has_answered = matches!(timeout(PEER_TIMEOUT, catalog.has_map()).await, Ok(Ok(_)));
+            if has_answered {
+                gateway.contact.renew(asked);
+            }
+            let reaches_root = has_answered || catalog.reaches_root_leader();
             gateway.access.set_uninformed(!reaches_root && !revoking::is_told(gateway));
             // Links can seem down for a moment when this machine is what stalls.
             let reaches_storage = storage.reaches_most_nodes();

@@ -48,6 +48,7 @@ impl Call<'_> {
             Kind::Get | Kind::WaitingGet | Kind::Head | Kind::Rejected => Step::Lookup,
             _ => Step::Write,
         };
+        self.gateway.contact.check().await?;
         self.gateway.cpu.admit(self.context, step).await
     }
 

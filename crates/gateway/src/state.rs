@@ -14,6 +14,7 @@ use crate::access::Access;
 use crate::admin::NextReport;
 use crate::clock::Welcomes;
 use crate::connections::Observer;
+use crate::contact::Contact;
 use crate::cpu_queue::CpuQueue;
 use crate::metrics::Metrics;
 use crate::own_memory::OwnMemory;
@@ -26,6 +27,7 @@ pub(crate) struct Gateway {
     pub(crate) access: Access,
     pub(crate) cpu: Arc<CpuQueue>,
     pub(crate) reach: Reachability,
+    pub(crate) contact: Contact,
     pub(crate) prober: Prober,
     pub(crate) unnamed: UnnamedChunks,
     pub(crate) welcomes: Welcomes,

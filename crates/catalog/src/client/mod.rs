@@ -202,14 +202,13 @@ impl Catalog {
         self.router.maps.refresh().await
     }
 
-    /// Whether the root shard's leader answers this process, however slowly. It costs one small
-    /// read, which is given `timeout`.
-    pub async fn reaches_root(&self, timeout: Duration) -> bool {
-        let read = tokio::time::timeout(timeout, self.has_map()).await;
-        matches!(read, Ok(Ok(_))) || self.router.maps.root.shard.0.reaches_leader()
+    /// Whether the root shard's leader has been answering this process, however slowly.
+    pub fn reaches_root_leader(&self) -> bool {
+        self.router.maps.root.shard.0.reaches_leader()
     }
 
-    /// The same for any shard of the map, whether or not it has keys yet.
+    /// The same for any shard of the map, whether or not it has keys yet. It costs one small read, which
+    /// is given `timeout`.
     pub async fn reaches_shard(&self, id: ShardId, timeout: Duration) -> bool {
         let retry = &mut Retry::until(Instant::now() + timeout);
         let Ok(routes) = self.router.maps.routes(retry).await else { return false };
