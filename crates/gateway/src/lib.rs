@@ -11,6 +11,7 @@ mod access;
 mod admin;
 mod body;
 mod call;
+mod callers;
 mod checkpoints;
 mod clock;
 mod config;
@@ -55,6 +56,7 @@ pub use config::Config;
 
 use access::Access;
 use admin::NextReport;
+use callers::Callers;
 use clock::Welcomes;
 use connections::Observer;
 use contact::Contact;
@@ -150,7 +152,7 @@ pub async fn run(
         gateway.node.set_ready(false);
     };
     tokio::select! {
-        _ = server.serve(listener, gateway.clone(), stop) => {}
+        _ = server.serve(listener, Arc::new(Callers(gateway.clone())), stop) => {}
         () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}

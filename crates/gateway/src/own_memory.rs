@@ -1,8 +1,8 @@
 //! The memory that a gateway sets aside before it admits any client.
 //!
 //! Clients can fill the rest of the budget, and keep it for as long as they like. So whatever other
-//! work must be able to rely on is taken first: links, lists, manifests, decoding and operators'
-//! requests.
+//! work must be able to rely on is taken first: links, lists, manifests, decoding, and the
+//! requests of operators and of other nodes.
 
 use std::sync::Arc;
 
@@ -39,6 +39,8 @@ pub(crate) struct OwnMemory {
     operators: Budget,
     /// For the links to keepers, and the pages of reports and rosters on them.
     keepers: Budget,
+    /// For the connections of other nodes. If it is full they try the clients' memory, and then come back.
+    pub(crate) nodes: Budget,
     keeper_turns: Semaphore,
     links: LinkMemory,
     most_links: usize,
@@ -46,7 +48,7 @@ pub(crate) struct OwnMemory {
 }
 
 impl OwnMemory {
-    /// Takes from `budget` all that does not depend on the map: 5% of 1 GiB, and 14% of 32 MiB.
+    /// Takes from `budget` all that does not depend on the map: 6% of 1 GiB, and 15% of 32 MiB.
     pub(crate) fn set_aside(budget: &Budget) -> Option<Self> {
         let limit = budget.usage().limit;
         let lists = limit / 32;
@@ -56,7 +58,10 @@ impl OwnMemory {
         let manifests = (limit / 256).clamp(128 * KIB, 4 * MIB);
         // From the four connections of one command, to two dozen.
         let operators = (limit / 64).clamp((limit / 16).min(1536 * KIB), 8 * MIB);
-        let fixed = lists + 2 * reports + manifests + DECODING_BYTES + operators + FOR_KEEPERS;
+        // From two connections, to two dozen.
+        let nodes = (limit / 128).clamp(3 * CONNECTION_BYTES - 16 * KIB, 4 * MIB);
+        let fixed =
+            nodes + lists + 2 * reports + manifests + DECODING_BYTES + operators + FOR_KEEPERS;
         Some(Self {
             _charge: budget.set_aside(fixed)?,
             lists: WorkingMemory::new(lists),
@@ -66,6 +71,7 @@ impl OwnMemory {
             decoding: Budget::new(DECODING_BYTES),
             operators: Budget::new(operators),
             keepers: Budget::new(FOR_KEEPERS),
+            nodes: Budget::new(nodes),
             keeper_turns: Semaphore::new(LINKS_TO_KEEPERS),
             links: LinkMemory::new(budget),
             // Half of the rest, or a small gateway in a large cluster would have no room for clients.

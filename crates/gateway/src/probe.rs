@@ -1,17 +1,18 @@
 //! Finds out, when a keeper asks, which shards and storage nodes this gateway cannot reach (P1.h).
 
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
-use keelhaul_model::cluster::{ClusterMap, Shard, StorageNode};
-use keelhaul_model::{Error, ErrorKind, Priority};
-use keelhaul_node::reach::{self, MAX_LISTED, Unreached};
+use keelhaul_env::net::TcpStream;
+use keelhaul_model::Priority;
+use keelhaul_model::cluster::unreached::Member;
+use keelhaul_model::cluster::{ClusterMap, Shard, StorageNode, Unreached};
 use keelhaul_queue::RequestContext;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::timers::PEER_TIMEOUT;
@@ -21,19 +22,25 @@ use crate::unnamed::UnnamedChunks;
 /// only 500 connections or reads a second.
 const REST_FOR_EACH: Duration = Duration::from_millis(2);
 const PARALLEL_CONNECTIONS: usize = 128;
+/// Each list has at most this many entries, so that the answer needs no body.
+const MAX_LISTED: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Prober {
-    latest: Mutex<Unreached>,
+    /// The number of the latest probe that has begun.
+    begun: AtomicU64,
+    latest: watch::Sender<Unreached>,
     asked: Notify,
 }
 
 impl Prober {
-    /// The refusal that answers [`reach::QUESTION`].
-    pub(crate) fn answer(&self) -> Error {
-        let json = serde_json::to_string(&*self.latest.lock()).unwrap_or_default();
+    /// The result of a probe that begins after this call. All who wait share it.
+    pub(crate) async fn next(&self) -> Unreached {
+        let begun = self.begun.load(SeqCst);
         self.asked.notify_one();
-        Error::new(ErrorKind::Unauthenticated, json)
+        // `self` holds the sender, so the wait cannot fail.
+        let _ = self.latest.subscribe().wait_for(|it| it.probe > begun).await;
+        self.latest.borrow().clone()
     }
 
     /// Never returns.
@@ -45,8 +52,7 @@ impl Prober {
     ) {
         loop {
             self.asked.notified().await;
-            self.latest.lock().begun += 1;
-            let probe = self.latest.lock().begun;
+            let probe = self.begun.fetch_add(1, SeqCst) + 1;
             // The keeper may be asking about a node that has only just been added.
             let _ = timeout(PEER_TIMEOUT / 3, catalog.refresh_map()).await;
             let map = catalog.map().await;
@@ -56,8 +62,13 @@ impl Prober {
                 unreached_members(&map),
                 unnamed.await_named(probe),
             );
-            *self.latest.lock() =
-                Unreached { probe, begun: probe, shards, storage_nodes, members, naming_since };
+            self.latest.send_replace(Unreached {
+                probe,
+                shards,
+                storage_nodes,
+                members,
+                naming_since,
+            });
             let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
             sleep(REST_FOR_EACH * (map.shards.len() + members + map.storage_nodes.len()) as u32)
                 .await;
@@ -73,11 +84,14 @@ async fn unreached_shards(catalog: &Catalog, map: &ClusterMap) -> Vec<u32> {
 }
 
 /// Any member may lead next. A single server's only one need not listen at all.
-async fn unreached_members(map: &ClusterMap) -> Vec<(u32, usize)> {
+///
+/// A bare connection costs no handshake and no buffer, and a member that is only busy accepts it.
+async fn unreached_members(map: &ClusterMap) -> Vec<Member> {
     let shards = map.shards.iter().filter(|shard| shard.endpoints.len() > 1);
     let members = shards.flat_map(|shard| (0..shard.endpoints.len()).map(move |at| (shard, at)));
     let probe = async |(shard, at): (&Shard, usize)| {
-        (!reach::accepts(&shard.endpoints[at], PEER_TIMEOUT).await).then_some((shard.id.0, at))
+        let connected = timeout(PEER_TIMEOUT, TcpStream::connect(&*shard.endpoints[at])).await;
+        (!matches!(connected, Ok(Ok(_)))).then_some(Member { shard: shard.id.0, place: at as u32 })
     };
     first_found(Vec::from_iter(members).into_iter().map(probe).collect()).await
 }

@@ -1,8 +1,7 @@
 //! Has a revocation take effect at every gateway before it is reported as done (O-55).
 //!
 //! The cluster map does not reach a gateway that is cut off from the root shard. So the gateway that
-//! has committed a revocation also tells it to each of the others. It does so with its hello, as a
-//! keeper [asks](keelhaul_node::reach), and the refusal confirms it. A gateway that starts later
+//! has committed a revocation also tells it to each of the others. A gateway that starts later
 //! reads the map before it serves.
 //!
 //! Nothing else counts as confirmation. A gateway whose address refuses connections has probably
@@ -14,26 +13,17 @@
 use std::future::ready;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
+use keelhaul_model::cluster::node_request::Operation;
 use keelhaul_model::cluster::{self, ClusterMap, Revocation};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Dialer;
-use keelhaul_node::Role;
-use keelhaul_node::document::stream_error;
-use prost::Message;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::call::Call;
+use crate::policy;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
-use crate::{policy, validate};
-
-/// How the hello begins, which no client's does. The revocation follows.
-const NEWS: &[u8] = b"\0revoked";
-
-/// The reason of the refusal that confirms it.
-const CONFIRMED: &str = "the revocation is in force here";
 
 /// How long each gateway has to confirm. Longer outlasts slower restarts, and tells the operator
 /// later of a gateway that may still be taking the token.
@@ -70,13 +60,6 @@ pub(crate) async fn sign_off(gateway: &Gateway) {
     }
 }
 
-/// Acts on another gateway's `hello`, if it tells of a revocation, and gives the refusal for it.
-pub(crate) fn answer(gateway: &Gateway, hello: &[u8]) -> Option<Error> {
-    let entry = Revocation::decode(hello.strip_prefix(NEWS)?).map_err(validate::undecodable);
-    let revoked = entry.and_then(|entry| gateway.access.revoke(&entry, None));
-    Some(revoked.err().unwrap_or_else(|| Error::new(ErrorKind::Unauthenticated, CONFIRMED)))
-}
-
 /// Succeeds once no present or former gateway of the map takes the tokens of `entry`, which has been
 /// committed.
 pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Result<(), Error> {
@@ -85,13 +68,12 @@ pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Re
 
     let (budget, at_once) = memory.for_gateways();
     let dialer = &Dialer { budget: budget.clone(), ..node.dialer(Default::default()) };
-    let hello = &Bytes::from([NEWS, &entry.encode_to_vec()].concat());
     // The client must still be there to learn which gateways are missing.
     let last_moment = call.context.deadline.map(|it| it - (it - Instant::now()) / 4);
     let others = to_tell(&maps.borrow(), node.name());
     let calls = stream::iter(others).map(|(label, other)| async move {
         let limit = Instant::now() + PATIENCE;
-        let told = tell(dialer, &other, hello, last_moment.map_or(limit, |it| it.min(limit))).await;
+        let told = tell(dialer, &other, entry, last_moment.map_or(limit, |it| it.min(limit))).await;
         told.err().map(|why| format!("{label} ({why})"))
     });
     let results: Vec<_> = calls.buffer_unordered(at_once).collect().await;
@@ -116,18 +98,15 @@ fn to_tell(map: &ClusterMap, own_name: &str) -> Vec<(String, cluster::Gateway)> 
 /// Tries until `limit`, and then says what went wrong last.
 async fn tell(
     dialer: &Dialer,
-    cluster::Gateway { name, address }: &cluster::Gateway,
-    hello: &Bytes,
+    other: &cluster::Gateway,
+    entry: &Revocation,
     limit: Instant,
 ) -> Result<(), String> {
-    let (server_name, mut why) = (Role::Gateway.node_dns_name(name), "no answer".to_owned());
+    let mut why = "no answer".to_owned();
     let attempts = async {
-        loop {
-            match dialer.dial(address, &server_name, hello.clone()).await.map_err(stream_error) {
-                Err(refusal) if refusal.reason == CONFIRMED => return,
-                Err(error) => why = error.reason,
-                Ok(_) => {}
-            }
+        let ask = || keelhaul_node::gateway::ask(dialer, other, Operation::Revoke(entry.clone()));
+        while let Err(error) = ask().await {
+            why = error.reason;
             sleep(CHECK_EVERY).await;
         }
     };

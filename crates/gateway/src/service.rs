@@ -11,7 +11,6 @@ use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Budget, Code, Hello, Probe, ServerStream, Service};
-use keelhaul_node::{Peer, Role, reach};
 use keelhaul_queue::RequestContext;
 use prost::Message;
 use tracing::Instrument;
@@ -25,7 +24,7 @@ use crate::clock::Reading;
 use crate::session::Session;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
-use crate::{admin, context, copy, get, multipart, names, put, revoking, settings, validate, wait};
+use crate::{admin, context, copy, get, multipart, names, put, settings, validate, wait};
 
 /// How many other gateways a WELCOME names, and how many bytes of it they may take.
 const MAX_WELCOME_GATEWAYS: usize = 64;
@@ -75,9 +74,6 @@ impl Service for Gateway {
     type Session = Session;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
-        if let Some(answer) = self.answer_a_node(hello) {
-            return Err(answer.encode());
-        }
         let now = Reading::now(&self.maps);
         let session = Session::authenticate(&hello.payload, hello.address, &self.access, now)
             .map_err(|error| {
@@ -155,15 +151,6 @@ impl Service for Gateway {
 }
 
 impl Gateway {
-    /// The refusal that answers `hello`, if that is what another node may ask.
-    fn answer_a_node(&self, hello: &Hello) -> Option<Error> {
-        match Peer::from_certificate(hello.certificate.as_ref()?).ok()?.role {
-            Role::Keeper if hello.payload == reach::QUESTION => Some(self.prober.answer()),
-            Role::Gateway => revoking::answer(self, &hello.payload),
-            _ => None,
-        }
-    }
-
     /// Fetches the map whenever a storage node's answer casts doubt on it. Never returns.
     pub(crate) async fn refresh_map_when_doubted(&self) {
         loop {

@@ -4,14 +4,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_model::cluster::{ClusterMap, Gateway};
+use keelhaul_model::cluster::node_request::{Operation, Probe};
+use keelhaul_model::cluster::{ClusterMap, Gateway, Unreached};
 use keelhaul_model::{ErrorKind, ShardId};
-use keelhaul_node::Role;
-use keelhaul_node::document::stream_error;
-use keelhaul_node::reach::{QUESTION, Unreached};
-use tokio::time::{Instant, sleep, timeout};
+use prost::Message;
+use tokio::time::{sleep, timeout};
 
 use crate::Keeper;
 use crate::timers::ROUND;
@@ -23,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) type Answers = Vec<Result<Unreached, String>>;
 
 pub(crate) async fn ask_all(keeper: &Keeper, map: &ClusterMap) -> Answers {
-    join_all(map.gateways.iter().map(|gateway| ask_afresh(keeper, gateway))).await
+    join_all(map.gateways.iter().map(|gateway| ask(keeper, gateway))).await
 }
 
 /// A wait for the catalog to name the chunks that gateways had sealed when they were first asked. A
@@ -43,7 +41,7 @@ impl NamingWait {
         among: impl Fn(&String) -> bool,
     ) -> Vec<String> {
         let asked = Vec::from_iter(map.gateways.iter().filter(|it| among(&it.name)));
-        let answers = join_all(Vec::from_iter(asked.iter().map(|it| ask_afresh(keeper, it)))).await;
+        let answers = join_all(Vec::from_iter(asked.iter().map(|it| ask(keeper, it)))).await;
         let mut remaining = Vec::new();
         for (Gateway { name, .. }, answer) in asked.into_iter().zip(answers) {
             let has_ended =
@@ -67,32 +65,19 @@ pub(crate) fn most(answers: &Answers, holds: impl Fn(&Unreached) -> bool) -> boo
     2 * in_touch().filter(|it| holds(it)).count() > in_touch().count()
 }
 
-async fn ask_afresh(keeper: &Keeper, gateway: &Gateway) -> Result<Unreached, String> {
-    let (deadline, first) = (Instant::now() + PATIENCE, ask(keeper, gateway).await?);
-    let mut pause = ROUND / 100;
-    loop {
-        sleep(pause).await;
-        let answer = ask(keeper, gateway).await?;
-        // A lower count is that of a process which has started since.
-        if answer.probe > first.begun || (answer.probe > 0 && answer.probe < first.probe) {
-            return Ok(answer);
-        } else if Instant::now() >= deadline {
-            return Err("it does not say in time what it can reach".to_owned());
+async fn ask(keeper: &Keeper, gateway: &Gateway) -> Result<Unreached, String> {
+    let config = keelhaul_mux::Config { handshake_timeout: 2 * ROUND, ..Default::default() };
+    let dialer = keeper.node.dialer(config);
+    let attempts = async {
+        loop {
+            match keelhaul_node::gateway::ask(&dialer, gateway, Operation::Probe(Probe {})).await {
+                Ok(answer) => return Unreached::decode(answer).map_err(|it| it.to_string()),
+                // Other nodes have the memory that it keeps for them, each for one probe.
+                Err(error) if error.kind == ErrorKind::Busy => sleep(ROUND / 10).await,
+                Err(error) => return Err(error.reason),
+            }
         }
-        pause = (2 * pause).min(ROUND / 4);
-    }
-}
-
-async fn ask(keeper: &Keeper, Gateway { name, address }: &Gateway) -> Result<Unreached, String> {
-    let (dialer, server_name) =
-        (keeper.node.dialer(Default::default()), Role::Gateway.node_dns_name(name));
-    let dial = dialer.dial(address, &server_name, Bytes::from_static(QUESTION));
-    match timeout(2 * ROUND, dial).await.map(|dialled| dialled.map_err(stream_error)) {
-        Ok(Err(error)) if error.kind == ErrorKind::Unauthenticated => {
-            serde_json::from_str(&error.reason).map_err(|_| error.reason)
-        }
-        Ok(Err(error)) => Err(error.reason),
-        Ok(Ok(_)) => Err("it is no gateway".to_owned()),
-        Err(_) => Err("no answer in time".to_owned()),
-    }
+    };
+    let late = |_| "it does not say in time what it can reach".to_owned();
+    timeout(PATIENCE, attempts).await.map_err(late)?
 }

@@ -9,12 +9,13 @@ use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_client::{Config, CopyOptions, ErrorKind, ListOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, keyed};
 use keelhaul_lab::{Cluster, eventually};
-use keelhaul_model::cluster::Revocation;
-use keelhaul_model::object::Hello;
+use keelhaul_model::cluster::node_request::Operation;
+use keelhaul_model::cluster::{NodeRequest, Revocation};
+use keelhaul_model::object::{Hello, Request, request};
 use keelhaul_mux::tls::{self, ClientConfig, Identity, Trust};
 use keelhaul_mux::{Budget, Dialer};
 use keelhaul_node::pki::Authority;
-use keelhaul_node::{Role, document, files, reach};
+use keelhaul_node::{Role, files};
 use prost::Message;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -84,23 +85,39 @@ async fn s_2_only_a_keeper_can_question_a_gateway_and_only_a_gateway_can_tell_it
     let farm = Farm::single().await;
     let (trust, ours, namesake) = authorities(&farm.cluster);
     let address = &Config::load(farm.cluster.client_config()).unwrap().gateways[0];
-    let refusal = async |tls, hello: &[u8]| {
+    let ask = async |tls, operation: &Operation| {
         let dialer = Dialer { tls, budget: Budget::new(1 << 24), config: Default::default() };
-        let dialled = dialer.dial(address, &Role::Gateway.dns_name(), hello.to_vec().into()).await;
-        document::stream_error(dialled.unwrap_err()).reason
+        let (connection, _) = dialer.dial(address, &Role::Gateway.dns_name(), "".into()).await?;
+        let request = NodeRequest { operation: Some(operation.clone()) }.encode_to_vec();
+        connection.open(keelhaul_mux::Open::new(request)).await?.answer().await
     };
     let entry = Revocation { token_id: "any".into(), ..Revocation::default() };
-    let news = [&b"\0revoked"[..], &entry.encode_to_vec()].concat();
-    for (role, hello, answer) in
-        [(Role::Keeper, reach::QUESTION, "shards"), (Role::Gateway, &news, "in force")]
-    {
+    for (role, other, operation) in [
+        (Role::Keeper, Role::Gateway, Operation::Probe(Default::default())),
+        (Role::Gateway, Role::Keeper, Operation::Revoke(entry)),
+    ] {
         let stranger = tls::client_config(&trust, None).unwrap();
-        for tls in [stranger, caller(&trust, &namesake, role), caller(&trust, &ours, Role::Storage)]
-        {
-            let said = refusal(tls, hello).await;
-            assert!(!said.contains(answer), "one who is no {role} was told {said}");
+        let [storage, other] = [Role::Storage, other].map(|it| caller(&trust, &ours, it));
+        for tls in [stranger, caller(&trust, &namesake, role), storage, other] {
+            let said = ask(tls, &operation).await;
+            assert!(said.is_err(), "one who is no {role} was told {said:?}");
         }
-        assert!(refusal(caller(&trust, &ours, role), hello).await.contains(answer));
+        ask(caller(&trust, &ours, role), &operation).await.unwrap();
+
+        // A certificate is no token.
+        let dialer = Dialer {
+            tls: caller(&trust, &ours, role),
+            budget: Budget::new(1 << 24),
+            config: Default::default(),
+        };
+        let (connection, _) =
+            dialer.dial(address, &Role::Gateway.dns_name(), "".into()).await.unwrap();
+        let list = Request {
+            operation: Some(request::Operation::ListBuckets(Default::default())),
+            ..Request::default()
+        };
+        let stream = connection.open(keelhaul_mux::Open::new(list.encode_to_vec())).await.unwrap();
+        assert!(stream.answer().await.is_err());
     }
 }
 
@@ -133,7 +150,8 @@ async fn inner_nodes_take_no_token_and_no_certificate_of_another_authority_or_ro
     );
     // A certificate is no token, and a storage node cannot pass for a gateway.
     assert!(is_admitted(&cluster, &client, "gateway-0", Role::Gateway, &hello).await);
-    assert!(!is_admitted(&cluster, &keeper, "gateway-0", Role::Gateway, &[]).await);
+    let no_token = Hello { label: "keeper".into(), ..Hello::default() }.encode_to_vec();
+    assert!(!is_admitted(&cluster, &keeper, "gateway-0", Role::Gateway, &no_token).await);
     assert!(!is_admitted(&cluster, &keeper, "storage-0", Role::Gateway, &[]).await);
 }
 

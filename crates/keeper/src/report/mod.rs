@@ -16,10 +16,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use keelhaul_catalog::transport::{self, MemberStatus};
 use keelhaul_model::chunk::{Health, NodeStatus, Status};
-use keelhaul_model::cluster::{self, ClusterMap, Gateway, StorageNode};
+use keelhaul_model::cluster::{self, ClusterMap, Gateway, StorageNode, Unreached, unreached};
 use keelhaul_model::{Epoch, ShardId};
 use keelhaul_node::Role;
-use keelhaul_node::reach::Unreached;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::domains::Domains;
@@ -276,8 +275,8 @@ fn gateway_report(
     let nodes = survey.map.storage_nodes.iter().filter(|node| {
         survey.status(node.id).is_some() && unreached.storage_nodes.contains(&node.id.0)
     });
-    let members = unreached.members.iter().filter_map(|&(shard, at)| {
-        let address = survey.map.shards.get(shard as usize)?.endpoints.get(at)?;
+    let members = unreached.members.iter().filter_map(|&unreached::Member { shard, place }| {
+        let address = survey.map.shards.get(shard as usize)?.endpoints.get(place as usize)?;
         let (shard, _) =
             members.iter().find(|(_, it)| it.address == *address && it.state.is_ok())?;
         Some(member_name(*shard, address))
