@@ -116,17 +116,31 @@ impl Cluster {
 
     pub(crate) fn serve(builder: Builder) -> Self {
         let cluster = Self::empty(&builder);
-        let log = File::options().create(true).append(true).open(cluster.dir.join("log"));
-        let mut command = cluster.command();
-        command.arg("serve").arg(&cluster.dir).args(builder.arguments);
+        cluster.start_server(&builder.arguments);
+        cluster
+    }
+
+    /// The cluster whose folder is packed in `archive`. It is not started. Its ports are fixed, so
+    /// it must be [`isolated`](crate::isolated).
+    pub fn unpack(archive: &Path) -> Self {
+        let cluster = Self::empty(&Builder::default());
+        stdout_of(Command::new("tar").arg("-xf").arg(archive).arg("-C").arg(&cluster.dir));
+        cluster
+    }
+
+    /// Runs `keelhaul serve` on the folder, and waits until it is ready.
+    #[expect(clippy::zombie_processes, reason = "`crashes` waits for it")]
+    pub fn start_server(&self, arguments: &[String]) {
+        let log = File::options().create(true).append(true).open(self.dir.join("log"));
+        let mut command = self.command();
+        command.arg("serve").arg(&self.dir).args(arguments);
         command.stdout(Stdio::null()).stderr(log.expect("a log file"));
         let mut server = command.spawn().expect("keelhaul serve");
         wait_until("the server has made its folder", || {
             assert_eq!(server.try_wait().ok().flatten(), None, "the server stopped");
-            cluster.dir.join("serve.pid").exists()
+            self.dir.join("serve.pid").exists()
         });
-        wait_until("the server is ready", || cluster.get("serve", "/readyz").is_some());
-        cluster
+        wait_until("the server is ready", || self.get("serve", "/readyz").is_some());
     }
 
     fn empty(builder: &Builder) -> Self {
@@ -296,17 +310,30 @@ impl Cluster {
         command
     }
 
-    /// Starts all the nodes that are down at once, and waits until every node serves.
-    pub fn start_all(&self) {
+    /// Starts all the nodes that are down at once.
+    pub fn start_down_nodes(&self) {
         std::thread::scope(|scope| {
             for node in self.nodes().into_iter().filter(|node| node.pid.is_none()) {
                 scope.spawn(move || self.start_node(&node.name));
             }
         });
+    }
+
+    /// The same, and waits until every node serves.
+    pub fn start_all(&self) {
+        self.start_down_nodes();
         for node in self.nodes() {
             let what = format!("{} serves", node.name);
             wait_until(&what, || node.is_ready());
         }
+    }
+
+    /// Runs `keelhaul recover`, and agrees to its plan, which it gives. It restarts every node.
+    #[track_caller]
+    pub fn recover(&self, options: &[&str]) -> String {
+        let mut command = self.command();
+        command.arg("recover").arg(&self.dir).arg("--yes").args(options);
+        self.allowing_kills(|| stdout_of(&mut command))
     }
 
     /// Sets an environment variable for one node, from its next start.

@@ -31,6 +31,6 @@ pub use cluster::{Cluster, NodeStatus, http_get};
 pub use crashes::{first_panic, gave_up, was_killed};
 pub use data::{KIB, MIB, files_under, random_bytes};
 pub use front::Front;
-pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network, skew_node, skew_program};
+pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network, isolated, skew_node, skew_program};
 pub use programs::{checker, keelhaul};
 pub use wait::{TIMEOUT, eventually, eventually_some, eventually_within, one_minute, wait_until};

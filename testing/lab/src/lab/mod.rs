@@ -51,38 +51,13 @@ impl Lab {
     ///
     /// Where a lab cannot be had, it says why and gives `None`; or it panics, if `CI` is `true`.
     pub fn run<T: Send>(builder: Builder, test: impl FnOnce(&Self) -> T + Send) -> Option<T> {
-        Self::enter(|| Self::start(builder.start(), ""), test)
+        isolated(|| test(&Self::start(builder.start(), "")))
     }
 
     /// The same with `keelhaul serve`, whose disk is called `serve`. The disk takes the place of
     /// `folder` in the server's data folder, or if that is empty, of all of it.
     pub fn serve<T: Send>(folder: &str, test: impl FnOnce(&Self) -> T + Send) -> Option<T> {
-        Self::enter(|| Self::start(Cluster::builder().serve(), folder), test)
-    }
-
-    fn enter<T: Send>(
-        start: impl FnOnce() -> Self + Send,
-        test: impl FnOnce(&Self) -> T + Send,
-    ) -> Option<T> {
-        let inside = || match enter_namespaces() {
-            Ok(()) => {
-                stdout_of(Command::new("ip").args(["link", "set", "lo", "up"]));
-                Ok(test(&start()))
-            }
-            Err(lack) => Err(lack),
-        };
-        let outcome = thread::scope(|scope| scope.spawn(inside).join());
-        match outcome.unwrap_or_else(|failure| panic::resume_unwind(failure)) {
-            Ok(result) => Some(result),
-            Err(lack) => {
-                let message = format!("faults of power, disks, links and clocks need {lack}");
-                assert!(!env::var("CI").is_ok_and(|ci| ci == "true"), "{message}");
-                // Not `eprintln!`, which the harness hides when a test passes.
-                let test = thread::current().name().unwrap_or("a test").to_owned();
-                writeln!(io::stderr(), "LEFT OUT: {test}: {message}").ok();
-                None
-            }
-        }
+        isolated(|| test(&Self::start(Cluster::builder().serve(), folder)))
     }
 
     /// Moves `folder` of each data folder of a cluster, which was made in the usual way, on to our
@@ -150,6 +125,28 @@ impl Lab {
     /// Kills a node and gives it an empty disk. It stays down.
     pub fn lose_disk(&self, name: &str) {
         self.swap_disk(name, Image::default());
+    }
+}
+
+/// Runs `test` in network and mount namespaces of its own, as [`Lab::run`] does, but with no cluster.
+pub fn isolated<T: Send>(test: impl FnOnce() -> T + Send) -> Option<T> {
+    let inside = || {
+        enter_namespaces().map(|()| {
+            stdout_of(Command::new("ip").args(["link", "set", "lo", "up"]));
+            test()
+        })
+    };
+    let outcome = thread::scope(|scope| scope.spawn(inside).join());
+    match outcome.unwrap_or_else(|failure| panic::resume_unwind(failure)) {
+        Ok(result) => Some(result),
+        Err(lack) => {
+            let message = format!("faults of power, disks, links and clocks need {lack}");
+            assert!(!env::var("CI").is_ok_and(|ci| ci == "true"), "{message}");
+            // Not `eprintln!`, which the harness hides when a test passes.
+            let test = thread::current().name().unwrap_or("a test").to_owned();
+            writeln!(io::stderr(), "LEFT OUT: {test}: {message}").ok();
+            None
+        }
     }
 }
 

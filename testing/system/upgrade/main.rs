@@ -1,0 +1,118 @@
+//! Folders that earlier programs wrote open whole, after the upgrade step of the changelog.
+//!
+//! `make-folders` packed them. They are never made again: a new format adds its own beside them.
+
+#![allow(clippy::unwrap_used)]
+
+mod told;
+
+use std::fs;
+use std::path::Path;
+
+use keelhaul_lab::harness::has_problem;
+use keelhaul_lab::{Cluster, isolated};
+use tokio::runtime::Runtime;
+
+use crate::told::Told;
+
+/// Unpacks a cluster's folder, takes the upgrade step, and gives `test` the cluster, which is stopped.
+fn upgrade(name: &str, test: impl FnOnce(&Cluster, &Told, &Runtime) + Send) {
+    let folders =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/system/upgrade/folders");
+    let told = fs::read(folders.join(format!("{name}.json"))).unwrap();
+    isolated(|| {
+        let cluster = Cluster::unpack(&folders.join(format!("{name}.tar.xz")));
+        let dir = cluster.dir().to_str().unwrap();
+        // The packed certificates and the operator's token expire one day. The other tokens do not.
+        for step in ["begin", "switch", "finish"] {
+            cluster.run(&["rotate", "authority", dir, step]);
+        }
+        fs::remove_file(cluster.client_config()).unwrap();
+
+        cluster.run(&["generate", &format!("{dir}/topology.toml"), dir]);
+        test(&cluster, &serde_json::from_slice(&told).unwrap(), &Runtime::new().unwrap());
+    });
+}
+
+fn wait_settled(cluster: &Cluster) {
+    cluster.wait_status("it is healthy, and no keys move", |status| {
+        status["healthy"] == true && status["changes"].as_array().is_some_and(Vec::is_empty)
+    });
+}
+
+/// All is there at the first start, and again after a crash. Then it is written to.
+fn opens_whole(name: &str, then: impl FnOnce(&Cluster, &Told, &Runtime) + Send) {
+    upgrade(name, |cluster, told, runtime| {
+        cluster.start_all();
+        runtime.block_on(told.check_reads(cluster));
+        wait_settled(cluster);
+        cluster.restart_all();
+        runtime.block_on(told.check_reads(cluster));
+        then(cluster, told, runtime);
+        runtime.block_on(told.check_writes(cluster));
+        wait_settled(cluster);
+    });
+}
+
+#[test]
+fn a_healthy_cluster_with_coded_objects_opens_whole() {
+    opens_whole("ef32bf44-healthy", |cluster, told, runtime| {
+        cluster.wait_status("it counts coded bytes", |it| it["coded_bytes"].as_u64() > Some(0));
+        // One after another, so that each piece is once computed from the others.
+        cluster.stop_repair();
+        for node in cluster.names("storage") {
+            cluster.kill(&node);
+            runtime.block_on(told.check_object(cluster, "coded"));
+            cluster.start_node(&node);
+        }
+        cluster.start_all();
+    });
+}
+
+#[test]
+fn a_cluster_that_is_copying_a_key_range_opens_whole() {
+    opens_whole("ef32bf44-copying", |_, _, _| {});
+}
+
+#[test]
+fn a_cluster_with_a_key_range_between_two_owners_opens_whole() {
+    opens_whole("ef32bf44-released", |_, _, _| {});
+}
+
+#[test]
+fn a_restored_cluster_opens_whole_and_still_holds_collection() {
+    opens_whole("ef32bf44-restored", |cluster, _, _| {
+        cluster.wait_status("it is held", |status| status["collection_held"] == true);
+        cluster.run(&["admin", "resume-collection"]);
+        cluster.wait_status("it is not", |status| status["collection_held"] == false);
+    });
+}
+
+#[test]
+fn a_cluster_whose_losses_were_accepted_opens_whole() {
+    opens_whole("ef32bf44-overridden", |_, _, _| {});
+}
+
+#[test]
+fn the_folder_of_a_single_server_opens_whole() {
+    upgrade("ef32bf44-single", |cluster, told, runtime| {
+        cluster.start_server(&[]);
+        runtime.block_on(told.check_reads(cluster));
+        runtime.block_on(told.check_writes(cluster));
+        cluster.wait_healthy();
+    });
+}
+
+#[test]
+fn p1_h_an_upgrade_does_not_hide_that_a_shard_has_gone_back() {
+    upgrade("ef32bf44-gone-back", |cluster, told, runtime| {
+        cluster.start_down_nodes();
+        cluster.wait_status("it is named", |status| has_problem(status, "shard 1 has gone back"));
+        let list = cluster.command().args(["ls", "kh://media", "--timeout=2s"]).output().unwrap();
+        assert!(!list.status.success(), "the old copy answers");
+
+        cluster.recover(&[]);
+        runtime.block_on(told.check_salvage(cluster));
+        wait_settled(cluster);
+    });
+}

@@ -1,0 +1,198 @@
+//! What the clients of a packed cluster were told, and the checks that it still holds.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use keelhaul_client::{
+    ChangeKind, Client, ErrorKind, Key, Metadata, ObjectInfo, PutOptions, WatchFrom, Written,
+};
+use keelhaul_lab::Cluster;
+use keelhaul_lab::farm::connect;
+use serde::Deserialize;
+
+const BUCKET: &str = "media";
+const PAGE: usize = 4096;
+
+#[derive(Deserialize)]
+pub(crate) struct Told {
+    /// It made the writes.
+    token: String,
+    reader: String,
+    revoked: String,
+    objects: BTreeMap<String, Object>,
+    /// Puts with a chosen key, whose objects have since been replaced or deleted.
+    receipts: Vec<Receipt>,
+    feed: Vec<Change>,
+    cursor: Cursor,
+    uploads: Vec<Upload>,
+}
+
+/// A name, `put` or `delete`, and a version.
+type Change = (String, String, u64);
+
+#[derive(Deserialize)]
+struct Object {
+    seed: String,
+    version: u64,
+    size: u64,
+    crc: u64,
+    modified: u64,
+}
+
+#[derive(Deserialize)]
+struct Receipt {
+    name: String,
+    key: String,
+    #[serde(flatten)]
+    object: Object,
+}
+
+#[derive(Deserialize)]
+struct Cursor {
+    text: String,
+    /// So many changes came before it.
+    after: usize,
+}
+
+#[derive(Deserialize)]
+struct Upload {
+    name: String,
+    id: String,
+    sizes: Vec<u64>,
+}
+
+/// The rule of `make-folders`.
+fn body(seed: &str, size: u64) -> Bytes {
+    let pages =
+        (0..).flat_map(|number| format!("{:.<PAGE$}", format!("{seed} {number}")).into_bytes());
+    pages.take(size as usize).collect()
+}
+
+fn client(cluster: &Cluster, token: &str) -> Client {
+    connect(cluster, |config| config.token = token.into()).0
+}
+
+async fn read(client: &Client, name: &str) -> (ObjectInfo, Bytes) {
+    let download = client.get(BUCKET, name, Default::default()).await;
+    let download = download.unwrap_or_else(|error| panic!("get {name}: {error}"));
+    (download.info().clone(), download.bytes().await.unwrap())
+}
+
+/// A feed orders only the changes of each name.
+fn by_name(changes: &[Change]) -> Vec<Change> {
+    let mut changes = changes.to_vec();
+    changes.sort_by(|a, b| a.0.cmp(&b.0));
+    changes
+}
+
+async fn changes(client: &Client, mut from: WatchFrom) -> Vec<Change> {
+    let mut changes = Vec::new();
+    loop {
+        let page = client.changes(BUCKET, "", &from, Duration::ZERO).await.unwrap();
+        changes.extend(page.changes.iter().map(|change| {
+            let kind = if change.kind() == ChangeKind::Put { "put" } else { "delete" };
+            (change.name.clone(), kind.to_owned(), change.version)
+        }));
+        if !page.more {
+            return by_name(&changes);
+        }
+        from = WatchFrom::Cursor(page.cursor);
+    }
+}
+
+impl Object {
+    fn metadata(&self) -> Metadata {
+        let mut metadata = Metadata { content_type: "text/plain".into(), ..Metadata::default() };
+        metadata.attributes.insert("seed", &self.seed);
+        metadata
+    }
+
+    /// Checks all but the version, which it gives.
+    async fn check(&self, client: &Client, name: &str) -> u64 {
+        let (info, bytes) = read(client, name).await;
+        assert!(bytes == body(&self.seed, self.size), "{name} came back wrong");
+        let found = (info.checksum, info.modified_ms, info.metadata);
+        assert_eq!(found, (self.crc, self.modified, Some(self.metadata())), "{name}");
+        info.version
+    }
+}
+
+impl Receipt {
+    async fn resend(&self, client: &Client) -> Written {
+        let Self { name, key, object } = self;
+        let (key, metadata) = (Some(Key::new(key.clone())), object.metadata());
+        let options = PutOptions { key, metadata, ..PutOptions::default() };
+        client.put(BUCKET, name, body(&object.seed, object.size), options).await.unwrap()
+    }
+}
+
+impl Told {
+    pub(crate) async fn check_object(&self, cluster: &Cluster, name: &str) {
+        let object = &self.objects[name];
+        assert_eq!(object.check(&client(cluster, &self.token), name).await, object.version);
+    }
+
+    /// It changes nothing, unless a receipt has been lost.
+    pub(crate) async fn check_reads(&self, cluster: &Cluster) {
+        let client = client(cluster, &self.token);
+        for receipt in &self.receipts {
+            assert_eq!(receipt.resend(&client).await.version, receipt.object.version);
+        }
+        for (name, object) in &self.objects {
+            assert_eq!(object.check(&client, name).await, object.version, "{name}");
+        }
+        self.check_names(&client, "").await;
+        assert_eq!(changes(&client, WatchFrom::Start).await, by_name(&self.feed));
+        let cursor = WatchFrom::Cursor(self.cursor.text.clone());
+        assert_eq!(changes(&client, cursor).await, by_name(&self.feed[self.cursor.after..]));
+        self.check_tokens(cluster).await;
+    }
+
+    async fn check_names(&self, client: &Client, prefix: &str) {
+        let options = keelhaul_client::ListOptions { prefix: prefix.into(), ..Default::default() };
+        let names: Vec<_> =
+            client.list(BUCKET, options).map_ok(|it| it.name).try_collect().await.unwrap();
+        assert_eq!(names, Vec::from_iter(self.objects.keys().cloned()));
+    }
+
+    async fn check_tokens(&self, cluster: &Cluster) {
+        let (reader, name) = (client(cluster, &self.reader), self.objects.keys().next().unwrap());
+        read(&reader, name).await;
+        let delete = reader.delete(BUCKET, name, Default::default()).await;
+        assert_eq!(delete.unwrap_err().kind(), ErrorKind::Forbidden);
+        let revoked = client(cluster, &self.revoked).ready().await;
+        assert_eq!(revoked.unwrap_err().kind(), ErrorKind::Unauthenticated);
+    }
+
+    /// Finishes the uploads, and replaces every object.
+    pub(crate) async fn check_writes(&self, cluster: &Cluster) {
+        let client = client(cluster, &self.token);
+        for Upload { name, id, sizes } in &self.uploads {
+            let upload = client.multipart(BUCKET, name, id.parse().unwrap());
+            upload.put_part(sizes.len() as u32 + 1, Bytes::from("end"), None).await.unwrap();
+            upload.complete(&upload.parts().await.unwrap(), Default::default()).await.unwrap();
+            let parts = sizes.iter().zip(1..).map(|(size, n)| body(&format!("{name} {n}"), *size));
+            let whole = Vec::from_iter(parts.chain(["end".into()]).flatten());
+            assert!(read(&client, name).await.1 == whole, "{name} came back wrong");
+        }
+        for (name, object) in &self.objects {
+            let written = client.put(BUCKET, name, Bytes::from("new"), Default::default()).await;
+            assert!(written.unwrap().version > object.version, "{name}");
+        }
+    }
+
+    /// For a cluster that has lost some writes, none of them under `early/`, and has been recovered.
+    pub(crate) async fn check_salvage(&self, cluster: &Cluster) {
+        let client = client(cluster, &self.token);
+        for receipt in &self.receipts {
+            receipt.resend(&client).await;
+        }
+        for (name, object) in &self.objects {
+            assert!(object.check(&client, name).await > object.version, "{name}");
+        }
+        self.check_names(&client, "early/").await;
+        self.check_tokens(cluster).await;
+    }
+}
