@@ -39,6 +39,14 @@ fn p1_to_p4_hold_through_faults_of_processes_links_and_clocks() {
 }
 
 #[test]
+fn p1_to_p4_hold_while_the_clients_link_is_slow_and_lossy() {
+    Suite::run(&plan(), |suite| {
+        let fault = briefly(Kind::BadClientLink, "gateway-0");
+        suite.endure(&[Fault { lasts: Duration::from_secs(10), ..fault }]);
+    });
+}
+
+#[test]
 fn p1_a_e_p4_f_h_hold_through_faults_of_power_and_disks() {
     use Kind::*;
     Suite::run(&plan(), |suite| {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::{Image, Lab, Loss};
+use crate::{CLIENTS, Image, Lab, Loss};
 use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -50,6 +50,8 @@ pub enum Kind {
     OldDisk,
     /// A power cut of every node at once
     Blackout,
+    /// The clients' own link carries 5 to 50 Mbit/s, and loses 1% of its packets
+    BadClientLink,
 }
 
 impl Kind {
@@ -64,6 +66,7 @@ impl Kind {
             Self::FlippedBits | Self::LostDisk | Self::OldDisk => has_disk(role),
             // Another choice would change what every seed draws. Catalog members have their own test.
             Self::ClockSkew => role != "catalog",
+            Self::BadClientLink => role == "gateway",
             _ => true,
         }
     }
@@ -132,6 +135,10 @@ impl Fault {
                 lab.swap_disk(node, image.after_power_cut(loss));
             }
             Kind::Blackout => lab.cut_all_power(loss),
+            Kind::BadClientLink => {
+                network.throttle(CLIENTS, rng.random_range(625_000..6_250_000));
+                network.lose(CLIENTS, 1);
+            }
         }
     }
 
@@ -172,7 +179,11 @@ impl Fault {
 
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let node = if self.kind == Kind::Blackout { "every node" } else { &self.node };
+        let node = match self.kind {
+            Kind::Blackout => "every node",
+            Kind::BadClientLink => CLIENTS,
+            _ => &self.node,
+        };
         write!(f, "{:?} of {node} for {:.1?} (seed {})", self.kind, self.lasts, self.seed)
     }
 }

@@ -1,7 +1,9 @@
 //! The two ways in which a history ends: everything is deleted, or too many disks are destroyed.
 
+use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use keelhaul_keeper::status::{Report, WarningKind};
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep};
@@ -118,20 +120,45 @@ impl Ending<'_> {
     /// What it has kept is then the only copy of some garbage, and may not even say whose it was.
     async fn delete_without_one_node(&self) {
         let nodes = self.world.with_role(Some(Role::Storage));
-        if nodes.len() == 1 {
-            // The damage may hit the only copy of a part of an upload that is still open.
-            self.operator.expects_losses.set(true);
-        }
-        let absent = [kernel::pick(&nodes)];
-        let delete = async {
-            load::delete_everything(&self.operator.client).await;
+        let (absent, client) = ([kernel::pick(&nodes)], &self.operator.client);
+        let damage = async {
             sleep(self.world.plan.settings.grace + 4 * POLL).await;
             faults::destroy(Kind::Damage, &absent);
         };
-        faults::hold_down_during(&absent, Machine::kill, delete).await;
+        if nodes.len() == 1 {
+            // The damage may hit the only copy of a part of an upload that is still open.
+            self.operator.expects_losses.set(true);
+            self.check_delete_waits_for(&absent).await;
+            // With no keeper, it keeps all the garbage, as a node does that is down for the deletes.
+            let keepers = self.world.with_role(Some(Role::Keeper));
+            faults::hold_down_during(&keepers, Machine::kill, load::delete_everything(client))
+                .await;
+            faults::hold_down_during(&absent, Machine::kill, damage).await;
+        } else {
+            let delete = load::delete_everything(client).then(|()| damage);
+            faults::hold_down_during(&absent, Machine::kill, delete).await;
+        }
         self.operator.await_status(Check::Garbage, is_healthy_and_empty).await;
         // A record that is damaged cannot say which blocks to free, so they stay until a start.
         absent[0].terminate();
+    }
+
+    /// While every storage node is down, no disk outside its shard could tell a delete from one that
+    /// was never made. So it must be neither confirmed nor denied, and must succeed afterwards.
+    async fn check_delete_waits_for(&self, nodes: &[Rc<Machine>]) {
+        let client = &self.operator.client;
+        let (delete, version) = load::prepare_delete(client).await;
+        let early = faults::hold_down_during(nodes, Machine::kill, delete(5 * POLL)).await;
+        let is_unknown = early.as_ref().is_err_and(|error| error.is_outcome_unknown());
+        require!(is_unknown, Check::History, "with no storage node, a delete gives {early:?}");
+        let late = delete(PATIENCE).await;
+        let is_done = late.as_ref().is_ok_and(|removed| *removed == Some(version));
+        require!(
+            is_done,
+            Check::Recovery,
+            "the delete of v{version} gives {late:?} when sent again"
+        );
+        count("ending: a delete waited for the only storage node");
     }
 
     /// One node deletes later than the others, which no report may take for a lack of copies.

@@ -211,20 +211,21 @@ async fn hold_down(machines: &[Rc<Machine>], stop: fn(&Machine), time: Duration)
     hold_down_during(machines, stop, sleep(time)).await;
 }
 
-pub(super) async fn hold_down_during(
+pub(super) async fn hold_down_during<T>(
     machines: &[Rc<Machine>],
     stop: fn(&Machine),
-    work: impl Future,
-) {
+    work: impl Future<Output = T>,
+) -> T {
     for machine in machines {
         machine.held_down.update(|faults| faults + 1);
         stop(machine);
     }
-    work.await;
+    let result = work.await;
     for machine in machines {
         machine.held_down.update(|faults| faults - 1);
         machine.revive();
     }
+    result
 }
 
 async fn cut(paths: Vec<(IpAddr, IpAddr)>, time: Duration) {

@@ -24,8 +24,6 @@ mod trace;
 mod verdict;
 mod world;
 
-use std::net::Ipv4Addr;
-
 use self::credentials::Credentials;
 use self::faults::Kind;
 use self::load::Neighbour;
@@ -53,7 +51,7 @@ pub(crate) fn run(seed: u64, trace: Option<tracing::Level>) -> ! {
     let scheduling_delay = plan.scheduling_delay;
     let direct = move || {
         tracing::info!("{plan:#?}");
-        network::network().place(Pid::current(), Ipv4Addr::new(10, 0, 0, 1).into());
+        network::network().place(Pid::current(), operator::ADDRESS);
         let runtime =
             keelhaul_env::runtime::build(&mut tokio::runtime::Builder::new_current_thread());
         let (runtime, world) = (runtime.expect("a runtime"), World::new(plan, credentials));

@@ -39,14 +39,22 @@ pub(super) struct Settings {
 }
 
 /// A machine's link to the network.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Link {
     pub(super) is_off: bool,
     /// For all its traffic together. `None` is 10 Gbit/s for each connection.
     pub(super) bytes_per_second: Option<u64>,
     pub(super) loss: f64,
+    /// What it adds to the latency, each way.
+    pub(super) delay: Duration,
     /// When a slow link will have sent all that is queued for it.
     busy_until: Duration,
+}
+
+impl Link {
+    pub(super) fn new(bytes_per_second: u64, delay: Duration, loss: f64) -> Self {
+        Self { bytes_per_second: Some(bytes_per_second), delay, loss, ..Self::default() }
+    }
 }
 
 #[derive(Default)]
@@ -264,6 +272,7 @@ impl Network {
         let mut delay = self.latency() + Duration::from_nanos(length as u64);
         for machine in [self.ends[id].machine, self.ends[id ^ 1].machine] {
             let link = self.link(machine);
+            delay += link.delay;
             if let Some(rate) = link.bytes_per_second {
                 let time = Duration::from_secs_f64(length as f64 / rate as f64);
                 link.busy_until = link.busy_until.max(kernel::now()) + time;

@@ -1,6 +1,7 @@
 //! The operator, who reads the health report and changes the cluster's size, through the gateways.
 
 use std::cell::Cell;
+use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use super::verdict::{Check, count, has_counted, require};
 use super::world::World;
 use crate::kernel;
 
+/// Of the operator's own machine.
+pub(super) const ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 1));
 /// How long the cluster may take over anything once the faults have stopped, as in the fault suite.
 pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 pub(super) const POLL: Duration = Duration::from_secs(1);

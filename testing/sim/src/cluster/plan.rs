@@ -20,6 +20,8 @@ pub(super) struct Plan {
     pub(super) network: network::Settings,
     pub(super) scheduling_delay: Duration,
     pub(super) disk_latency: Duration,
+    /// The first client's, in every round. In the calm, a folder is copied over it.
+    pub(super) bad_link: Option<network::Link>,
 }
 
 #[derive(Debug)]
@@ -133,6 +135,11 @@ impl Plan {
             },
             scheduling_delay: Duration::from_micros(dice.pick(&[5, 50, 300])),
             disk_latency: Duration::from_micros(dice.pick(&[200, 3000, 20_000])),
+            bad_link: (dice.0.f64() < 0.1).then(|| {
+                // 5 and 50 Mbit/s. A segment stands for many packets, so more of them are lost.
+                let (rate, delay) = (dice.pick(&[625_000, 6_250_000]), dice.millis(&[10, 40]));
+                network::Link::new(rate, delay, dice.pick(&[0.0, 0.01, 0.1]))
+            }),
         }
     }
 }

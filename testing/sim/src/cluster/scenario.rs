@@ -11,7 +11,8 @@ use super::ending::Ending;
 use super::faults::{self, Kind};
 use super::load::{self, Application, Phase};
 use super::machine::Machine;
-use super::operator::{Change, Operator, PATIENCE};
+use super::network::{Link, network};
+use super::operator::{self, Change, Operator, PATIENCE};
 use super::verdict::{Check, count, require};
 use super::world::World;
 use crate::kernel;
@@ -51,6 +52,8 @@ impl Scenario<'_> {
             let config = world.client_config(load::TENANT, format!("client-{number}"));
             world.add_client(Application::new(number, config, &world.plan));
         }
+        let far_client = world.with_role(None)[0].ip;
+        *network().link(far_client) = world.plan.bad_link.unwrap_or_default();
         let mut has_damage = false;
         for round in 0..world.plan.faults.rounds {
             tracing::info!("ROUND {round}");
@@ -58,6 +61,7 @@ impl Scenario<'_> {
         }
 
         tracing::info!("CALM");
+        *network().link(far_client) = Link::default();
         operator.await_settled().await;
         self.check_service().await;
         load::try_everything(&operator.client).await;
@@ -68,6 +72,12 @@ impl Scenario<'_> {
             tracing::info!("NEIGHBOUR {neighbour:?}");
             count(neighbour.counted_as());
             neighbour.endure(world).await;
+        }
+        if let Some(link) = world.plan.bad_link {
+            tracing::info!("BAD LINK {link:?}");
+            *network().link(operator::ADDRESS) = link;
+            load::copy_folder(world.client_config(load::TENANT, "far".into())).await;
+            *network().link(operator::ADDRESS) = Link::default();
         }
         load::read_back(&operator.client).await;
         tracing::info!("BLACKOUT");

@@ -43,6 +43,8 @@ pub(crate) enum Check {
     Budget,
     /// Small operations are served beside a neighbour that takes all it can.
     Isolation,
+    /// Over a slow and lossy link, every transfer to and from a healthy cluster succeeds.
+    Transfers,
     /// Once the faults stop, the cluster becomes healthy, finishes its changes, and answers every call.
     Recovery,
     /// Once every object is deleted, every chunk goes, and the disks get their space back.

@@ -54,10 +54,8 @@ impl<Check: Debug + Ord> Failures<Check> {
         replay: impl Fn(u64) -> String,
     ) -> bool {
         for (check, failed) in &self.by_check {
-            let (seed, what) =
-                failed.first_key_value().expect("a check is listed once it has failed");
-            println!("FAILED {check:?} in {} histories. The first: {what}", failed.len());
-            println!("  replay it with: {}", replay(*seed));
+            println!("FAILED {check:?} in {} histories:", failed.len());
+            failed.iter().for_each(|(seed, what)| println!("  {}\n    {what}", replay(*seed)));
         }
         let proves_enough = missing.is_empty() || seeds.seeds < LARGE_RUN;
         if !proves_enough {

@@ -25,7 +25,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_client::{
-    BucketOptions, Client, Config, DeleteOptions, GetOptions, ListOptions, PutOptions,
+    BucketOptions, Client, Config, DeleteOptions, GetOptions, Key, ListOptions, PutOptions,
 };
 use keelhaul_node::Shutdown;
 use tokio::task::JoinSet;
@@ -45,6 +45,7 @@ const BUCKET: &str = "recorded";
 /// Of the widest scheme.
 const STRIPE_BYTES: usize = 3 << 19;
 const PARALLEL_CALLS: usize = 8;
+const FOLDER_FILES: usize = 48;
 
 static PHASE: AtomicU8 = AtomicU8::new(Phase::Faults as u8);
 
@@ -151,6 +152,41 @@ pub(super) async fn delete_everything(client: &Client) {
         require!(deleted.is_ok(), Check::Recovery, "{name} cannot be deleted: {deleted:?}");
     };
     futures::stream::iter(objects(client).await).for_each_concurrent(PARALLEL_CALLS, delete).await;
+}
+
+/// Saves an object, and gives its version. The function sends one delete of it, again and again, with
+/// a timeout.
+pub(super) async fn prepare_delete(
+    client: &Client,
+) -> (impl AsyncFn(Duration) -> keelhaul_client::Result<Option<u64>>, u64) {
+    let put = client.put(scripts::BUCKET, "doomed", Body::plain(&[]), PutOptions::default()).await;
+    require!(put.is_ok(), Check::Recovery, "a healthy cluster takes no put: {put:?}");
+    let delete = async |timeout| {
+        let options = DeleteOptions { key: Some(Key::new("doomed")), condition: None };
+        client.with_timeout(timeout).delete(scripts::BUCKET, "doomed", options).await
+    };
+    (delete, put.map_or(0, |written| written.version))
+}
+
+/// Moves a folder of small and large files both ways, as `cp -r` does. No transfer may fail, however
+/// bad the client's link is.
+pub(super) async fn copy_folder(config: Config) {
+    let client = &Client::new(config).expect("the config is valid");
+    let size = |number: usize| if number.is_multiple_of(16) { 2 * STRIPE_BYTES } else { 200_000 };
+    let files = (0..FOLDER_FILES).map(|n| (format!("folder/{n}"), content(n as u64, size(n))));
+    let files = futures::stream::iter(files);
+    let upload = async |(name, bytes): (String, _)| {
+        let put =
+            client.put(scripts::BUCKET, &name, Body::plain(bytes), PutOptions::default()).await;
+        require!(put.is_ok(), Check::Transfers, "{name} cannot be sent: {put:?}");
+    };
+    files.clone().for_each_concurrent(None, upload).await;
+    let download = async |(name, bytes): (String, _)| {
+        let get = scripts::expect(client, scripts::BUCKET, &name, bytes).await;
+        require!(get.is_ok(), Check::Transfers, "{name} cannot be fetched: {get:?}");
+    };
+    files.for_each_concurrent(None, download).await;
+    count("a folder was copied over a bad link");
 }
 
 /// Stands for a catalog that loses the record of every object that the scripts have saved.
