@@ -7,7 +7,6 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::List;
 use prost::Message;
 
-use crate::client::map::delta::Delta;
 use crate::client::{backup, list};
 use crate::evaluate::{Clock, Context, Effect, Keys, evaluate};
 use crate::format::commands::Changes;
@@ -15,6 +14,7 @@ use crate::format::guard::Guard;
 use crate::format::records::*;
 use crate::format::replies::Reply;
 use crate::format::{self, keys};
+use crate::map::delta::Delta;
 
 #[derive(Default)]
 struct Store(BTreeMap<Bytes, Bytes>);

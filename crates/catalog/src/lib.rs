@@ -5,13 +5,20 @@
 //! other node, behind [`Catalog`]. It sends each read or command to the shard that owns its name,
 //! through a [`transport`]. Every write is one command and one round trip.
 //!
+//! Its parts import one way: `transport` makes one attempt, `shard` retries it, `map` follows the
+//! cluster map and says which shard owns what, and `client` routes each call by that. `moves` takes
+//! ranges from one shard to another.
+//!
 //! Timeouts, leader changes and stale maps are retried inside. An [`Error`] means that the call had
 //! no effect, except for [`Error::Unknown`].
 
 mod client;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod map;
+mod moves;
 mod sample;
+mod shard;
 mod timers;
 pub mod transport;
 
@@ -19,9 +26,9 @@ pub use client::backup::BackupError;
 pub use client::buckets::{BucketName, Buckets};
 pub use client::collect::Collector;
 pub use client::feed::{FeedReader, Feeds};
+pub use client::handle::Catalog;
 pub use client::leadership::Leadership;
 pub use client::list::AgedPage;
-pub use client::moves::{Moves, Step};
 pub use client::multipart::{Assembly, MultipartName, Multiparts, Part};
 pub use client::objects::{Object, Objects};
 pub use client::purge::{Purged, Retention};
@@ -29,10 +36,12 @@ pub use client::request::{Source, WriteRequest};
 pub use client::scanner::{Cursor, Garbage, MultipartState, Page, Scanner, Unfinished};
 pub use client::waiter::Waiter;
 pub use client::write::{Body, Checkpoint, Refusal, Resume, Write};
-pub use client::{Catalog, Options};
 pub use format::commands::WriteKey;
 use keelhaul_rules::format;
 pub use keelhaul_rules::{Error, evaluate, holds};
+pub use map::Options;
+pub use moves::Moves;
+pub use moves::mover::Step;
 pub use sample::Sample;
 
 type Result<T, E = Error> = std::result::Result<T, E>;

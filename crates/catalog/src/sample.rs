@@ -7,11 +7,11 @@ use keelhaul_model::object::Metadata;
 use keelhaul_model::{BucketId, GroupId, ShardId, Stamp, Version};
 use rand::Rng;
 
-use crate::client::map;
 use crate::format::commands::Entry;
 use crate::format::guard::Guard;
 use crate::format::keys::{self, LAST_BUCKET_ID, NamePosition, Space};
 use crate::format::records::{Bucket, Counter, Receipt, Record};
+use crate::map;
 use crate::{BucketName, WriteKey, format};
 
 const BUCKET_ID: BucketId = BucketId(1);

@@ -15,12 +15,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keelhaul_model::cluster::ClusterMap;
 use parking_lot::Mutex;
 
-use super::map::Maps;
 use super::router::Router;
-use super::routes::Range;
 use crate::Result;
 use crate::format::commands::{Action, Claim, SetAuditFence};
 use crate::format::guard::{AuditFence, Guard};
+use crate::map::Maps;
+use crate::map::routes::Range;
 
 /// More lets an audit begin sooner, and loads more shards at once.
 const PARALLEL_RANGES: usize = 16;

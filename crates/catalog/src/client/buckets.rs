@@ -13,13 +13,13 @@ use tokio::time::{Instant, sleep};
 
 use super::list;
 use super::refusals::{self, Age, Found};
-use super::retry::Retry;
 use super::router::{Bounds, Destination, Router};
 use crate::format::clock::Clock;
 use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::{Bucket, DELETE_BUCKET};
 use crate::format::replies::Reply;
+use crate::shard::retry::Retry;
 use crate::timers::SUSPECT_AFTER;
 use crate::transport::Query;
 use crate::{Error, Result, WriteKey, format};

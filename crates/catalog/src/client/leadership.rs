@@ -11,12 +11,12 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
-use super::retry::Retry;
-use super::shard::Shard;
 use crate::Result;
 use crate::format::commands::{Entry, Swap};
 use crate::format::keys::Space;
 use crate::format::records::LeaderRecord;
+use crate::shard::Shard;
+use crate::shard::retry::Retry;
 
 /// How many times in a term the holder renews, and a standby looks.
 const BEATS: u32 = 5;

@@ -11,10 +11,10 @@ use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
 use keelhaul_model::object::list_page::Entry;
 use keelhaul_model::object::{List, ListPage, ObjectInfo};
 
-use super::retry::Retry;
 use super::router::{Bounds, Router};
 use crate::format::keys::{self, Space};
 use crate::format::records::Record;
+use crate::shard::retry::Retry;
 use crate::{Error, Result, format};
 
 /// A cursor is this byte, then the least name that the next page may hold.

@@ -8,21 +8,17 @@ pub(crate) mod backup;
 pub(crate) mod buckets;
 pub(crate) mod collect;
 pub(crate) mod feed;
+pub(crate) mod handle;
 pub(crate) mod leadership;
 pub(crate) mod list;
-pub(crate) mod map;
-pub(crate) mod moves;
 pub(crate) mod multipart;
 pub(crate) mod objects;
 pub(crate) mod purge;
 mod refusals;
 pub(crate) mod request;
-mod retry;
-mod router;
-mod routes;
+pub(crate) mod router;
 pub(crate) mod scanner;
 mod settings;
-mod shard;
 pub(crate) mod waiter;
 pub(crate) mod write;
 
@@ -39,45 +35,16 @@ use tokio::time::Instant;
 
 use self::collect::Collector;
 use self::feed::Feeds;
-use self::moves::Moves;
+use self::handle::Catalog;
 use self::multipart::Multiparts;
 use self::objects::Objects;
-use self::retry::Retry;
 use self::router::{Destination, Router};
 use self::scanner::Scanner;
+use crate::map::{self, Options};
+use crate::moves::Moves;
+use crate::shard::retry::Retry;
 use crate::transport::{self, MemberStatus, Query};
-use crate::{BackupError, Buckets, Leadership, Purged, Result, Retention};
-
-/// A process's handle on the catalog. Clones share connections and caches.
-#[derive(Clone)]
-pub struct Catalog {
-    router: Router,
-    buckets: Arc<buckets::Cache>,
-}
-
-/// How a [`Catalog`] behaves.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// How long a call goes on retrying before it gives up. The default outlasts several elections.
-    /// Shorter sends a client to another gateway sooner, and turns more pauses into errors.
-    pub timeout: Duration,
-    /// How often the cluster map is checked for changes. Each time costs the root shard a read for
-    /// each node; longer leaves nodes with an old map for longer.
-    pub map_poll: Duration,
-    /// Whether to follow a root shard that has lost the latest map. A gateway must, or it would miss
-    /// the revocations that are made from then on. A node that deletes data by the map must not.
-    pub takes_older_maps: bool,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            timeout: Duration::from_secs(8),
-            map_poll: Duration::from_secs(1),
-            takes_older_maps: false,
-        }
-    }
-}
+use crate::{BackupError, Leadership, Purged, Result, Retention};
 
 impl Catalog {
     /// The catalog of a cluster whose root shard has these members (`host:port`).
@@ -121,11 +88,6 @@ impl Catalog {
     /// Exports how long the shards take, and how often they do not answer.
     pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
         self.router.maps.cluster.register(registry);
-    }
-
-    /// For making, deleting and listing buckets.
-    pub fn buckets(&self) -> Buckets<'_> {
-        Buckets { router: &self.router, cache: &self.buckets }
     }
 
     /// For reading, writing, deleting and listing objects.
@@ -255,11 +217,5 @@ impl Catalog {
     /// How each member of each shard is, by shard id.
     pub async fn probe_members(&self) -> Vec<(ShardId, MemberStatus)> {
         self.router.maps.probe_members().await
-    }
-}
-
-impl std::fmt::Debug for Catalog {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Catalog").finish_non_exhaustive()
     }
 }

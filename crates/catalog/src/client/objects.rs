@@ -13,11 +13,11 @@ use prost::Message;
 use super::list::{self, AgedPage};
 use super::request::request_digest;
 use super::router::Destination;
-use super::routes::Range;
 use crate::format::commands::{self, Action, Intent, WriteStep};
 use crate::format::keys::{self, Note};
 use crate::format::records::{BucketState, GarbageRecord, Record};
 use crate::format::replies::Reply;
+use crate::map::routes::Range;
 use crate::transport::{Query, Work};
 use crate::{BucketName, Catalog, Error, Result, Waiter, Write, WriteKey, WriteRequest, format};
 

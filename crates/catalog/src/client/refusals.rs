@@ -12,13 +12,13 @@ use keelhaul_model::{Stamp, now_ms};
 use tokio::time::Instant;
 
 use super::buckets::{Buckets, Known};
-use super::retry::Retry;
 use super::router::Destination;
 use crate::format::commands::{Action, NoteRefusal};
 use crate::format::keys::{self, NamePosition};
 use crate::format::records::Counter;
 use crate::format::replies::Reply;
 use crate::format::{self, clock::Clock};
+use crate::shard::retry::Retry;
 use crate::transport::Query;
 use crate::{Error, Result, WriteKey};
 

@@ -11,16 +11,16 @@ use keelhaul_queue::RequestContext;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::map::Maps;
-use super::retry::Retry;
-use super::routes::Range;
-use super::{Options, moves};
 use crate::evaluate::Clock;
 use crate::format::commands::{Action, Command};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::BucketState;
 use crate::format::replies::Reply;
+use crate::map::routes::Range;
+use crate::map::{Maps, Options};
+use crate::moves::mover;
+use crate::shard::retry::Retry;
 use crate::transport::{Answer, AttemptContext, Query, ShardSet, Span, Work};
 use crate::{Error, Result, format};
 
@@ -247,7 +247,7 @@ impl Router {
         if wait.refused_since.get_or_insert_with(Instant::now).elapsed() >= MOVER_ALLOWANCE
             && let Ok(_permit) = self.handing_over.try_lock()
         {
-            let hand_over = Box::pin(moves::finish_hand_over(&self.maps, range));
+            let hand_over = Box::pin(mover::finish_hand_over(&self.maps, range));
             let _ = timeout_at(retry.deadline, hand_over).await;
         }
         Ok(())

@@ -13,11 +13,11 @@ use keelhaul_model::cluster::{DateSpan, KeySpan};
 use keelhaul_model::{Stamp, Version};
 
 use super::router::{Bounds, Router, Scan};
-use super::routes::Range;
 use crate::format::decode;
 use crate::format::guard::Guard;
 use crate::format::keys::{self, Space};
 use crate::format::records::{GarbageRecord, Multipart, Progress};
+use crate::map::routes::Range;
 use crate::{Object, Part, Result};
 
 /// A pass waits a round trip for each page. The shard bounds a page's bytes.

@@ -6,9 +6,9 @@ use keelhaul_model::object::{BucketSettings, LifecycleRule};
 use prost::Message;
 
 use super::buckets::{BucketName, Buckets};
-use super::retry::Retry;
 use crate::format::commands::{Entry, Swap};
 use crate::format::keys::Space;
+use crate::shard::retry::Retry;
 use crate::{Error, Result, format};
 
 impl BucketName<'_> {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::routes::Range;
 use crate::format::keys::MoveKeys;
+use crate::map::routes::Range;
 use crate::transport::Subscription;
 use crate::{Error, Result};
 

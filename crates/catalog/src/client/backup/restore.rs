@@ -22,14 +22,14 @@ use keelhaul_model::{BucketId, Epoch, ShardId, Stamp, Version, now_ms};
 
 use super::file::{Reader, Row};
 use super::{BATCH_ROWS, BackupError, Summary, inspect};
-use crate::client::map::{self, Maps};
-use crate::client::routes::{Range, Routes};
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Dates, Guard, Restored};
 use crate::format::keys::{
     self, DRAFT_MAP, LAST_BUCKET_ID, MAP, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
 };
 use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Record};
+use crate::map::routes::{Range, Routes};
+use crate::map::{self, Maps};
 use crate::transport::{MemberStatus, Query};
 use crate::{Error, format};
 

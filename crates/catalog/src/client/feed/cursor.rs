@@ -14,7 +14,7 @@ use keelhaul_model::limits::MAX_CURSOR_BYTES;
 use prost::Message;
 
 use crate::client::request::request_digest;
-use crate::client::routes::Range;
+use crate::map::routes::Range;
 use crate::{Error, Result, format};
 
 /// For each range in order, the number of the next entry to read there.

@@ -20,11 +20,11 @@ use keelhaul_model::object::{Change, ChangePage};
 
 use self::cursor::{Cursor, Scope, range_id};
 use super::buckets::Known;
-use super::retry::Retry;
 use super::router::Destination;
-use super::routes::Range;
 use crate::format::keys::{self, NamePosition};
 use crate::format::records::{BucketState, FeedEntry};
+use crate::map::routes::Range;
+use crate::shard::retry::Retry;
 use crate::transport::{Query, Span};
 use crate::{BucketName, Catalog, Error, Result, Waiter, format};
 

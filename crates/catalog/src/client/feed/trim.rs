@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::client::router::{Destination, Router};
-use crate::client::routes::Range;
 use crate::format::commands::{Action, TrimFeed};
 use crate::format::records::FeedEntry;
 use crate::format::{self, keys};
+use crate::map::routes::Range;
 use crate::transport::Query;
 use crate::{Error, Result};
 

@@ -12,11 +12,11 @@ use prost::Message;
 
 use super::request::request_digest;
 use super::router::{Bounds, Destination, Router};
-use super::routes::Range;
 use crate::format::commands::{self, AbortMultipart, Action, PartNumber};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::{BucketState, Counter, Multipart, StoredPart};
 use crate::format::replies::Reply;
+use crate::map::routes::Range;
 use crate::transport::Query;
 use crate::{BucketName, Catalog, Error, Result, Write, WriteKey, WriteRequest, format};
 

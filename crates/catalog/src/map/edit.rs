@@ -9,10 +9,10 @@ use prost::Message;
 
 use super::delta::Delta;
 use super::{Head, Maps, delta_key};
-use crate::client::routes::Range;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::Guard;
 use crate::format::keys::{DRAFT_MAP, MAP, MAP_EPOCH, RESTORING};
+use crate::map::routes::Range;
 use crate::{Error, Result, format};
 
 /// More partitions spread consecutive names over more shards, and a list must read every one of them.

@@ -1,34 +1,27 @@
-//! Moves a range of positions to another shard while it is being written.
-//!
-//! `journal/moves-by-files.md` has the alternatives and the measurements.
-
-mod copy;
-mod median;
-mod plan;
+//! The steps of one move. They need only the map and the two shards.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
-use self::copy::MovingKeys;
-use super::map::{self, Maps};
-use super::retry::Retry;
-use super::router::Router;
-use super::routes::Range;
-use super::shard::Shard;
+use super::copy::MovingKeys;
 use crate::format::commands::{Action, Entry, Release, Swap};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{MoveKeys, Space};
 use crate::format::records::Arrival;
 use crate::format::replies::Reply;
+use crate::map::routes::Range;
+use crate::map::{self, Maps};
+use crate::shard::Shard;
+use crate::shard::retry::Retry;
 use crate::transport::Query;
 use crate::{Error, Result, format};
 
 /// So few entries of the log are delivered with the range frozen.
 const SHORT_LOG: u64 = 32;
 
-/// What [`Moves::advance`] did. They come in this order.
+/// What [`Moves::advance`](super::Moves::advance) did. They come in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// The source has begun to log the range's changes.
@@ -53,51 +46,9 @@ pub enum Step {
     Overtaken,
 }
 
-/// Moves key ranges between shards. Get it from [`Catalog::moves`](crate::Catalog::moves).
-///
-/// The map says which move is under way. All else about it is in the two shards, so any process
-/// can take the next [`Step`], several may try at once, and one may stop or be paused anywhere.
-/// No step rests on a clock, or on being the only mover. Three rules make that so:
-///
-/// 1. Once the move has begun, the source logs every change to the range, in the command that
-///    makes it. A copy that was made after that moment, and then the whole log, give the range.
-/// 2. The destination has a record of how far the copy and the log have come. Every delivery is a
-///    compare-and-swap on that record, so each is made once, and in order.
-/// 3. The source gives the range up only if the whole log has been delivered, and the destination
-///    takes it only after that. So there is never a second owner.
-#[derive(Clone, Copy)]
-pub struct Moves<'a>(pub(super) &'a Router);
-
-impl Moves<'_> {
-    /// Puts the next move that the map's shards call for into the map. Says whether there is one.
-    pub async fn plan(self) -> Result<bool> {
-        plan::plan(self.0).await
-    }
-
-    /// Fails with [`Error::Invalid`] if the destination of the move in this process's map is refused.
-    pub async fn check_destination(self) -> Result<()> {
-        let (maps, map) = (&self.0.maps, self.0.maps.latest().await);
-        let Some(plan) = &map.range_move else { return Ok(()) };
-        match Mover::new(maps, &map, plan)?.claim_destination().await {
-            Ok(_) | Err(Error::Conflict) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Takes the next step of the move in this process's map, if there is one.
-    pub async fn advance(self) -> Result<Option<Step>> {
-        let (maps, map) = (&self.0.maps, self.0.maps.latest().await);
-        let Some(plan) = &map.range_move else { return Ok(None) };
-        match Mover::new(maps, &map, plan)?.advance().await {
-            Err(Error::Conflict) => maps.refresh().await.map(|_| Some(Step::Overtaken)),
-            step => step.map(Some),
-        }
-    }
-}
-
 /// If a mover has given `range` up and then died, this takes the steps that are left before the
 /// range can be served again.
-pub(super) async fn finish_hand_over(maps: &Arc<Maps>, range: &Range) {
+pub(crate) async fn finish_hand_over(maps: &Arc<Maps>, range: &Range) {
     let map = maps.latest().await;
     let Some(Ok(mover)) = map.range_move.as_ref().map(|plan| Mover::new(maps, &map, plan)) else {
         return;
@@ -124,19 +75,19 @@ struct State {
 }
 
 /// Its methods fail with [`Error::Conflict`] when what they read has changed.
-struct Mover<'a> {
-    maps: &'a Maps,
-    map: &'a ClusterMap,
-    plan: &'a RangeMove,
-    keys: MoveKeys,
-    moving: MovingKeys,
+pub(super) struct Mover<'a> {
+    pub(super) maps: &'a Maps,
+    pub(super) map: &'a ClusterMap,
+    pub(super) plan: &'a RangeMove,
+    pub(super) keys: MoveKeys,
+    pub(super) moving: MovingKeys,
     /// The range that loses positions, as it was when the move began.
-    source: Range,
-    destination: Shard,
+    pub(super) source: Range,
+    pub(super) destination: Shard,
 }
 
 impl<'a> Mover<'a> {
-    fn new(maps: &'a Maps, map: &'a ClusterMap, plan: &'a RangeMove) -> Result<Self> {
+    pub(super) fn new(maps: &'a Maps, map: &'a ClusterMap, plan: &'a RangeMove) -> Result<Self> {
         let routes = maps.plan(map)?;
         let shard = |id| {
             let unknown =
@@ -172,7 +123,7 @@ impl<'a> Mover<'a> {
             && self.map.ranges.iter().all(|range| range.shard != id)
     }
 
-    async fn advance(&self) -> Result<Step> {
+    pub(super) async fn advance(&self) -> Result<Step> {
         if self.is_published() {
             return self.sweep().await;
         }
@@ -334,7 +285,12 @@ impl<'a> Mover<'a> {
     }
 
     /// Makes `swap` on the destination, and replaces its record of the move, if that is still `old`.
-    async fn deliver(&self, old: Option<&Arrival>, new: &Arrival, mut swap: Swap) -> Result<()> {
+    pub(super) async fn deliver(
+        &self,
+        old: Option<&Arrival>,
+        new: &Arrival,
+        mut swap: Swap,
+    ) -> Result<()> {
         swap.checks.push(Entry::new(self.keys.arrival(), old));
         swap.writes.push(Entry::new(self.keys.arrival(), Some(new)));
         self.swap(&self.destination, swap).await

@@ -5,8 +5,10 @@
 
 pub(crate) mod delta;
 mod edit;
+pub(crate) mod routes;
 
 use std::sync::{Arc, Once, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -19,18 +21,41 @@ use tokio::time::Instant;
 
 use self::delta::Delta;
 pub(crate) use self::edit::{complete, create, entries, update};
-use super::Options;
-use super::retry::Retry;
-use super::routes::{Range, Routes};
-use super::shard::Shard;
 use crate::format::commands::Swap;
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
+use crate::map::routes::{Range, Routes};
+use crate::shard::Shard;
+use crate::shard::retry::Retry;
 use crate::timers::SILENT_AFTER;
 use crate::transport::{AttemptContext, MemberStatus, Query, ShardSet};
 use crate::{Error, Result, format};
 
 /// How many changes are kept. A node that is further behind reads the whole map.
 const DELTAS: u64 = 64;
+
+/// How a [`Catalog`](crate::Catalog) behaves.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a call goes on retrying before it gives up. The default outlasts several elections.
+    /// Shorter sends a client to another gateway sooner, and turns more pauses into errors.
+    pub timeout: Duration,
+    /// How often the cluster map is checked for changes. Each time costs the root shard a read for
+    /// each node; longer leaves nodes with an old map for longer.
+    pub map_poll: Duration,
+    /// Whether to follow a root shard that has lost the latest map. A gateway must, or it would miss
+    /// the revocations that are made from then on. A node that deletes data by the map must not.
+    pub takes_older_maps: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(8),
+            map_poll: Duration::from_secs(1),
+            takes_older_maps: false,
+        }
+    }
+}
 
 /// What says which map is in force.
 #[derive(Clone, Copy, PartialEq, Message)]

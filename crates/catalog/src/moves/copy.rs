@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelhaul_model::Epoch;
 
-use super::Mover;
+use super::mover::Mover;
 use crate::format::commands::{Changes, Entry, KeySpan, Swap};
 use crate::format::guard::Guard;
 use crate::format::keys::{self, MoveKeys, Space};

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
 use keelhaul_model::{Epoch, ShardId};
 
-use super::shard::{self, Shard};
 use crate::format::commands::{Action, Command};
 use crate::format::keys;
+use crate::shard::{self, Shard};
 use crate::{Error, Result};
 
 pub(crate) struct Routes {

@@ -8,8 +8,8 @@ use bytes::Bytes;
 
 use crate::Result;
 use crate::client::router::{Bounds, Router};
-use crate::client::routes::Range;
 use crate::format::keys::{self, Space};
+use crate::map::routes::Range;
 
 /// The most branches that are followed at any depth.
 const PROBES: usize = 64;

@@ -1,5 +1,7 @@
 //! One shard, read and written with no regard to who owns which range.
 
+pub(crate) mod retry;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,9 +9,9 @@ use keelhaul_model::{Epoch, now_ms};
 use prost::Message;
 use tokio::time::Instant;
 
-use super::retry::Retry;
 use crate::format::commands::{Action, Command, Swap};
 use crate::format::replies::Reply;
+use crate::shard::retry::Retry;
 use crate::transport::{Answer, Fault, Query, ShardClient};
 use crate::{Error, Result, format};
 

@@ -6,8 +6,8 @@ use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
 use super::median::median;
 use crate::Result;
-use crate::client::map;
 use crate::client::router::Router;
+use crate::map;
 
 pub(super) async fn plan(router: &Router) -> Result<bool> {
     let (maps, map) = (&router.maps, router.maps.latest().await);
