@@ -43,10 +43,12 @@ const TYPED_FIELDS: &[(&str, &[&str])] = &[
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let mut files = protox::compile(["object.proto", "chunk.proto", "cluster.proto"], ["proto"])?;
+    let names = ["object.proto", "chunk.proto", "cluster.proto", "note.proto"];
+    let mut files = protox::compile(names, ["proto"])?;
     // `Bytes` fields would pin the whole message that they were decoded from, so they stay vectors.
     let mut config = prost_build::Config::new();
     config.btree_map(["."]).prost_path("crate::proto");
+    config.type_attribute(".keelhaul.note.Mark", "#[derive(PartialOrd, Ord)]");
     config.extern_path(".keelhaul.object.Metadata", "crate::object::Metadata");
 
     // prost-build lets only a message stand for a type of ours, so each type is declared as one.

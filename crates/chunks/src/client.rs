@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{KeepMarks, RecallMoves, Recollection, ShardMark};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::proto::Message;
-use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget, ShardId};
+use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
 use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
 use keelhaul_queue::RequestContext;
 use parking_lot::RwLock;
@@ -48,9 +46,6 @@ const REWRITE_BURST: u32 = 256;
 
 /// Nearly the most that a request can have. A block could be longer, but a full gateway has no page.
 const ECHO_BYTES: usize = 7 << 10;
-
-/// So many fit in a request.
-const MARKS_IN_A_REQUEST: usize = 128;
 
 /// When to give up on a replica, a chunk or a link.
 #[derive(Clone, Debug)]
@@ -194,43 +189,6 @@ impl StorageClient {
         let together = async || futures::join!(echo(), echo(), echo()) == (true, true, true);
         // The first may only find that the node has restarted.
         together().await || together().await
-    }
-
-    /// Succeeds once the node with this id has `marks` on its disk.
-    pub async fn keep_marks(
-        &self,
-        node: NodeId,
-        marks: &[ShardMark],
-    ) -> Result<Recollection, Error> {
-        let mut all = Recollection::default();
-        for marks in marks.chunks(MARKS_IN_A_REQUEST) {
-            let operation = Operation::KeepMarks(KeepMarks { marks: marks.to_vec() });
-            let Recollection { era, fading, .. } = self.recollect(node, operation).await?;
-            all.era = era;
-            all.fading.extend(fading);
-        }
-        Ok(all)
-    }
-
-    /// The last moves of key ranges that the node with this id has on its disk, and the root's era.
-    pub async fn recall_moves(&self, node: NodeId) -> Result<Recollection, Error> {
-        self.recollect(node, Operation::RecallMoves(RecallMoves::default())).await
-    }
-
-    /// The marks of `shard` that the node with this id has.
-    pub async fn recall_marks(
-        &self,
-        node: NodeId,
-        shard: ShardId,
-    ) -> Result<Vec<ShardMark>, Error> {
-        let operation = Operation::RecallMoves(RecallMoves { marks_of: Some(shard.0) });
-        Ok(self.recollect(node, operation).await?.marks)
-    }
-
-    async fn recollect(&self, node: NodeId, operation: Operation) -> Result<Recollection, Error> {
-        let node = self.topology().node(node)?;
-        let answer = node.call(&self.scope, operation, Vec::new()).await?;
-        Recollection::decode(answer).map_err(|it| Error::new(ErrorKind::Invalid, it.to_string()))
     }
 
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.

@@ -9,6 +9,7 @@ mod etag;
 mod id;
 pub mod limits;
 mod metadata;
+pub mod note;
 mod part_set;
 mod priority;
 pub mod proto;

@@ -11,7 +11,9 @@ use crate::Error;
 use crate::member::{MemberId, Settings};
 
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// A folder of this format differs only in having no history, and gets the new number when it is opened.
+const EARLIER_FORMAT: u32 = 1;
 
 /// A member has up to this many [buffers](Config::buffer_bytes) for its store's latest writes, one
 /// more for the end of its log, and one for a leader's overlay.
@@ -134,7 +136,17 @@ impl Config {
         }
         let (id, rules) = (MemberId(own as u64 + 1), keelhaul_catalog::evaluate::evaluate);
         let (size, shard, log_cache_bytes) = (members.len(), self.shard, self.buffer_bytes());
-        Ok(Settings { id, size, shard, election_timeout, clock_period, log_cache_bytes, rules })
+        let secret = rand::random();
+        Ok(Settings {
+            id,
+            size,
+            shard,
+            election_timeout,
+            clock_period,
+            log_cache_bytes,
+            secret,
+            rules,
+        })
     }
 
     /// The size of each of a member's buffers, which are a part of its budget. A restart replays up
@@ -175,6 +187,15 @@ impl Config {
     /// Names this member and the format of its files, so that they are used by no other member, and
     /// by no program that would misread them.
     pub(crate) fn identity(&self) -> String {
-        format!("{} in {}, with format {FORMAT}", self.node.name, self.shard_identity())
+        self.identity_in(FORMAT)
+    }
+
+    /// What that was in the format before.
+    pub(crate) fn earlier_identity(&self) -> String {
+        self.identity_in(EARLIER_FORMAT)
+    }
+
+    fn identity_in(&self, format: u32) -> String {
+        format!("{} in {}, with format {format}", self.node.name, self.shard_identity())
     }
 }

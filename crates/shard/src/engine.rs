@@ -29,15 +29,6 @@ pub trait Engine: Send + Sync + 'static {
     /// Makes `marks` durable.
     fn keep_marks(&self, marks: &Marks) -> io::Result<()>;
 
-    /// The ids of the overrides that have been kept, and not forgotten.
-    fn overrides(&self) -> io::Result<Vec<u64>>;
-
-    /// Makes the id of an override durable. It stays with the marks.
-    fn keep_override(&self, id: u64) -> io::Result<()>;
-
-    /// Undoes that.
-    fn forget_override(&self, id: u64) -> io::Result<()>;
-
     /// Makes a [copy](Database::receive_copy) the store that is opened from now on.
     fn adopt(&self, copy: &Self::Database) -> io::Result<()>;
 

@@ -17,29 +17,14 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// Between two samples of parity, each of which dials the other members of a group.
 const PARITY_PAUSE: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(10);
 
-/// How often the catalog's watermarks are saved. After a power cut of every storage node, a copy of
-/// a shard that is less than this out of date can pass for the real one. Each save costs two syncs.
-const SAVE_WATERMARKS_EVERY: Duration = Duration::from_secs(60);
-
-/// Never returns.
-pub(crate) async fn keep_watermarks(store: &Store) {
-    loop {
-        sleep(SAVE_WATERMARKS_EVERY).await;
-        save_watermarks(store).await;
-    }
-}
-
-pub(crate) async fn save_watermarks(store: &Store) {
-    if let Err(error) = store.upkeep().save_watermarks().await {
-        tracing::warn!(%error, "cannot save the catalog's watermarks");
-    }
-}
+/// How often the record of damage is saved while none is found. Each save costs two syncs.
+const SAVE_DAMAGE_EVERY: Duration = Duration::from_secs(60);
 
 /// Keeps the disk's record of damage up to date: at once when more is found, and otherwise now and
 /// then. Never returns.
 pub(crate) async fn keep_damage(store: &Store) {
     loop {
-        let _ = timeout(SAVE_WATERMARKS_EVERY, store.until_damage_is_found()).await;
+        let _ = timeout(SAVE_DAMAGE_EVERY, store.until_damage_is_found()).await;
         save_damage(store).await;
     }
 }

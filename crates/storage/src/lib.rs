@@ -92,8 +92,6 @@ pub struct Storage {
     listener: TcpListener,
     address: SocketAddr,
     store: Arc<Store>,
-    /// Where its maps come from, unless its caller brings them.
-    catalog: Option<Catalog>,
     /// Last, so that it outlives the store.
     lock: Option<FolderLock>,
 }
@@ -127,15 +125,7 @@ impl Storage {
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);
-        Ok(Self {
-            config,
-            node,
-            listener,
-            address,
-            store: Arc::new(store),
-            catalog: None,
-            lock: None,
-        })
+        Ok(Self { config, node, listener, address, store: Arc::new(store), lock: None })
     }
 
     /// Where it listens.
@@ -152,10 +142,9 @@ impl Storage {
         maps: impl Future<Output = watch::Receiver<Arc<ClusterMap>>>,
         shutdown: Shutdown,
     ) {
-        let Self { config, node, listener, store, catalog, lock, .. } = self;
+        let Self { config, node, listener, store, lock, .. } = self;
         let stop_threads = Shutdown::new();
-        let service =
-            Arc::new(StorageService::new(&node, Arc::clone(&store), catalog, &stop_threads));
+        let service = Arc::new(StorageService::new(&node, Arc::clone(&store), &stop_threads));
         let _stop_threads = stop_threads.drop_guard();
         let server = Server {
             tls: node.server_tls(),
@@ -179,9 +168,7 @@ impl Storage {
         let background = async {
             let (tidy, scrub) = (chores::tidy(&store, &config), chores::scrub(&store, &config));
             let parity = chores::check_parity(&service, &config);
-            let (watermarks, damage) =
-                (chores::keep_watermarks(&store), chores::keep_damage(&store));
-            tokio::join!(following, tidy, scrub, parity, watermarks, damage)
+            tokio::join!(following, tidy, scrub, parity, chores::keep_damage(&store))
         };
         let stopping = async {
             shutdown.cancelled().await;
@@ -193,7 +180,6 @@ impl Storage {
             _ = background => {}
             () = server.serve(listener, Arc::clone(&service), stopping) => {}
         }
-        chores::save_watermarks(&store).await;
         chores::save_damage(&store).await;
         let _ = spawn_blocking(move || {
             store.close();
@@ -205,11 +191,10 @@ impl Storage {
     /// Files that have been removed can still be written and synced, so a node that has lost its
     /// folder, or part of it, would go on passing for a copy.
     async fn serve_while_disk_lasts(
-        mut self,
+        self,
         catalog: &Catalog,
         shutdown: Shutdown,
     ) -> Result<(), Error> {
-        self.catalog = Some(catalog.clone());
         let path = self.config.data_dir.to_path_buf();
         let gone = self.lock.as_ref().map(|lock| lock.until_gone(&path, store::SUPERBLOCK));
         let (store, stop) = (Arc::clone(&self.store), shutdown.child_token());
@@ -250,8 +235,8 @@ fn open_store(
         tuning,
     };
     let store = Store::open(disk, &options)?;
-    if let Err(error) = store.reserve_room_for_marks() {
-        tracing::warn!(%error, "cannot set room aside for the catalog's marks");
+    if let Err(error) = store.reserve_room_for_notes() {
+        tracing::warn!(%error, "cannot set room aside for the catalog's notes");
     }
     let status = store.upkeep().status();
     let (chunks, used_bytes, took) = (status.chunks, status.used_bytes, started.elapsed());

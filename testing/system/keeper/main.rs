@@ -5,12 +5,12 @@
 mod changes;
 mod collection;
 mod domains;
-mod eras;
+// mod eras;
 mod founding;
 mod late_commits;
 mod losses;
-mod marks;
-mod mistakes;
+// mod marks;
+// mod mistakes;
 // mod overrides;
 mod repair;
 mod report;

@@ -83,7 +83,11 @@ impl Swap {
 }
 
 pub(crate) fn soon() -> AttemptContext {
-    AttemptContext { tenant: Default::default(), deadline: Instant::now() + ATTEMPT, era: None }
+    AttemptContext {
+        tenant: Default::default(),
+        deadline: Instant::now() + ATTEMPT,
+        proof: Default::default(),
+    }
 }
 
 /// One attempt to read `key`.

@@ -100,12 +100,11 @@ impl Shard {
 
     /// The shards as a node of this role would reach them, with connections of its own.
     pub(crate) fn connect(&self, role: Role) -> Remote {
-        let connect = if role == Role::Gateway { Remote::for_gateway } else { Remote::new };
         let pem = self.authority.issue(role, "caller", &[]).unwrap();
         let identity = tls::Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes());
         let trust = tls::Trust::from_pem(pem.ca.as_bytes()).unwrap();
         let tls = tls::client_config(&trust, Some(&identity.unwrap())).unwrap();
-        connect(self.members.iter().map(|it| it.address.to_string()).collect(), &tls)
+        Remote::new(self.members.iter().map(|it| it.address.to_string()).collect(), &tls)
     }
 
     /// The catalog as a new gateway would see it.

@@ -87,8 +87,11 @@ impl Router {
     /// Starts a call's time.
     pub(crate) fn retry(&self) -> Retry {
         let deadline = self.context.step_deadline(self.maps.options.timeout);
-        let mut retry =
-            Retry::new(AttemptContext { tenant: self.context.tenant, deadline, era: None });
+        let mut retry = Retry::new(AttemptContext {
+            tenant: self.context.tenant,
+            deadline,
+            proof: Default::default(),
+        });
         let now = Instant::now();
         let halfway = self.context.deadline.map(|end| now + (end - now) / 2);
         retry.halfway = halfway.filter(|it| *it < deadline);

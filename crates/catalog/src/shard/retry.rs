@@ -21,7 +21,7 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub(crate) fn until(deadline: Instant) -> Self {
-        Self::new(AttemptContext { tenant: Tenant::default(), deadline, era: None })
+        Self::new(AttemptContext { tenant: Tenant::default(), deadline, proof: Default::default() })
     }
 
     /// For another call with the same tenant and deadline.
@@ -31,7 +31,7 @@ impl Retry {
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {
-        AttemptContext { tenant: self.tenant, deadline: self.deadline, era: None }
+        AttemptContext { tenant: self.tenant, deadline: self.deadline, proof: Default::default() }
     }
 
     /// Whether the call has too little time left to be sure of another attempt.

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
+use keelhaul_model::note::{Order, Standing};
 use keelhaul_queue::{RequestContext, Tenant};
 use prometheus_client::registry::Registry;
-pub use remote::protocol::{Query, Span};
-pub use remote::{Deposits, Remote, Subscription};
-use tokio::sync::watch;
+pub use remote::protocol::{Proof, Query, Span};
+pub use remote::{Remote, Subscription};
 use tokio::time::Instant;
 
 use crate::evaluate::Clock;
@@ -23,36 +23,11 @@ pub trait ShardSet: Send + Sync + 'static {
     /// The shard that holds the cluster map. It is the map's first.
     fn root(&self) -> Arc<dyn ShardClient>;
 
-    /// The root shard, for the map alone. It answers even if it has gone back in time, since an
-    /// operator needs the map to learn of that, and to accept it.
-    fn root_for_map(&self) -> Arc<dyn ShardClient> {
-        self.root()
-    }
-
     /// Any shard of the map.
     fn shard(&self, shard: &Shard) -> Arc<dyn ShardClient>;
 
-    /// The same, for comparing it with the map. It answers even while it is
-    /// [unchecked](remote::lineage::Lineage::is_unchecked).
-    fn shard_for_map(&self, shard: &Shard) -> Arc<dyn ShardClient> {
-        self.shard(shard)
-    }
-
-    /// Changes whenever an unchecked shard refuses this process, if any can.
-    fn refusals_as_unchecked(&self) -> Option<watch::Receiver<()>> {
-        None
-    }
-
     /// Tells [`Self::root`] where the latest map says that its members are.
     fn follow_root(&self, root: &Shard);
-
-    /// Gives the [era](remote::lineage::Lineage::era) for the attempts that name none.
-    fn follow_era(&self, _era: u64) {}
-
-    /// The marks of this process's writes, if it keeps marks.
-    fn deposits(&self) -> Option<Arc<Deposits>> {
-        None
-    }
 
     /// Exports how long the shards take, and how often they do not answer.
     fn register(&self, _registry: &mut Registry) {}
@@ -74,6 +49,13 @@ pub trait ShardClient: Send + Sync + 'static {
         attempt: AttemptContext,
     ) -> BoxFuture<'_, Result<Bytes, Fault>>;
 
+    /// Gives the shard's leader an order. It answers at once, even while it serves nobody.
+    fn order(
+        &self,
+        order: Order,
+        attempt: AttemptContext,
+    ) -> BoxFuture<'_, Result<Standing, Fault>>;
+
     /// Has the shard report the writes of `key`. Must be called inside a tokio runtime.
     fn subscribe(&self, key: &[u8]) -> Subscription;
 
@@ -86,7 +68,7 @@ pub trait ShardClient: Send + Sync + 'static {
     /// Whether the shard's leader has been answering this process.
     fn reaches_leader(&self) -> bool;
 
-    /// Shows the shard this process's [mark](remote::lineage), unless a request has done so since
+    /// Shows the shard the latest mark that it has given this process, unless a request has done so since
     /// the last call. It does not wait for an answer.
     fn remind(&self) {}
 }
@@ -98,9 +80,8 @@ pub struct AttemptContext {
     pub tenant: Tenant,
     /// When its caller stops waiting.
     pub deadline: Instant,
-    /// The [era](remote::lineage::Lineage::era) of what it was made from, such as a bucket's id. It is
-    /// sent in no other, however long it waits. With none, it is of the era in which it is made.
-    pub era: Option<u64>,
+    /// What the shard must have done before it answers.
+    pub proof: Proof,
 }
 
 /// The kinds of work that have a queue each.
@@ -153,8 +134,8 @@ pub struct Answer {
     pub next: Option<Bytes>,
     /// The shard's clock, as of the read.
     pub clock: Clock,
-    /// Where the shard's history ended, as of the read.
-    pub tip: Option<remote::lineage::Tip>,
+    /// Storage nodes have a note of all that was read, unless it was written with [`Proof::None`].
+    pub is_confirmed: bool,
 }
 
 /// An attempt that got no answer.

@@ -92,8 +92,7 @@ pub(super) async fn start(
     role: Role,
 ) -> anyhow::Result<(Node, Catalog)> {
     let node = start_node(node, catalog, role).await?;
-    let connect = if role == Role::Gateway { Remote::for_gateway } else { Remote::new };
-    let shards = connect(catalog.endpoints.clone(), &node.client_tls());
+    let shards = Remote::new(catalog.endpoints.clone(), &node.client_tls());
     let options = Options { takes_older_maps: role == Role::Gateway, ..Options::default() };
     Ok((node, Catalog::new(Arc::new(shards), options)))
 }

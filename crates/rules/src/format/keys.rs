@@ -47,9 +47,6 @@ pub const LAST_BUCKET_ID: Bytes = Bytes::from_static(b"Mlast bucket id");
 /// The guard of the records that belong to no range.
 pub const ROOT_GUARD: Bytes = Bytes::from_static(b"Mguard");
 
-/// Each shard's own: see [`Lineage`](super::lineage::Lineage).
-pub const LINEAGE: Bytes = Bytes::from_static(b"=lineage");
-
 /// A kind of record. The letters are part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]

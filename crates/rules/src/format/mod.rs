@@ -6,7 +6,6 @@ pub mod clock;
 pub mod commands;
 pub mod guard;
 pub mod keys;
-pub mod lineage;
 pub mod records;
 pub mod replies;
 pub mod write_key;

@@ -3,8 +3,7 @@
 //! ```text
 //! log-N/      the Raft log
 //! store-N/    a store; the one in use is the last that holds a file named `complete`
-//! marks/      an empty file for each of its [`Marks`], named for a member and that one's mark,
-//!             and one for each override that has yet to be pardoned
+//! marks/      an empty file for each of its [`Marks`], named for a member and that one's mark
 //! scratch/    files on their way in or out, which no start needs
 //! damaged/    a log and a store that failed their checksums, until the member has caught up
 //! kept/       a log and a store from another creation of the shard, until an operator removes them
@@ -33,7 +32,6 @@ const LOG_LOCK: &str = "LOCK";
 const SCRATCH: &str = "scratch";
 const DAMAGED: &str = "damaged";
 const MARKS: &str = "marks";
-const UNPARDONED: &str = "override";
 const KEPT: &str = "kept";
 /// An operator creates this file to end a wait that could otherwise last for ever.
 pub(crate) const OVERRIDE: &str = "proceed-without-proof";
@@ -158,14 +156,17 @@ impl Folder {
         if config.members.len() != 3 {
             log.sync_count_too();
         }
+        if log.owner() == Some(config.earlier_identity()) {
+            log.rename_owner(&config.identity())?;
+        }
         match log.owner() {
             Some(owner) if owner == config.identity() => {
-                // Nobody gets an entry before its sender's marks, so these have been removed, or
-                // are from before there were any. With none, it would be a stranger to nobody.
+                // Nobody gets an entry before its sender's marks, so these have been removed. With none,
+                // it would be a stranger to nobody.
+                create_durably(&self.path.join(MARKS)).map_err(DiskError::from)?;
                 let has_none = self.marks().map_err(DiskError::from)? == Marks::default();
-                let is_older = !self.path.join(MARKS).try_exists().map_err(DiskError::from)?;
-                if is_older || has_none && log.stored()?.last_index > 0 {
-                    let marks = Marks::original(config.members.len());
+                if has_none && log.stored()?.last_index > 0 {
+                    let marks = Marks::of_no_creation(config.members.len());
                     self.replace_marks(&marks).map_err(DiskError::from)?;
                 }
             }
@@ -210,10 +211,6 @@ impl Folder {
         Ok(())
     }
 
-    fn override_file(&self, id: u64) -> PathBuf {
-        self.path.join(MARKS).join(format!("{UNPARDONED}-{id}"))
-    }
-
     fn fresh(&self, kind: &str) -> PathBuf {
         self.path.join(format!("{kind}-{}", self.next_number()))
     }
@@ -255,20 +252,6 @@ impl Engine for Folder {
 
     fn keep_marks(&self, marks: &Marks) -> io::Result<()> {
         write_marks(&self.path.join(MARKS), marks)
-    }
-
-    fn overrides(&self) -> io::Result<Vec<u64>> {
-        Ok(numbered(&self.path.join(MARKS), UNPARDONED)?.into_iter().map(|(id, _)| id).collect())
-    }
-
-    fn keep_override(&self, id: u64) -> io::Result<()> {
-        File::create(self.override_file(id))?;
-        sync(&self.path.join(MARKS))
-    }
-
-    fn forget_override(&self, id: u64) -> io::Result<()> {
-        fs::remove_file(self.override_file(id))?;
-        sync(&self.path.join(MARKS))
     }
 
     fn adopt(&self, copy: &RocksStore) -> io::Result<()> {

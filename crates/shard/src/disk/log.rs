@@ -123,6 +123,11 @@ impl DiskLog {
         })
     }
 
+    /// Changes only the words by which its owner is known.
+    pub(super) fn rename_owner(&self, owner: &str) -> Result<(), DiskError> {
+        self.write_batch(|batch| batch.put(GROUP, OWNER_KEY.to_vec(), owner.as_bytes().to_vec()))
+    }
+
     fn write_batch(
         &self,
         fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>,

@@ -204,6 +204,7 @@ mod tests {
             election_timeout: Duration::from_millis(500),
             clock_period: Duration::from_secs(1),
             log_cache_bytes: 0,
+            secret: [0; 32],
             rules: keelhaul_catalog::evaluate::evaluate,
         };
         let (now, other) = (Instant::now(), MemberId(2));

@@ -9,6 +9,7 @@ mod health;
 mod log;
 mod message;
 mod overlay;
+mod proof;
 mod rejoin;
 mod sequencer;
 mod types;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::remote::protocol::KeyHash;
-use prost::Message as _;
+use keelhaul_model::note::{Order, Standing};
 use raft::eraftpb::Entry;
 
 use self::consensus::{Consensus, ELECTION_TICKS};
@@ -28,6 +29,7 @@ use self::log::Log;
 use self::message::Payload;
 pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest};
 pub use self::overlay::Prefetched;
+use self::proof::Prover;
 use self::sequencer::{Inputs, Sequencer};
 pub use self::types::*;
 
@@ -49,6 +51,11 @@ pub struct Member<S, L: LogReader, C> {
     sequencer: Option<Sequencer<C>>,
     /// Calls that have not been evaluated, oldest first.
     waiting: VecDeque<Call<C>>,
+    /// The first calls of connections, which wait for an echo. Each has the number of its round.
+    newcomers: VecDeque<(u64, Call<C>)>,
+    rounds: u64,
+    /// What the last [`Self::advance`] was told.
+    wall_ms: u64,
     health: Health,
     usage: DiskUsage,
     /// When its store last got a new reading of the shard's clock, or was opened.
@@ -77,6 +84,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             store,
             sequencer: None,
             waiting: VecDeque::new(),
+            newcomers: VecDeque::new(),
+            rounds: 0,
+            wall_ms: 0,
             usage: DiskUsage { log_limit: u64::MAX, log_ceiling: u64::MAX, ..DiskUsage::default() },
             clock_moved: now,
             ticks: 0,
@@ -110,11 +120,33 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// A client wants commands run. Every call gets one [`Action::Answer`].
     pub fn submit(&mut self, call: Call<C>) {
-        if self.waiting.len() < MAX_WAITING {
-            self.waiting.push_back(call);
-        } else {
+        if self.waiting.len() + self.newcomers.len() >= MAX_WAITING {
             self.actions.push(Action::Answer(call.caller, Err(CallError::Overloaded)));
+        } else if call.is_first {
+            self.rounds += 1;
+            self.newcomers.push_back((self.rounds, call));
+        } else {
+            self.waiting.push_back(call);
         }
+    }
+
+    /// This has come of a step on the [link](Action::Witness) with this number.
+    pub fn witnessed(&mut self, link: u64, heard: Heard, now: Instant) {
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.prover.hear(link, heard, (now, self.wall_ms), &mut self.actions);
+        }
+    }
+
+    /// A keeper or an operator has an order for the leader. Any other member ignores it.
+    pub fn order(&mut self, order: Order, now: Instant) {
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.prover.obey(order, now, &mut self.actions);
+        }
+    }
+
+    /// How the shard stands, if this member leads it.
+    pub fn standing(&self) -> Option<Standing> {
+        Some(self.sequencer.as_ref()?.prover.standing())
     }
 
     /// The log writes up to this number have been synced.
@@ -155,6 +187,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     }
 
     /// An operator has said to rejoin with whichever members answer, at the risk of losing writes.
+    /// A leader that owes its place to that is cold, and stops the shard if any were confirmed.
     pub fn proceed_without_proof(&mut self) {
         self.consensus.proceed_without_proof();
     }
@@ -165,9 +198,17 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         successor.inspect(|(_, id)| self.consensus.raft.hand_over(*id)).is_some()
     }
 
-    /// Does the work that is due. `wall_ms` is only passed on to the rules.
+    /// If this member leads, asks that one to take over, unless it is behind.
+    pub fn hand_over_to(&mut self, id: MemberId) {
+        if self.consensus.raft.is_leader() && self.consensus.raft.is_replicating_to(id) {
+            self.consensus.raft.hand_over(id);
+        }
+    }
+
+    /// Does the work that is due. Nothing is decided by `wall_ms`.
     pub fn advance(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
         self.written_keys.clear();
+        self.wall_ms = wall_ms;
         self.count_quiet_ticks(now);
         if now >= self.next_tick {
             self.tick(now);
@@ -175,29 +216,48 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         // Applying makes room for another entry, and proposing that gives Raft more to send.
         self.drain(now)?;
         self.propose(now, wall_ms)?;
-        self.drain(now)
+        self.drain(now)?;
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.prover.advance(now, &mut self.actions);
+            sequencer.answer(now, &mut self.actions);
+        }
+        Ok(())
     }
 
     /// When [`Self::advance`] must be called again, if nothing happens before.
     pub fn next_wake(&self, now: Instant) -> Instant {
         let can_propose = self.consensus.raft.can_propose();
         let sequencer = self.sequencer.as_ref().filter(|it| can_propose && it.has_room());
+        let prover = self.sequencer.as_ref().map(|it| &it.prover);
+        let proof = prover.and_then(|it| it.next_wake(sequencer.is_some(), now));
+        let sequencer = sequencer.filter(|it| it.prover.is_open());
         if self.consensus.raft.has_work() || sequencer.is_some() && !self.waiting.is_empty() {
             return now;
         }
         let tick = self.next_tick + self.quiet_ticks() * self.tick_period();
         let sequencer = sequencer.filter(|_| self.health.may_tick());
-        sequencer.and_then(|it| it.next_tick).map_or(tick, |at| at.min(tick))
+        sequencer
+            .and_then(|it| it.next_tick)
+            .into_iter()
+            .chain(proof)
+            .fold(tick, Instant::min)
+            .max(now)
     }
 
     /// What readers may be told.
     pub fn status(&self) -> Status {
         let term = self.consensus.term();
         let unheard = self.settings.peers().filter(|id| !self.health.has_heard(*id));
+        let prover = self.sequencer.as_ref().filter(|it| it.term == term).map(|it| &it.prover);
+        let (is_all_confirmed, is_confirmed) =
+            prover.map(Prover::are_confirmed).unwrap_or_default();
         Status {
             term,
             leader: self.consensus.raft.leader(),
-            is_serving: self.sequencer.as_ref().is_some_and(|it| it.term == term),
+            is_serving: prover.is_some_and(Prover::is_open),
+            mark: prover.and_then(Prover::mark),
+            is_all_confirmed,
+            is_confirmed,
             applied: self.store.applied(),
             waiting: self.consensus.waiting(),
             is_full: self.usage.is_full,
@@ -286,7 +346,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         // This comes before applying, since the entries of a later term are not this sequencer's.
         let (leads, term) = (self.consensus.raft.is_leader(), self.consensus.term());
         if let Some(ended) = self.sequencer.take_if(|it| !leads || it.term != term) {
-            ended.abandon(&mut self.actions);
+            ended.abandon(now, &mut self.actions);
         }
         if self.consensus.raft.has_work() {
             let committed = self.consensus.drain(now, &mut self.actions)?;
@@ -296,7 +356,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         if leads && self.sequencer.is_none() && applied.position.term == term {
             // A whole period from now would let frequent elections stop the clock.
             let next_tick = self.clock_moved + self.settings.clock_period;
-            self.sequencer = Some(Sequencer::new(&self.settings, applied, next_tick));
+            let prover = Prover::new(&self.settings, &self.store, now, &mut self.actions)?;
+            self.sequencer = Some(Sequencer::new(&self.settings, prover, applied, next_tick));
         }
         Ok(())
     }
@@ -313,8 +374,14 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                 applied.position.index + 1,
                 "entries are applied once, in order"
             );
+            let payload = Payload::parse(data.clone())?;
+            if payload.checksum_before.is_some_and(|it| it != applied.checksum) {
+                return Err(DiskError::Damaged("it has other entries than its leader".into()));
+            }
             applied.include(&data);
-            let payload = Payload::parse(data)?;
+            // Only the leader of this term can have told it that such an entry is committed.
+            let is_current = position.term == self.consensus.term();
+            self.consensus.raft.is_proven |= payload.is_proven && is_current;
             applied.position = position;
             if let Some(clock_ms) = payload.clock_ms {
                 (applied.clock_ms, self.clock_moved) = (clock_ms, now);
@@ -338,15 +405,33 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
         if let Some(sequencer) = &mut self.sequencer {
             let next_tick = now + self.settings.clock_period;
-            sequencer.applied(applied.position.index, next_tick, &mut self.actions);
+            sequencer.applied(applied, next_tick);
         }
         Ok(())
     }
 
     fn propose(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
         let leads = self.consensus.raft.is_leader();
-        let refusal = if leads { CallError::Overloaded } else { CallError::NotLeader };
-        while let Some(call) = self.waiting.pop_front_if(|call| !leads || call.deadline <= now) {
+        let mut prover = self.sequencer.as_mut().map(|it| &mut it.prover);
+        let is_closed = prover.as_ref().is_some_and(|it| it.is_closed(now));
+        let refusal = match &prover {
+            _ if !leads => CallError::NotLeader,
+            Some(prover) if !prover.is_open() => CallError::Unproven,
+            _ => CallError::Overloaded,
+        };
+        let is_refused = |call: &Call<C>| !leads || is_closed || call.deadline <= now;
+        while let Some((_, call)) = self.newcomers.pop_front_if(|(round, call)| {
+            let echo = |it: &mut &mut Prover| it.has_echoed(*round, self.rounds, &mut self.actions);
+            is_refused(call) || prover.as_mut().is_some_and(echo)
+        }) {
+            // One that is refused must not get behind a call that is not.
+            if is_refused(&call) {
+                self.waiting.push_front(call)
+            } else {
+                self.waiting.push_back(call)
+            }
+        }
+        while let Some(call) = self.waiting.pop_front_if(|call| is_refused(call)) {
             self.actions.push(Action::Answer(call.caller, Err(refusal)));
         }
         let can_propose = self.consensus.raft.can_propose();
@@ -362,6 +447,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             wall_ms,
             is_full: self.health.is_shard_full(self.usage.is_full),
             may_tick: self.health.may_tick(),
+            is_warm: self.consensus.raft.proven_votes() >= self.settings.majority(),
         };
         let Some(mut payload) =
             sequencer.evaluate(&mut self.waiting, &inputs, &mut self.actions)?
@@ -372,7 +458,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             self.health.ticked();
             payload.trim = Some(self.index_to_trim());
         }
-        self.consensus.raft.propose(payload.encode_to_vec());
+        if let Some(sequencer) = &mut self.sequencer {
+            self.consensus.raft.propose(sequencer.proposed(payload));
+        }
         Ok(())
     }
 

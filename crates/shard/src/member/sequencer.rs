@@ -3,16 +3,21 @@
 //! A sequencer exists only while this member leads one term, and from when it has applied an entry
 //! of that term. Its store then holds all that earlier leaders committed, and every later entry is
 //! its own. So the store and the [`Overlay`] together are exactly the state at the end of its log.
+//!
+//! It evaluates nothing until its [`Prover`] has opened the shard, and answers once both Raft has
+//! committed and the prover has had that confirmed.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Clock, Context};
+use keelhaul_catalog::transport::Proof;
 use keelhaul_model::Term;
 
 use super::message::Payload;
 use super::overlay::Overlay;
+use super::proof::Prover;
 use super::{Action, Applied, Call, CallError, DiskError, Settings, Store};
 
 /// With more, a command waits less for its entry to leave. With fewer, entries are larger, and each
@@ -25,8 +30,11 @@ const ENTRY_COMMANDS: usize = 512;
 
 pub(super) struct Sequencer<C> {
     pub(super) term: Term,
+    pub(super) prover: Prover,
     overlay: Overlay,
     in_flight: VecDeque<Proposal<C>>,
+    /// Those whose entries have been applied.
+    unconfirmed: Vec<Answer<C>>,
     /// As of the end of the log.
     clock_ms: u64,
     /// One period after the last tick was applied. `None` while a tick is in flight.
@@ -37,7 +45,16 @@ pub(super) struct Sequencer<C> {
 struct Proposal<C> {
     index: u64,
     is_tick: bool,
-    answers: Vec<(C, Vec<Bytes>)>,
+    answers: Vec<Answer<C>>,
+}
+
+struct Answer<C> {
+    caller: C,
+    answers: Vec<Bytes>,
+    proof: Proof,
+    deadline: Instant,
+    /// The index of the write that must be confirmed first.
+    awaited: u64,
 }
 
 /// What the next entry is made from, beside its commands.
@@ -51,15 +68,24 @@ pub(super) struct Inputs<'a, S> {
     pub(super) is_full: bool,
     /// The other members' clocks allow a tick.
     pub(super) may_tick: bool,
+    /// A majority of proven members has voted for this leader.
+    pub(super) is_warm: bool,
 }
 
 impl<C> Sequencer<C> {
     /// `next_tick` must be a period or more after the last tick was committed, in whatever term.
-    pub(super) fn new(settings: &Settings, applied: Applied, next_tick: Instant) -> Self {
+    pub(super) fn new(
+        settings: &Settings,
+        prover: Prover,
+        applied: Applied,
+        next_tick: Instant,
+    ) -> Self {
         Self {
+            prover,
             term: applied.position.term,
             overlay: Overlay::new(applied.position.index, settings.log_cache_bytes),
             in_flight: VecDeque::new(),
+            unconfirmed: Vec::new(),
             clock_ms: applied.clock_ms,
             next_tick: Some(next_tick),
         }
@@ -69,7 +95,8 @@ impl<C> Sequencer<C> {
         self.in_flight.len() < ENTRIES_IN_FLIGHT
     }
 
-    /// Evaluates calls from the front of `waiting`. The caller must propose the entry that results.
+    /// Evaluates calls from the front of `waiting`. The caller must [propose](Self::proposed) the entry
+    /// that results.
     ///
     /// A command that changes nothing waits for an entry too. Its answer may rest on effects that
     /// are not committed, or on a store that a newer leader has overtaken.
@@ -79,7 +106,28 @@ impl<C> Sequencer<C> {
         inputs: &Inputs<'_, S>,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Option<Payload>, DiskError> {
-        let Inputs { settings, store, index, now, wall_ms, is_full, may_tick } = *inputs;
+        let Inputs { settings, store, index, now, wall_ms, is_full, may_tick, is_warm } = *inputs;
+        if let Some(payload) = self.prover.next_entry(is_warm, now, wall_ms)? {
+            for effect in payload.clone().into_effects() {
+                self.overlay.record(index, &effect?);
+            }
+            let is_tick = payload.clock_ms.is_some();
+            self.clock_ms = payload.clock_ms.unwrap_or(self.clock_ms);
+            self.next_tick.take_if(|_| is_tick);
+            self.in_flight.push_back(Proposal { index, is_tick, answers: Vec::new() });
+            return Ok(Some(payload));
+        }
+        let is_open = self.prover.is_open();
+        let mut shown = waiting.iter_mut().take(ENTRY_COMMANDS).filter_map(|it| it.shown.take());
+        if !is_open || !shown.all(|it| self.prover.check(it, "a gateway or a keeper", now, actions))
+        {
+            return Ok(None);
+        }
+        let is_refused =
+            |call: &Call<C>| !self.prover.admits(call.proof, !call.commands.is_empty());
+        while let Some(call) = waiting.pop_front_if(|call| is_refused(call)) {
+            actions.push(Action::Answer(call.caller, Err(CallError::Unproven)));
+        }
         let is_tick = self.next_tick.take_if(|due| may_tick && *due <= now).is_some();
         if waiting.is_empty() && !is_tick {
             return Ok(None);
@@ -94,9 +142,12 @@ impl<C> Sequencer<C> {
             Context { clock: Clock { now_ms: self.clock_ms, period_ms }, wall_ms, is_full };
 
         let (mut answers, mut bytes, mut count) = (Vec::new(), 0, 0);
-        while let Some(call) =
-            waiting.pop_front_if(|_| bytes < ENTRY_BYTES && count < ENTRY_COMMANDS)
-        {
+        while let Some(call) = waiting.pop_front_if(|call| {
+            bytes < ENTRY_BYTES
+                && count < ENTRY_COMMANDS
+                && call.shown.is_none()
+                && !is_refused(call)
+        }) {
             if call.deadline <= now {
                 actions.push(Action::Answer(call.caller, Err(CallError::Overloaded)));
                 continue;
@@ -113,27 +164,51 @@ impl<C> Sequencer<C> {
                 own.push(evaluated.answer);
             }
             count += own.len();
-            answers.push((call.caller, own));
+            let Call { caller, proof, deadline, .. } = call;
+            answers.push(Answer { caller, answers: own, proof, deadline, awaited: 0 });
         }
         self.in_flight.push_back(Proposal { index, is_tick, answers });
         Ok(Some(payload))
     }
 
-    /// Answers the calls whose entries the store now holds.
-    pub(super) fn applied(&mut self, index: u64, next_tick: Instant, actions: &mut Vec<Action<C>>) {
+    /// Gives the data of the entry that has just been evaluated.
+    pub(super) fn proposed(&mut self, payload: Payload) -> Vec<u8> {
+        let answers = self.in_flight.back_mut().map_or(&mut [][..], |it| &mut it.answers);
+        let is_awaited = answers.iter().any(|answer| answer.proof != Proof::None);
+        let data = self.prover.proposed(payload, self.clock_ms, is_awaited);
+        // Even an answer that changes nothing may rest on an earlier write, as a repeat's does.
+        answers.iter_mut().for_each(|answer| answer.awaited = self.prover.awaited(answer.proof));
+        data
+    }
+
+    /// The store now holds the entries up to `applied`.
+    pub(super) fn applied(&mut self, applied: Applied, next_tick: Instant) {
+        let index = applied.position.index;
         self.overlay.forget(index);
+        self.prover.applied(applied);
         while let Some(proposal) = self.in_flight.pop_front_if(|it| it.index <= index) {
             if proposal.is_tick {
                 self.next_tick = Some(next_tick);
             }
-            let answers = proposal.answers.into_iter();
-            actions.extend(answers.map(|(caller, answers)| Action::Answer(caller, Ok(answers))));
+            self.unconfirmed.extend(proposal.answers);
         }
     }
 
+    /// Answers the calls that are confirmed, or have waited too long for that.
+    pub(super) fn answer(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
+        let confirmed = self.prover.confirmed();
+        let is_over = |it: &mut Answer<C>| it.awaited <= confirmed || it.deadline <= now;
+        actions.extend(self.unconfirmed.extract_if(.., is_over).map(|it| {
+            let result = (it.awaited <= confirmed).then_some(it.answers);
+            Action::Answer(it.caller, result.ok_or(CallError::Unconfirmed))
+        }));
+    }
+
     /// For when the term is over. The next leader may or may not commit what is in flight.
-    pub(super) fn abandon(self, actions: &mut Vec<Action<C>>) {
-        let callers = self.in_flight.into_iter().flat_map(|proposal| proposal.answers);
-        actions.extend(callers.map(|(caller, _)| Action::Answer(caller, Err(CallError::Unknown))));
+    pub(super) fn abandon(self, now: Instant, actions: &mut Vec<Action<C>>) {
+        self.prover.abandon(now, actions);
+        let in_flight = self.in_flight.into_iter().flat_map(|proposal| proposal.answers);
+        let unanswered = self.unconfirmed.into_iter().chain(in_flight);
+        actions.extend(unanswered.map(|it| Action::Answer(it.caller, Err(CallError::Unknown))));
     }
 }

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Context, Effect, Evaluated, Keys};
+use keelhaul_catalog::transport::Proof;
 use keelhaul_model::checksum::crc32c;
+use keelhaul_model::note::{Keep, Mark, NoteReply, Witness};
 use keelhaul_model::{ShardId, Term};
 use raft::eraftpb::{Entry, Snapshot};
 
@@ -31,6 +33,8 @@ pub struct Settings {
     /// How much of the log's end is kept in memory. More lets a follower that paused for longer catch
     /// up without the leader reading its disk. A leader keeps as much again of those entries' effects.
     pub log_cache_bytes: u64,
+    /// Random. The ids of its reigns are drawn from it, and the key of a shard that it opens first.
+    pub secret: [u8; 32],
     /// The catalog's rules.
     pub rules: fn(&Bytes, &mut dyn Keys, &Context) -> Evaluated,
 }
@@ -205,6 +209,12 @@ pub struct Call<C> {
     pub deadline: Instant,
     /// The keys that they will probably read.
     pub prefetched: Prefetched,
+    /// Whether the answer waits for notes. Any but [`Proof::None`] does, even with no commands.
+    pub proof: Proof,
+    /// The latest that the caller has been given. If the shard lacks it, it stops.
+    pub shown: Option<Mark>,
+    /// No call on the caller's connection has been answered yet.
+    pub is_first: bool,
     /// Comes back with the answer.
     pub caller: C,
 }
@@ -221,6 +231,42 @@ pub enum CallError {
     /// It may have been committed, or may yet be.
     #[error("the leader changed while the commit was under way")]
     Unknown,
+    /// It had no effect. The leader's [standing](super::Member::standing) says why.
+    #[error("the shard cannot prove that it has every write")]
+    Unproven,
+    /// It has been committed, but could yet be lost unnoticed.
+    #[error(
+        "too few storage nodes have taken the note by which a loss of the write would be noticed"
+    )]
+    Unconfirmed,
+}
+
+/// What a leader does on its link to a storage node. Each but the last is answered with one [`Heard`].
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// Ask this node for its note. The first step of a link dials it.
+    Ask(Witness),
+    /// Have it sync a note.
+    Keep(Keep),
+    /// See whether the connection still works. The number is for the answer.
+    Echo(u64),
+    /// End the link.
+    Close,
+}
+
+/// What comes of a [`Step`].
+#[derive(Clone, Debug)]
+pub enum Heard {
+    /// The node's note, and a ticket.
+    Asked(NoteReply),
+    /// The note is durable.
+    Kept,
+    /// The connection works.
+    Echoed(u64),
+    /// An ask or a note has failed, and the connection still works.
+    Refused,
+    /// The link has ended, at any time. What was sent on it may yet reach the node.
+    Lost,
 }
 
 /// Something that the driver must do.
@@ -230,6 +276,8 @@ pub enum Action<C> {
     Send(MemberId, Message),
     /// Write to the log.
     Write(LogWrite),
+    /// Take a step on the link with this number, and [report](super::Member::witnessed) what comes of it.
+    Witness(u64, Step),
     /// Answer a call.
     Answer(C, Result<Vec<Bytes>, CallError>),
     /// Copy another member's store and [install](super::Member::install) it, unless a copy is
@@ -251,8 +299,15 @@ pub struct Status {
     pub term: Term,
     /// The leader of that term, if it knows one.
     pub leader: Option<MemberId>,
-    /// It leads, and its store holds every write that has been answered in this term or before.
+    /// It leads, has opened the shard, and its store holds every write that has been answered in this
+    /// term or before.
     pub is_serving: bool,
+    /// How far the shard has come, if this member serves it and it has witnesses.
+    pub mark: Option<Mark>,
+    /// Enough witnesses have a note of every write that it has proposed.
+    pub is_all_confirmed: bool,
+    /// The same, leaving out the writes whose answers do not wait for that.
+    pub is_confirmed: bool,
     /// How far its store has got.
     pub applied: Applied,
     /// Why it has not yet caught up since it started.

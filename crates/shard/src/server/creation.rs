@@ -37,8 +37,8 @@ impl Marks {
         Self { by_member: [(own.0, mark)].into() }
     }
 
-    /// For a member that was created before there were marks.
-    pub(crate) fn original(size: usize) -> Self {
+    /// For a member whose marks have been removed.
+    pub(crate) fn of_no_creation(size: usize) -> Self {
         Self { by_member: (1..=size as u64).map(|id| (id, 0)).collect() }
     }
 

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use keelhaul_catalog::transport::Fault;
 use keelhaul_model::{Term, now_ms};
 use keelhaul_mux::task;
 use keelhaul_node::Shutdown;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::witnesses::Witnesses;
 use super::{Event, INBOX_EVENTS, Member, Run};
 use crate::engine::{Database, Engine, Log};
-use crate::member::{Action, DiskError, LogWrite, Store};
+use crate::member::{Action, CallError, DiskError, Heard, LogWrite, Store};
 
 /// Far more than Raft has in flight, unless the disk has hung through many elections.
 const QUEUED_WRITES: usize = 4096;
@@ -26,6 +28,7 @@ pub(super) struct Driver<E: Engine> {
     copying: Option<AbortOnDropHandle<()>>,
     /// How many copies have failed. Each next one is asked of another member.
     failed_copies: u64,
+    witnesses: Witnesses,
 }
 
 impl<E: Engine> Driver<E> {
@@ -35,7 +38,14 @@ impl<E: Engine> Driver<E> {
         let syncs = run.server.metrics.sync_duration.clone();
         let thread = std::thread::Builder::new().name("catalog-log".into());
         thread.spawn(move || write_log(&log, &writes, &inbox, |took| syncs.observe(took)))?;
-        Ok(Self { run, member, writer, copying: None, failed_copies: 0 })
+        Ok(Self {
+            run,
+            member,
+            writer,
+            copying: None,
+            failed_copies: 0,
+            witnesses: Witnesses::default(),
+        })
     }
 
     /// Runs until `shutdown`, or until the disk fails.
@@ -103,6 +113,17 @@ impl<E: Engine> Driver<E> {
                 self.failed_copies += u64::from(copy.is_none());
                 copy.map_or(Ok(()), |copy| self.install(copy, now))?;
             }
+            Event::Witnessed(link, heard) => {
+                if matches!(heard, Heard::Lost) {
+                    self.witnesses.forget(link);
+                }
+                self.member.witnessed(link, heard, now);
+            }
+            Event::Order(order, caller) => {
+                self.member.order(order, now);
+                let _ = caller.send(self.member.standing());
+            }
+            Event::HandOver(successor) => self.member.hand_over_to(successor),
             Event::ProceedWithoutProof => self.member.proceed_without_proof(),
             Event::Failed(error) => return Err(error),
         }
@@ -162,6 +183,7 @@ impl<E: Engine> Driver<E> {
                         return Err(DiskError::Failed("writes to the log do not end".into()));
                     }
                 }
+                Action::Witness(link, step) => self.witnesses.take(&self.run, link, step),
                 Action::Answer(caller, answer) => answers.push((caller, answer)),
                 Action::FetchStore { .. } if self.copying.is_some() => {}
                 Action::FetchStore { leader, at_least } => {
@@ -175,7 +197,21 @@ impl<E: Engine> Driver<E> {
             }
         }
         let writes_replies = is_idle && (1..=OWN_REPLIES).contains(&answers.len());
-        let answer = || answers.into_iter().for_each(|(caller, answer)| drop(caller.send(answer)));
+        let problem =
+            std::cell::LazyCell::new(|| self.member.standing().unwrap_or_default().problem);
+        let explain = |error| match error {
+            CallError::Unproven if !problem.is_empty() => {
+                Fault::Unavailable(format!("{}; see `keelhaul admin status`", *problem))
+            }
+            CallError::Overloaded => {
+                self.run.server.metrics.dropped_requests.inc();
+                error.into()
+            }
+            error => error.into(),
+        };
+        let answer = || {
+            answers.into_iter().for_each(|(caller, it)| drop(caller.send(it.map_err(explain))));
+        };
         if writes_replies {
             task::run_woken(answer)
         } else {
@@ -190,6 +226,7 @@ impl<E: Engine> Drop for Driver<E> {
     fn drop(&mut self) {
         let mut status = self.run.status.write();
         (status.term, status.leader, status.is_serving) = (Term::NONE, None, false);
+        status.mark = None;
         self.run.subscribers.dismiss_all();
         self.run.server.metrics.has_leader.set(0);
         self.run.server.metrics.is_leader.set(0);

@@ -8,6 +8,7 @@ use prometheus_client::registry::Registry;
 pub(super) struct Metrics {
     pub(super) has_leader: Gauge,
     pub(super) is_leader: Gauge,
+    pub(super) is_unproven: Gauge,
     pub(super) term: Gauge,
     pub(super) applied_entries: Gauge,
     pub(super) applied_checksum: Gauge,
@@ -40,6 +41,11 @@ impl Metrics {
         Self {
             has_leader: add!("has_leader", "1 if it knows its shard's leader", gauge()),
             is_leader: add!("is_leader", "1 if it leads its shard", gauge()),
+            is_unproven: add!(
+                "is_unproven",
+                "1 if it leads, and has stopped or lacks storage nodes for its notes",
+                gauge()
+            ),
             term: add!("term", "Raft's term, which rises with each election", gauge()),
             applied_entries: add!("applied_entries", "Log entries that it has applied", gauge()),
             applied_checksum: add!(

@@ -3,15 +3,13 @@
 //!
 //! It has four kinds of thread. Each gateway's connection stays on one of several *link threads*,
 //! which do all that can be done in parallel: TLS, reads and prefetching. The caller's runtime does
-//! the same for other nodes. One thread runs the member and the links to the other members, so that
-//! Raft's messages cross no thread and wait for no client. One more syncs the log.
+//! the same for other nodes. One thread runs the member and its links to members and storage nodes, so
+//! that Raft's messages and notes cross no thread and wait for no client. One more syncs the log.
 //! When either of those two has nothing else to do, it sends the replies that its work has made due.
 
 mod creation;
 mod driver;
-mod lineage;
 mod metrics;
-mod overrides;
 mod peers;
 mod pledge;
 mod reads;
@@ -20,14 +18,17 @@ mod service;
 mod subscribers;
 mod tally;
 mod upkeep;
+mod witnesses;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_env::runtime::start_thread;
+use keelhaul_model::note::{Order, Standing};
 use keelhaul_mux::{Charge, task};
 use keelhaul_node::{LinkThreads, Node, Shutdown};
 use parking_lot::RwLock;
@@ -39,7 +40,6 @@ use self::creation::Creation;
 pub use self::creation::Marks;
 use self::driver::Driver;
 use self::metrics::Metrics;
-use self::overrides::Overrides;
 use self::peers::Peers;
 pub use self::pledge::Pledge;
 use self::reads::Reads;
@@ -47,7 +47,7 @@ use self::subscribers::Subscribers;
 use self::tally::Tallies;
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
-use crate::member::{self, CallError, DiskError, DiskUsage, MemberId, Message, Settings, Status};
+use crate::member::{self, DiskError, DiskUsage, Heard, MemberId, Message, Settings, Status};
 use crate::timers::{REST, RETRY_AFTER};
 use crate::{Config, Error, MemberConfig};
 
@@ -57,7 +57,7 @@ const INBOX_EVENTS: usize = 1024;
 /// restart by this much, and looking costs next to nothing.
 pub(crate) const CLOSED_POLL: Duration = Duration::from_millis(10);
 
-type Caller = oneshot::Sender<Result<Vec<Bytes>, CallError>>;
+type Caller = oneshot::Sender<Result<Vec<Bytes>, Fault>>;
 type Member<E> = member::Member<<E as Engine>::Database, <E as Engine>::Log, Caller>;
 
 /// Something that the driver must pass on to its member.
@@ -69,6 +69,10 @@ enum Event<E: Engine> {
     Measured(DiskUsage),
     /// The end of an attempt to copy another member's store.
     Copied(Option<E::Database>),
+    /// What has come on the link to a storage node that has this number.
+    Witnessed(u64, Heard),
+    Order(Order, oneshot::Sender<Option<Standing>>),
+    HandOver(MemberId),
     ProceedWithoutProof,
     Failed(DiskError),
 }
@@ -113,7 +117,6 @@ struct Run<E: Engine> {
     subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     needs_new_log: AtomicBool,
-    overrides: Overrides,
 }
 
 impl Server {
@@ -217,7 +220,7 @@ impl Server {
         let (server, opened) = (self.clone(), folder.clone());
         let (log, store) = blocking(move || Ok(opened.open_files(&server.config))).await??;
 
-        let (settings, stored) = (self.settings.clone(), (log.clone(), log.stored()?));
+        let (settings, stored) = (self.config.settings()?, (log.clone(), log.stored()?));
         let has_served = stored.1.state.is_intact && stored.1.last_index > 0;
         let creation = Creation::new(folder.marks().map_err(DiskError::from)?, has_served);
         let mut member =
@@ -231,7 +234,6 @@ impl Server {
         let (reads, needs_new_log) = Default::default();
         let run = Run {
             server,
-            overrides: Overrides::new(folder.overrides().map_err(DiskError::from)?),
             folder,
             tallies: Tallies::new(log.count()),
             log,
@@ -266,6 +268,7 @@ impl Server {
         let _links = Vec::from_iter(outboxes.into_iter().map(link));
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
+        tasks.spawn(run.clone().watch_witnesses());
 
         let driver = Driver::new(run.clone(), member)?.drive(events, shutdown.clone());
         let result = task::spawn_on(self.threads.raft.clone(), driver).await;
@@ -355,11 +358,21 @@ mod tests {
     }
 
     #[test]
+    fn a_data_folder_of_the_earlier_format_opens_and_gets_the_new_number() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = alone(folder.path());
+        let log = || DiskLog::open(&open_folder(&config).unwrap()).unwrap();
+        log().claim(&config.earlier_identity(), true).unwrap();
+        open(&config).unwrap();
+        assert_eq!(log().owner(), Some(config.identity()));
+    }
+
+    #[test]
     fn a_data_folder_of_a_newer_format_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let config = alone(folder.path());
-        let newer = config.identity().replace("format 1", "format 2");
+        let newer = config.identity().replace("format 2", "format 3");
         DiskLog::open(&open_folder(&config).unwrap()).unwrap().claim(&newer, true).unwrap();
-        assert!(open(&config).unwrap_err().to_string().contains("format 2"));
+        assert!(open(&config).unwrap_err().to_string().contains("format 3"));
     }
 }

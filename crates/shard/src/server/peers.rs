@@ -17,7 +17,7 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc};
 
 use super::creation::{Creation, Introduction, Marks};
-use super::service::Session;
+use super::service::Caller;
 use super::tally::{Tally, Verdict};
 use super::{Event, Run};
 use crate::MemberConfig;
@@ -111,7 +111,7 @@ impl<E: Engine> Run<E> {
     }
 
     /// Which member has said `hello` with a certificate for `name`, or why it is refused.
-    pub(super) fn recognise(&self, name: &str, hello: Bytes) -> Result<Session, String> {
+    pub(super) fn recognise(&self, name: &str, hello: Bytes) -> Result<Caller, String> {
         let Hello { shard, address, is_for_errand, marks } =
             Hello::decode(hello).map_err(|error| error.to_string())?;
         let own = self.server.config.shard_identity();
@@ -124,7 +124,7 @@ impl<E: Engine> Run<E> {
         let caller = MemberConfig { name: name.to_owned(), address };
         let id = self.server.settings.peers().find(|id| self.member(*id) == caller);
         let id = id.ok_or_else(|| format!("{name} at {} is not listed here", caller.address))?;
-        Ok(Session::Member(id, caller, (!is_for_errand).then(|| self.server.threads.raft.clone())))
+        Ok(Caller::Member(id, caller, (!is_for_errand).then(|| self.server.threads.raft.clone())))
     }
 
     pub(super) async fn dial(
@@ -157,7 +157,7 @@ impl<E: Engine> Run<E> {
             let link = async {
                 let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
-                let tally = || self.tallies.to_send(id, self.overrides.unpardoned());
+                let tally = || self.tallies.to_send(id);
                 send_messages(&connection, &mut outbox, &self.creation, tally).await
             };
             let ended = tokio::select! {
@@ -204,7 +204,6 @@ impl<E: Engine> Run<E> {
                     continue;
                 } else if let Some(fields) = bytes.strip_prefix(&[Tally::KIND]) {
                     is_current = self.check_tally(id, Tally::decode(fields)?).await;
-                // A newer program may send kinds that this one can do without.
                 } else if let Some(message) = Message::decode(&bytes.into()).filter(|_| is_current)
                 {
                     self.tallies.count(id);
@@ -224,12 +223,6 @@ impl<E: Engine> Run<E> {
 
     /// Says whether the messages that follow `tally` may be acted on.
     async fn check_tally(&self, from: MemberId, tally: Tally) -> bool {
-        for &id in &tally.overrides {
-            if let Err(error) = self.learn_override(id).await {
-                self.tell(Event::Failed(error)).await;
-                return false;
-            }
-        }
         let verdict = self.tallies.judge(from, tally);
         if verdict == Verdict::HasGoneBack {
             // Rejoining is not enough. If it led, it may have made new entries in the places, and in

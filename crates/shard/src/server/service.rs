@@ -3,15 +3,16 @@
 //! Reads are answered here, from the store, and never wait for the driver or for a sync.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_catalog::transport::Fault;
-use keelhaul_catalog::transport::remote::lineage::Tip;
 use keelhaul_catalog::transport::remote::protocol::{
-    self, Found, Operation, Query, Read, Request, Response,
+    self, Found, Operation, Proof, Query, Read, Request, Response,
 };
+use keelhaul_model::note::{HISTORY_KEY, Mark};
 use keelhaul_mux::{Admitted, Charge, Code, Hello, ServerStream, Service};
 use keelhaul_node::{LinkThread, LinkThreads, Peer, Role};
 use prost::Message as _;
@@ -31,12 +32,30 @@ const THREADS_PER_BATCH: usize = 4;
 const MOST_ROWS_BYTES: u32 = 1 << 20;
 const LEAST_ROWS_BYTES: u32 = 32 << 10;
 
+/// One connection.
+pub(super) struct Session {
+    caller: Caller,
+    /// The leader has answered a call that [came first](Call::is_first) on it.
+    is_known: AtomicBool,
+}
+
+/// What a request asks of the leader's proof. The fields are those of a [`Call`].
+#[derive(Clone, Copy)]
+struct Terms {
+    proof: Proof,
+    shown: Option<Mark>,
+    is_first: bool,
+    deadline: Instant,
+}
+
 /// Who is at the other end of a connection, by its certificate.
-pub(super) enum Session {
+pub(super) enum Caller {
     /// A gateway, with the thread that is to serve it, or a keeper.
     Writer(Option<LinkThread>),
     /// A storage node, which only follows the cluster map.
     Reader,
+    /// An operator, with a member's certificate.
+    Operator,
     /// Another member. If the connection is its link, this has the thread that is to serve it.
     Member(MemberId, MemberConfig, Option<Handle>),
 }
@@ -49,48 +68,51 @@ impl<E: Engine> Service for Run<E> {
         let certificate = hello.certificate.as_ref().ok_or_else(|| refuse(String::new()))?;
         let peer = Peer::from_certificate(certificate).map_err(|it| refuse(it.to_string()))?;
         let own = self.server.settings.shard;
-        let session = match peer.role {
+        let is_for_own = protocol::Hello::decode(&*hello.payload).is_ok_and(|it| it.shard == own);
+        let caller = match peer.role {
+            Role::Catalog if self.is_operator(&peer.name, &hello.payload) => Caller::Operator,
             Role::Catalog => self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?,
-            _ if !protocol::Hello::decode(&*hello.payload).is_ok_and(|it| it.shard == own) => {
+            _ if !is_for_own => {
                 return Err(refuse(format!("this is a member of shard {own}")));
             }
             Role::Gateway => {
-                Session::Writer(self.server.threads.links.as_ref().and_then(LinkThreads::assign))
+                Caller::Writer(self.server.threads.links.as_ref().and_then(LinkThreads::assign))
             }
-            Role::Keeper => Session::Writer(None),
-            Role::Storage => Session::Reader,
+            Role::Keeper => Caller::Writer(None),
+            Role::Storage => Caller::Reader,
             Role::S3 => return Err(refuse("an S3 front is a client of the gateways".into())),
         };
+        let session = Session { caller, is_known: AtomicBool::new(false) };
         Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })
     }
 
     fn runtime(session: &Session) -> Option<&Handle> {
-        match session {
-            Session::Member(.., raft_thread) => raft_thread.as_ref(),
-            Session::Writer(thread) => thread.as_deref(),
-            Session::Reader => None,
+        match &session.caller {
+            Caller::Member(.., raft_thread) => raft_thread.as_ref(),
+            Caller::Writer(thread) => thread.as_deref(),
+            Caller::Reader | Caller::Operator => None,
         }
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: ServerStream) {
-        let Ok(mut request) = Request::receive(opening, &stream).await else { return };
+        let Ok(mut request) = protocol::receive::<Request>(opening, &stream).await else { return };
         let _room = self.make_room(&mut request);
-        let result = match (&request.operation, &*session) {
+        let result = match (&request.operation, &session.caller) {
             (None, _) => Ok(self.response(&self.status.read())),
-            (Some(Operation::Link(())), Session::Member(id, member, _)) => {
+            (Some(Operation::Link(())), Caller::Member(id, member, _)) => {
                 return self.receive_messages(*id, member, stream).await;
             }
-            (Some(Operation::CopyStore(at_least)), Session::Member(..)) => {
+            (Some(Operation::CopyStore(at_least)), Caller::Member(..)) => {
                 return self.send_store(*at_least, &stream).await;
             }
-            (Some(Operation::KeepPledge(token)), Session::Member(id, ..)) => {
+            (Some(Operation::KeepPledge(token)), Caller::Member(id, ..)) => {
                 self.server.pledges.keep(*id, *token);
                 Ok(self.verdict(true))
             }
-            (Some(Operation::RedeemPledge(token)), Session::Member(id, ..)) => {
+            (Some(Operation::RedeemPledge(token)), Caller::Member(id, ..)) => {
                 Ok(self.verdict(self.server.pledges.take(*id) == Some(*token)))
             }
-            (Some(Operation::Subscribe(())), Session::Writer(_)) => {
+            (Some(Operation::Subscribe(())), Caller::Writer(_)) => {
                 // It joins first, since the driver dismisses subscribers after the leader changes.
                 let subscriber = self.subscribers.join();
                 if self.status.read().leader.is_some() {
@@ -98,21 +120,28 @@ impl<E: Engine> Service for Run<E> {
                 }
                 return;
             }
-            (Some(Operation::Read(read)), Session::Reader) if !has_span(&read.queries) => {
+            (Some(Operation::Reach(list)), Caller::Member(..)) => {
+                let answers = vec![Bytes::new(); self.reach(list).await];
+                Ok(Response { answers, ..self.response(&self.status.read()) })
+            }
+            (Some(Operation::Read(read)), Caller::Reader) if is_for_anybody(&read.queries) => {
                 // A mark can stop the shard, and this role may change nothing.
-                self.carry_out(Request { mark: None, ..request }).await
+                self.carry_out(Request { shown: None, ..request }, &session).await
             }
             (
-                Some(Operation::Read(_) | Operation::Execute(_)),
-                Session::Writer(_) | Session::Member(..),
-            ) => self.carry_out(request).await,
+                Some(Operation::Read(_) | Operation::Execute(_) | Operation::Order(_)),
+                Caller::Writer(_) | Caller::Member(..),
+            )
+            | (Some(Operation::Order(_)), Caller::Operator) => {
+                self.carry_out(request, &session).await
+            }
             _ => Err(Fault::Unavailable("this node's role does not allow that request".into())),
         };
         let failed = |fault: Fault| Response {
             failure: Some(fault.into()),
             ..self.response(&self.status.read())
         };
-        result.unwrap_or_else(failed).send(&stream).await;
+        protocol::respond(&result.unwrap_or_else(failed), &stream).await;
     }
 }
 
@@ -135,7 +164,7 @@ impl<E: Engine> Run<E> {
     }
 
     fn response(&self, status: &Status) -> Response {
-        let settings = &self.server.settings;
+        let (settings, mark) = (&self.server.settings, status.mark);
         let status = protocol::Status {
             shard: settings.shard,
             member: settings.id.0,
@@ -150,7 +179,7 @@ impl<E: Engine> Run<E> {
             is_slow: status.is_slow,
             wall_ms: keelhaul_model::now_ms(),
         };
-        Response { status, ..Response::default() }
+        Response { status, mark, ..Response::default() }
     }
 
     fn verdict(&self, is_yes: bool) -> Response {
@@ -168,7 +197,13 @@ impl<E: Engine> Run<E> {
         }
     }
 
-    pub(super) async fn carry_out(&self, request: Request) -> Result<Response, Fault> {
+    /// A member of this shard introduces itself in other words than any other node does.
+    fn is_operator(&self, name: &str, hello: &[u8]) -> bool {
+        hello == protocol::Hello { shard: self.server.settings.shard }.encode_to_vec()
+            && self.server.config.members.iter().any(|member| member.name == name)
+    }
+
+    async fn carry_out(&self, request: Request, session: &Session) -> Result<Response, Fault> {
         let deadline = Instant::now() + Duration::from_millis(request.time_left_ms.into());
         let leader = self.status.read().leader;
         match leader {
@@ -176,16 +211,24 @@ impl<E: Engine> Run<E> {
             Some(leader) if request.relay => return self.relay(leader, request).await,
             _ => return Err(CallError::NotLeader.into()),
         }
-        let lineage = self.vet(&request, deadline).await?;
-        match request.operation {
-            Some(Operation::Read(read)) => self.read(read, deadline).await,
+        let shown = request.shown.filter(|it| it.creation == self.creation.digest());
+        let is_first = !session.is_known.load(Ordering::Relaxed);
+        let terms =
+            Terms { proof: request.proof(), shown: shown.map(|it| it.mark), is_first, deadline };
+        let response = match request.operation {
+            Some(Operation::Read(read)) => self.read(read, terms).await?,
             Some(Operation::Execute(execute)) => {
-                let answers = self.execute(execute.commands, deadline).await?;
-                let mark = request.mark.map(|_| self.mark(&lineage)).transpose()?.flatten();
-                Ok(Response { answers, mark, ..self.response(&self.status.read()) })
+                let answers = self.execute(execute.commands, terms).await?;
+                Response { answers, ..self.response(&self.status.read()) }
             }
-            _ => Ok(self.response(&self.status.read())),
-        }
+            Some(Operation::Order(order)) => {
+                let standing = Some(self.order(order).await.ok_or(CallError::NotLeader)?);
+                return Ok(Response { standing, ..self.response(&self.status.read()) });
+            }
+            _ => return Ok(self.response(&self.status.read())),
+        };
+        session.is_known.store(true, Ordering::Relaxed);
+        Ok(response)
     }
 
     /// Passes a request on as any client would send it. It is never passed on twice.
@@ -199,11 +242,8 @@ impl<E: Engine> Run<E> {
         Ok(Response { status: self.response(&self.status.read()).status, ..response })
     }
 
-    pub(super) async fn execute(
-        &self,
-        commands: Vec<Bytes>,
-        deadline: Instant,
-    ) -> Result<Vec<Bytes>, Fault> {
+    async fn execute(&self, commands: Vec<Bytes>, terms: Terms) -> Result<Vec<Bytes>, Fault> {
+        let Terms { proof, shown, is_first, deadline } = terms;
         let (server, commands) = (self.server.clone(), Arc::<[Bytes]>::from(commands));
         let (index, to_read) = (self.status.read().applied.position.index, commands.clone());
         let prefetch = move |store: &E::Database, tier| {
@@ -220,40 +260,41 @@ impl<E: Engine> Run<E> {
 
         let (caller, answer) = oneshot::channel();
         let commands = commands.to_vec();
-        self.tell(Event::Call(Call { commands, deadline, prefetched, caller })).await;
-        let answers = driver_answer(&self.inbox, answer).await.unwrap_or(Err(CallError::Unknown));
-        match &answers {
-            Ok(answers) => _ = self.server.metrics.commands.inc_by(answers.len() as u64),
-            Err(CallError::Overloaded) => _ = self.server.metrics.dropped_requests.inc(),
-            Err(_) => {}
-        }
-        Ok(answers?)
+        let call = Call { commands, deadline, prefetched, proof, shown, is_first, caller };
+        self.tell(Event::Call(call)).await;
+        let answers = driver_answer(&self.inbox, answer).await.ok_or(CallError::Unknown)??;
+        self.server.metrics.commands.inc_by(answers.len() as u64);
+        Ok(answers)
     }
 
-    /// A leader that has just been elected is not serving until its first entry is applied.
-    pub(super) async fn serving(&self, deadline: Instant) -> Result<Status, Fault> {
-        if !self.status.read().is_serving {
-            self.execute(Vec::new(), deadline).await?;
-        }
-        let status = *self.status.read();
-        if status.is_serving { Ok(status) } else { Err(CallError::NotLeader.into()) }
-    }
-
-    async fn read(&self, read: Read, deadline: Instant) -> Result<Response, Fault> {
-        if read.through_log {
-            self.execute(Vec::new(), deadline).await?;
+    /// Most reads need nothing of the driver. The rest go through the log first, as a command that
+    /// changes nothing.
+    async fn read(&self, read: Read, terms: Terms) -> Result<Response, Fault> {
+        let Status { is_serving, mark, .. } = *self.status.read();
+        let is_passed = |shown: Mark| {
+            mark.is_some_and(|own| own.reign_id == shown.reign_id && own.write >= shown.write)
+        };
+        if read.through_log || !is_serving || terms.is_first || !terms.shown.is_none_or(is_passed) {
+            self.execute(Vec::new(), Terms { proof: Proof::None, ..terms }).await?;
         }
         // The status is taken first, so the store is at least as new as it says.
-        let status = self.serving(deadline).await?;
+        let status = *self.status.read();
+        if !status.is_serving {
+            return Err(CallError::NotLeader.into());
+        }
+        let found = self.find(&read.queries, terms.deadline).await?;
+        // This one is taken last, so it knows of every write that was read.
+        let Status { is_all_confirmed, mut is_confirmed, .. } = *self.status.read();
+        let lacks_witnesses = status.mark.is_none() && terms.proof != Proof::None;
+        if lacks_witnesses || terms.proof == Proof::Confirmed && !is_all_confirmed {
+            self.execute(Vec::new(), Terms { shown: None, is_first: false, ..terms }).await?;
+            is_confirmed = true;
+        }
         let clock_ms = status.applied.clock_ms;
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
-        let last_write = status.applied.last_write;
-        let tip = Some(Tip { creation: self.creation.digest(), last_write });
-        let found = self.find(&read.queries, deadline).await?;
-        let found =
-            Vec::from_iter(found.into_iter().map(|it| Found { clock_ms, period_ms, tip, ..it }));
+        let found = found.into_iter().map(|it| Found { clock_ms, period_ms, is_confirmed, ..it });
         self.server.metrics.queries.inc_by(found.len() as u64);
-        Ok(Response { found, ..self.response(&status) })
+        Ok(Response { found: found.collect(), ..self.response(&status) })
     }
 
     /// Answers `queries` together if they need no disk. Otherwise they are divided among several
@@ -274,7 +315,7 @@ impl<E: Engine> Run<E> {
     }
 
     /// Runs `read` here if all that it needs is in memory, and otherwise on a thread that may block.
-    pub(super) async fn look_up<T: Send + 'static>(
+    async fn look_up<T: Send + 'static>(
         &self,
         first: Tier,
         deadline: Instant,
@@ -308,7 +349,10 @@ impl<E: Engine> Run<E> {
 
 /// `None` if the driver has ended. A call that is put in the inbox at that very moment stays there for
 /// as long as the run does. Its caller holds the run, so it must not wait for the call to be dropped.
-async fn driver_answer<E, T>(inbox: &mpsc::Sender<E>, answer: oneshot::Receiver<T>) -> Option<T> {
+pub(super) async fn driver_answer<E, T>(
+    inbox: &mpsc::Sender<E>,
+    answer: oneshot::Receiver<T>,
+) -> Option<T> {
     tokio::select! {
         biased;
         answer = answer => answer.ok(),
@@ -320,11 +364,18 @@ fn has_span(queries: &[Query]) -> bool {
     queries.iter().any(|query| query.span.is_some())
 }
 
+/// The history has the key with which tails are signed.
+fn is_for_anybody(queries: &[Query]) -> bool {
+    !has_span(queries) && queries.iter().flat_map(|query| &query.keys).all(|key| key != HISTORY_KEY)
+}
+
 impl From<CallError> for Fault {
     fn from(error: CallError) -> Self {
         match error {
-            CallError::NotLeader | CallError::Overloaded => Self::Unavailable(error.to_string()),
-            CallError::Unknown => Self::Unknown(error.to_string()),
+            CallError::NotLeader | CallError::Overloaded | CallError::Unproven => {
+                Self::Unavailable(error.to_string())
+            }
+            CallError::Unknown | CallError::Unconfirmed => Self::Unknown(error.to_string()),
         }
     }
 }

@@ -23,9 +23,6 @@ pub(super) struct Tally {
     /// The highest that the sender has been told by the run of the receiver that it last heard.
     #[prost(message, optional, tag = "2")]
     yours: Option<Count>,
-    /// The [overrides](super::overrides) for which the shard may still need a pardon.
-    #[prost(fixed64, repeated, packed = "false", tag = "3")]
-    pub(super) overrides: Vec<u64>,
 }
 
 impl Tally {
@@ -76,11 +73,11 @@ impl Tallies {
         Self { start, peers: Mutex::default() }
     }
 
-    pub(super) fn to_send(&self, to: MemberId, overrides: Vec<u64>) -> Tally {
+    pub(super) fn to_send(&self, to: MemberId) -> Tally {
         let mut peers = self.peers.lock();
         let peer = peers.entry(to).or_default();
         let own = Count { received: peer.received, ..self.start };
-        Tally { own, yours: peer.last_heard, overrides }
+        Tally { own, yours: peer.last_heard }
     }
 
     /// A message is about to be acted on.
@@ -88,7 +85,7 @@ impl Tallies {
         self.peers.lock().entry(from).or_default().received += 1;
     }
 
-    pub(super) fn judge(&self, from: MemberId, Tally { own: theirs, yours, .. }: Tally) -> Verdict {
+    pub(super) fn judge(&self, from: MemberId, Tally { own: theirs, yours }: Tally) -> Verdict {
         let mut peers = self.peers.lock();
         let peer = peers.entry(from).or_default();
         let known = peer.hear(theirs);
@@ -124,7 +121,7 @@ mod tests {
     const PEER: MemberId = MemberId(1);
 
     fn send(from: &Tallies, to: &Tallies) -> Verdict {
-        let verdict = to.judge(PEER, from.to_send(PEER, Vec::new()));
+        let verdict = to.judge(PEER, from.to_send(PEER));
         if verdict == Verdict::Current {
             to.count(PEER);
         }
@@ -139,8 +136,7 @@ mod tests {
     fn a_run_that_has_gone_back_is_ignored_however_much_it_sends_and_is_told() {
         let (member, other) = (Tallies::new(5), Tallies::new(5));
         talk(&member, &other);
-        let peer =
-            Peer { received: member.to_send(PEER, Vec::new()).own.received, ..Peer::default() };
+        let peer = Peer { received: member.to_send(PEER).own.received, ..Peer::default() };
         let snapshot = Tallies { start: member.start, peers: Mutex::new([(PEER, peer)].into()) };
         talk(&member, &other);
 

@@ -43,11 +43,8 @@ impl<E: Engine> Run<E> {
                 let look = move || Ok((run.measure(waiting)?, run.folder.take_override()));
                 let (usage, is_overridden) = blocking(look).await?;
                 self.tell(Event::Measured(usage)).await;
-                if waiting.is_none() {
-                    self.settle_overrides().await?;
-                } else if is_overridden {
+                if waiting.is_some() && is_overridden {
                     tracing::warn!("an operator has overridden the wait for the other members");
-                    self.learn_override(rand::random()).await?;
                     self.tell(Event::ProceedWithoutProof).await;
                 }
                 Ok(())

@@ -65,14 +65,11 @@ impl StorageService {
             Operation::Append(_)
             | Operation::Read(_)
             | Operation::Abandon(_)
-            | Operation::KeepMarks(_)
-            | Operation::RecallMoves(_)
             | Operation::Echo(_) => Err(ErrorKind::Unsupported.into()),
         }
     }
 
     async fn status(&self, request: Status) -> Result<NodeStatus, Error> {
-        self.store.upkeep().raise_watermarks(request.watermarks);
         let mut digests = Vec::new();
         if request.digests {
             let skipped_ms = request.skip_from_ms..request.skip_to_ms;

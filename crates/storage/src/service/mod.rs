@@ -3,6 +3,7 @@
 mod fetch;
 mod keeper;
 mod metrics;
+mod notes;
 mod rate_limiter;
 mod rebuild;
 mod transfer;
@@ -12,11 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::Catalog;
-use keelhaul_model::Epoch;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, Request};
-use keelhaul_model::chunk::{Recollection, ShardMark};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority, time_left};
@@ -75,8 +73,6 @@ pub(crate) struct StorageService {
     incarnation: u64,
     /// For finding the nodes to fetch from.
     map: Mutex<Arc<ClusterMap>>,
-    /// For telling gateways the root's era.
-    catalog: Option<Catalog>,
     dialer: Dialer,
     /// The nodes that did not answer when they were last fetched from.
     silent_sources: Mutex<HashSet<NodeId>>,
@@ -87,12 +83,7 @@ pub(crate) struct StorageService {
 
 impl StorageService {
     /// Its threads end at `stop`.
-    pub(crate) fn new(
-        node: &Node,
-        store: Arc<Store>,
-        catalog: Option<Catalog>,
-        stop: &Shutdown,
-    ) -> Self {
+    pub(crate) fn new(node: &Node, store: Arc<Store>, stop: &Shutdown) -> Self {
         Self {
             small_threads: LinkThreads::new("small", stop.clone()),
             bulk_threads: LinkThreads::new("bulk", stop.clone()),
@@ -100,7 +91,6 @@ impl StorageService {
             store,
             incarnation: rand::random(),
             map: Mutex::default(),
-            catalog,
             dialer: node.dialer(link_config()),
             silent_sources: Mutex::default(),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
@@ -111,28 +101,6 @@ impl StorageService {
     pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
         self.store.learn(&map);
         *self.map.lock() = map;
-    }
-
-    /// A node that has not read the root since it started has forgotten the era.
-    fn has_read_root(&self) -> bool {
-        self.map.lock().epoch > Epoch(0)
-    }
-
-    fn era(&self) -> Option<u64> {
-        let era = self.catalog.as_ref().map(|_| 0);
-        era.filter(|_| self.has_read_root())
-    }
-
-    /// The answer lets a gateway confirm writes, unless its era is later than theirs. A node that has
-    /// forgotten the era must therefore not answer.
-    async fn keep_marks(&self, marks: Vec<ShardMark>) -> Result<Bytes, Error> {
-        if !self.has_read_root() {
-            return Err(Error::new(ErrorKind::Unavailable, "this node has yet to read the map"));
-        }
-        let fading = self.store.unless_hung(self.store.keep_marks(marks)).await??;
-        Ok(Recollection { era: self.era(), fading, ..Recollection::default() }
-            .encode_to_vec()
-            .into())
     }
 
     /// Opens a bulk link to another storage node.
@@ -159,9 +127,6 @@ impl StorageService {
                 self.store.abandon_for_good(Draft::by_writer(abandon.id.try_into()?));
                 Ok(())
             }
-            Operation::KeepMarks(request) if caller.role == Role::Gateway => {
-                return Box::pin(self.keep_marks(request.marks)).await;
-            }
             // Boxed, so that appends and reads do not carry these larger futures.
             operation if caller.role == Role::Keeper => {
                 Box::pin(self.store.unless_hung(self.upkeep(operation, stream))).await?
@@ -180,11 +145,12 @@ impl Service for StorageService {
         let is_bulk = LinkHello::decode(&*hello.payload).is_ok_and(|hello| hello.bulk);
         match hello.certificate.as_ref().map(Peer::from_certificate) {
             Some(Ok(Peer {
-                role: role @ (Role::Gateway | Role::Keeper | Role::Storage),
+                role: role @ (Role::Gateway | Role::Keeper | Role::Storage | Role::Catalog),
                 name,
             })) => {
                 let threads = if is_bulk { &self.bulk_threads } else { &self.small_threads };
-                let thread = (role == Role::Gateway).then(|| threads.assign()).flatten();
+                let is_waited_for = matches!(role, Role::Gateway | Role::Catalog);
+                let thread = is_waited_for.then(|| threads.assign()).flatten();
                 // Each node has its own share of the memory, however many links it opens.
                 Ok(Admitted {
                     tenant: format!("{name}.{role}"),
@@ -193,7 +159,7 @@ impl Service for StorageService {
                 })
             }
             _ => {
-                let reason = "only gateways, keepers and storage nodes may call";
+                let reason = "only the cluster's own nodes may call";
                 Err(Error::new(ErrorKind::Unauthenticated, reason).encode())
             }
         }
@@ -204,20 +170,14 @@ impl Service for StorageService {
     }
 
     async fn serve(self: Arc<Self>, caller: Arc<Session>, request: Bytes, stream: ServerStream) {
+        if caller.role == Role::Catalog {
+            return Box::pin(self.serve_member(request, &stream)).await;
+        }
         let (span, outcome) = match Request::decode(request) {
             Ok(Request { operation: Some(Operation::Echo(bytes)), .. }) => {
                 let bytes = Bytes::from(bytes);
                 stream.send_head(bytes.clone());
                 return stream.finish(Code::OK, bytes);
-            }
-            Ok(Request { operation: Some(Operation::RecallMoves(asked)), .. })
-                if caller.role == Role::Gateway =>
-            {
-                let moves = Some(self.store.upkeep().last_moves());
-                let marks =
-                    Vec::from_iter(asked.marks_of.iter().flat_map(|it| self.store.marks_of(*it)));
-                let answer = Recollection { moves, era: self.era(), fading: Vec::new(), marks };
-                return stream.finish(Code::OK, answer.encode_to_vec().into());
             }
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);

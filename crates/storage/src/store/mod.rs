@@ -1,6 +1,6 @@
 //! The disk engine: sealed chunks, kept safe through crashes and given back when deleted.
 //!
-//! A data folder holds a [`superblock`], the catalog's [`marks`], and three kinds of numbered file:
+//! A data folder holds a [`superblock`], the catalog's [`notes`], and three kinds of numbered file:
 //!
 //! | | holds | written by | space comes back by |
 //! |---|---|---|---|
@@ -29,8 +29,8 @@ mod files;
 mod heap;
 mod index;
 mod index_memory;
-mod marks;
 mod metrics;
+mod notes;
 mod open;
 mod piece;
 mod read;
@@ -83,8 +83,8 @@ use self::files::{FileId, Files, Kind};
 use self::heap::Heap;
 use self::index::{Index, Sealed};
 use self::index_memory::IndexMemory;
-use self::marks::Marks;
 use self::metrics::Metrics;
+use self::notes::Notes;
 pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
 pub(crate) use self::read::Buffer;
@@ -155,7 +155,7 @@ pub(crate) struct Store {
     /// For the keeper's questions, which need no disk. Behind upkeep, a busy node would seem dead.
     status_blocking_pool: BlockingPool,
     /// Apart, since writes to the catalog wait for it.
-    marks_blocking_pool: BlockingPool,
+    notes_blocking_pool: BlockingPool,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -169,9 +169,7 @@ struct Core {
     superblock: Mutex<Superblock>,
     /// Of the superblock's file, as this process left it. It is unknown after a save has failed.
     superblock_stamp: Mutex<Option<Stamp>>,
-    /// Ahead of those in the superblock, since they rise every second.
-    watermarks: Mutex<BTreeMap<u32, u64>>,
-    marks: Marks,
+    notes: Notes,
     files: Files,
     timed_disk: Arc<TimedDisk>,
     space: Space,
@@ -233,11 +231,10 @@ impl Store {
             disk_id: superblock.disk_id,
             access,
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
-            watermarks: Mutex::new(superblock.watermarks.clone()),
+            notes: Notes::load(&*disk, superblock.disk_id),
             has_forgotten_damage: superblock.has_unlisted_damage.into(),
             superblock: Mutex::new(superblock),
             superblock_stamp: Mutex::new(Some(disk.stamp(SUPERBLOCK)?)),
-            marks: Marks::load(&*disk),
             files: Files::new(disk, &files)?,
             timed_disk,
             space: Space::new(options.capacity_bytes),
@@ -280,7 +277,7 @@ impl Store {
             upkeep_blocking_pool: BlockingPool::new(UPKEEP_THREADS),
             inventory_blocking_pool: BlockingPool::new(INVENTORY_THREADS),
             status_blocking_pool: BlockingPool::new(STATUS_THREADS),
-            marks_blocking_pool: BlockingPool::new(1),
+            notes_blocking_pool: BlockingPool::new(1),
             threads: Mutex::new(vec![small_thread, large_thread, heap_thread]),
         })
     }
@@ -308,7 +305,7 @@ impl Store {
         self.small_commits.close();
         self.large_commits.close();
         *self.core.upkeep.lock() = false;
-        self.core.marks.close();
+        self.core.notes.close();
         for thread in std::mem::take(&mut *self.threads.lock()) {
             // A commit queue's thread also runs requests, and one of those may drop the store.
             if thread.thread().id() != std::thread::current().id() {

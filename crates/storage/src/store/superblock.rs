@@ -26,7 +26,9 @@ pub(crate) const NAME: &str = "superblock";
 const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
 /// Raise it for a change that an older program could not safely ignore.
-pub(super) const FORMAT: u32 = 2;
+pub(super) const FORMAT: u32 = 3;
+/// A folder of this format differs only in having no notes, and gets the new number when it is opened.
+const EARLIER_FORMAT: u32 = 2;
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Superblock {
@@ -42,13 +44,13 @@ pub(super) struct Superblock {
     /// The node has read a cluster map, so a catalog that has none is not new, but lost.
     #[prost(bool, tag = "5")]
     pub(super) has_served: bool,
-    /// The watermark that each catalog shard had reached, by shard id, when this was last saved.
+    /// The watermark that each catalog shard had reached, by shard id. Only format 2 wrote it.
     #[prost(btree_map = "uint32, uint64", tag = "6")]
     pub(super) watermarks: BTreeMap<u32, u64>,
     /// Chunks that were known to be damaged when this was last saved.
     #[prost(message, repeated, tag = "7")]
     pub(super) damage: Vec<Damage>,
-    /// The latest moves of key ranges that a keeper has told of.
+    /// The latest moves of key ranges that a keeper had told of. Only format 2 wrote it.
     #[prost(message, optional, tag = "8")]
     pub(super) last_moves: Option<LastMoves>,
     /// More chunks may have been known to be damaged than `damage` names.
@@ -88,7 +90,7 @@ impl Superblock {
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let (format, payload) =
             unwrap(first).or_else(|| unwrap(second)).ok_or(OpenError::BadSuperblock)?;
-        if format != FORMAT {
+        if ![EARLIER_FORMAT, FORMAT].contains(&format) {
             return Err(OpenError::OtherFormat(format));
         }
         let found = Self::decode(payload).map_err(|_| OpenError::BadSuperblock)?;
@@ -98,10 +100,10 @@ impl Superblock {
         if found.node_name != node_name {
             return Err(OpenError::OtherNode(found.node_name));
         }
-        if first != second
+        if (first != second || format != FORMAT)
             && let Err(error) = found.save(disk)
         {
-            tracing::warn!(%error, "cannot mend the superblock's damaged half");
+            tracing::warn!(%error, "cannot renew the superblock");
         }
         Ok(found)
     }
@@ -159,11 +161,11 @@ fn overwrite(disk: &dyn Disk, superblock: &Superblock) -> io::Result<()> {
 }
 
 /// A new file system, and a formatting that was cut short, leave files that do not count. Nor do
-/// marks, which may have been saved just after the folder was emptied.
+/// notes, which may have been saved just after the folder was emptied.
 fn check_empty(disk: &dyn Disk) -> Result<(), OpenError> {
     let mut names = disk.names()?;
     names.retain(|name| !name.starts_with('.') && name != "lost+found" && name != NEXT_NAME);
-    names.retain(|name| !super::marks::NAMES.contains(&name.as_str()));
+    names.retain(|name| !super::notes::NAMES.contains(&name.as_str()));
     if names.iter().any(|name| FileId::parse(name).is_some()) {
         return Err(OpenError::BadSuperblock);
     }
@@ -210,12 +212,23 @@ mod tests {
 
     #[test]
     fn another_format_is_refused() {
-        for format in [FORMAT - 1, FORMAT + 1] {
+        for format in [EARLIER_FORMAT - 1, FORMAT + 1] {
             let disk = SimulatedDisk::new(0);
             let file = disk.open(NAME, Mode::Create).unwrap();
             file.write_slice(&wrap(format, b"who knows").repeat(2), 0).unwrap();
             assert!(matches!(claim(&disk), Err(OpenError::OtherFormat(it)) if it == format));
         }
+    }
+
+    #[test]
+    fn a_folder_of_the_earlier_format_opens_and_gets_the_new_number() {
+        let disk = SimulatedDisk::new(0);
+        let original = claim(&disk).unwrap();
+        let earlier = wrap(EARLIER_FORMAT, &original.encode_to_vec());
+        disk.open(NAME, Mode::Create).unwrap().write_slice(&earlier.repeat(2), 0).unwrap();
+        assert_eq!(claim(&disk).unwrap(), original);
+        let file = disk.open(NAME, Mode::Existing).unwrap();
+        assert_eq!(unwrap(&file.read_vec(0, 4096, Reach::Device).unwrap()).unwrap().0, FORMAT);
     }
 
     #[test]

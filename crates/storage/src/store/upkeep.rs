@@ -7,9 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_coding::chunk_salt;
-use keelhaul_model::chunk::{
-    Chunk, GroupDigest, Health, Holding, InventoryPage, LastMoves, NodeStatus,
-};
+use keelhaul_model::chunk::{Chunk, GroupDigest, Health, Holding, InventoryPage, NodeStatus};
 use keelhaul_model::column::Column;
 use keelhaul_model::{ColumnId, Epoch, GroupId};
 use parking_lot::MutexGuard;
@@ -56,13 +54,14 @@ impl Upkeep<'_> {
         } else {
             Health::Good
         };
-        let last_moves = Some(self.last_moves());
+        let Superblock { has_served, watermarks, last_moves, .. } = core.superblock.lock().clone();
         NodeStatus {
             disk_id: core.disk_id,
-            has_served: core.superblock.lock().has_served,
-            watermarks: core.watermarks.lock().clone(),
+            has_served,
+            watermarks,
             last_moves,
-            marks: core.marks.all(),
+            marks: core.notes.marks_of_format_2.clone(),
+            notes: core.notes.without_entries(),
             map_epoch: core.epochs.map_epoch().unwrap_or_default(),
             capacity_bytes: core.space.limit(),
             used_bytes: core.space.used(),
@@ -172,26 +171,6 @@ impl Upkeep<'_> {
             return Ok(());
         }
         self.0.blocking(|core| core.edit_superblock(|next| next.has_served = true)).await
-    }
-
-    /// Remembers how far the catalog's shards have come, for a keeper to compare them with.
-    pub(crate) fn raise_watermarks(self, reached: BTreeMap<u32, u64>) {
-        let mut watermarks = self.0.core.watermarks.lock();
-        for (shard, mark) in reached {
-            let known = watermarks.entry(shard).or_default();
-            *known = mark.max(*known);
-        }
-    }
-
-    /// Makes that durable.
-    pub(crate) async fn save_watermarks(self) -> Result<(), Error> {
-        let watermarks = self.0.core.watermarks.lock().clone();
-        self.0.blocking(|core| core.edit_superblock(|next| next.watermarks = watermarks)).await
-    }
-
-    /// Those that are on the disk.
-    pub(crate) fn last_moves(self) -> LastMoves {
-        self.0.core.superblock.lock().last_moves.clone().unwrap_or_default()
     }
 
     /// Raises a group's minimum epoch and deletes its chunks, for as long as `epoch` is its latest.

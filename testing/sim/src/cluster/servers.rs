@@ -104,8 +104,7 @@ impl Server {
         match (self, disk) {
             (Self::Gateway(config), _) => {
                 let node = start_node(&config.node, Role::Gateway).await?;
-                let shards =
-                    Remote::for_gateway(config.catalog.endpoints.clone(), &node.client_tls());
+                let shards = Remote::new(config.catalog.endpoints.clone(), &node.client_tls());
                 let catalog = Catalog::new(Arc::new(shards), Default::default());
                 keelhaul_gateway::run(config, node, catalog, stop).await?;
             }

@@ -193,7 +193,9 @@ impl World {
         let time_left = self.plan.timeout / self.rng.pick(&[1, 1, 1, 1, 1, 1, 20, 1000]);
         let deadline = self.clock(seat) + time_left;
         trace!(self, "m{} gets call {call}, prefetched at {index}", seat + 1);
-        self.tell(seat, Input::Call(Call { commands, deadline, prefetched, caller: call }));
+        let (proof, shown, is_first) = (keelhaul_catalog::transport::Proof::None, None, false);
+        let call = Call { commands, deadline, prefetched, proof, shown, is_first, caller: call };
+        self.tell(seat, Input::Call(call));
     }
 
     pub(super) fn on_answer(

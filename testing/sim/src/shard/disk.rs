@@ -37,8 +37,16 @@ impl Disk {
 }
 
 /// The keys of a store. A clone is cheap, and does not see later changes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Contents(Rc<BTreeMap<Bytes, Bytes>>);
+
+/// The shard's history is left out, since no command writes it.
+impl PartialEq for Contents {
+    fn eq(&self, other: &Self) -> bool {
+        let is_commands = |(key, _): &(&Bytes, &Bytes)| *key != keelhaul_model::note::HISTORY_KEY;
+        self.0.iter().filter(is_commands).eq(other.0.iter().filter(is_commands))
+    }
+}
 
 impl Contents {
     pub(super) fn value(&self, key: &[u8]) -> Option<Bytes> {

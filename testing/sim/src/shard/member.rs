@@ -113,6 +113,7 @@ impl World {
             election_timeout: self.plan.timeout,
             clock_period: self.plan.clock_period,
             log_cache_bytes: 16 << 20,
+            secret: [seat as u8; 32],
             rules: rules::observed,
         }
     }
@@ -257,6 +258,7 @@ impl World {
             match action {
                 Action::Write(write) => self.write(seat, write),
                 Action::Send(to, message) => sent.push((to.0 as usize - 1, message)),
+                Action::Witness(..) => unreachable!("the shard has no witnesses"),
                 Action::Answer(call, answer) => answers.push((call, answer)),
                 Action::FetchStore { leader, at_least } => self.fetch(seat, leader, at_least),
             }

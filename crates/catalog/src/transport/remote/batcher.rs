@@ -8,27 +8,19 @@ use keelhaul_mux::task;
 use keelhaul_queue::{FairQueue, Permit, RequestContext};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use super::lineage::Testimony;
 use super::members::{Members, Route};
-use super::protocol::Request;
-use crate::timers::SILENT_AFTER;
+use super::protocol::{Proof, Request};
 use crate::transport::{AttemptContext, Fault};
 
 /// A batch is closed once it has this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
-const UNHEARD: &str = "too few storage nodes have answered to tell whether the shard lacks writes \
-                       that were saved";
-
 /// One kind of operation, and how a batch of them is sent.
 pub(super) trait Kind: Send + Sync + 'static {
     type Input: prost::Message + 'static;
     type Output: Send + 'static;
-
-    /// There is one if this process keeps marks.
-    fn testimony(&self) -> Option<&Testimony>;
 
     /// Gives an output for each input. `request` lacks only its operation.
     fn send(
@@ -55,6 +47,8 @@ pub(super) struct Batcher<K: Kind> {
     kind: K,
     members: Arc<Members>,
     limits: Limits,
+    /// Of all its operations.
+    proof: Proof,
     /// Admits what the batches in flight and the next one can hold. The rest wait there, where
     /// tenants get equal shares.
     pub(super) admission: FairQueue,
@@ -74,7 +68,6 @@ struct Operation<K: Kind> {
     id: u64,
     input: K::Input,
     deadline: Instant,
-    era: Option<u64>,
     reply: Reply<K::Output>,
     /// Lasts until the shard has answered, even if the caller has gone.
     permit: Permit,
@@ -83,22 +76,19 @@ struct Operation<K: Kind> {
 type Reply<T> = oneshot::Sender<Result<T, Fault>>;
 
 impl<K: Kind> Batcher<K> {
-    pub(super) fn new(kind: K, members: Arc<Members>, limits: Limits) -> Arc<Self> {
+    pub(super) fn new(kind: K, members: Arc<Members>, limits: Limits, proof: Proof) -> Arc<Self> {
         let admission = FairQueue::new([((limits.batches + 1) * limits.operations) as u32]);
         let state =
             Mutex::new(State { queue: VecDeque::new(), senders: 0, in_flight: 0, last_id: 0 });
-        Arc::new(Self { kind, members, limits, admission, state })
+        Arc::new(Self { kind, members, limits, proof, admission, state })
     }
 
     pub(super) async fn call(
         self: &Arc<Self>,
         input: K::Input,
-        AttemptContext { tenant, deadline, era }: AttemptContext,
+        AttemptContext { tenant, deadline, .. }: AttemptContext,
     ) -> Result<K::Output, Fault> {
-        let unsent = || match self.members.hearsay.is_asking() {
-            true => Fault::Unavailable(UNHEARD.into()),
-            false => self.members.unavailable("a shard did not take the request in time"),
-        };
+        let unsent = || self.members.unavailable("a shard did not take the request in time");
         let request = RequestContext { tenant, ..RequestContext::default() };
         let permit = timeout_at(deadline, self.admission.acquire(&request, 1)).await;
         let permit = permit.map_err(|_| unsent())?;
@@ -107,7 +97,7 @@ impl<K: Kind> Batcher<K> {
             let mut state = self.state.lock();
             state.last_id += 1;
             let id = state.last_id;
-            state.queue.push_back(Operation { id, input, deadline, era, reply, permit });
+            state.queue.push_back(Operation { id, input, deadline, reply, permit });
             if state.senders < self.limits.batches && self.is_batch_due(&state) {
                 state.senders += 1;
                 task::spawn(self.clone().send_batches());
@@ -128,16 +118,19 @@ impl<K: Kind> Batcher<K> {
     /// A batch is closed before it is sent, so no read shares a request that left before it began.
     async fn send_batches(self: Arc<Self>) {
         loop {
-            let route = self.route().await;
+            let route = self.members.route().await;
             let batch = self.next_batch();
             let Some(deadline) = batch.iter().map(|operation| operation.deadline).max() else {
                 return;
             };
-            let era = batch[0].era;
             let split = |it: Operation<K>| (it.input, (it.reply, it.permit));
             let (inputs, replies): (Vec<_>, Vec<_>) = batch.into_iter().map(split).unzip();
             let outputs = match route {
-                Ok(route) => self.send(route, inputs, deadline, era).await,
+                Ok(route) => {
+                    let request = self.members.request(route, deadline, self.proof);
+                    let work = self.kind.send(route, inputs, request);
+                    self.members.supervise(route, deadline, work).await
+                }
                 Err(fault) => Err(fault),
             };
             self.state.lock().in_flight -= replies.len();
@@ -147,48 +140,12 @@ impl<K: Kind> Batcher<K> {
         }
     }
 
-    /// A gateway first [hears](super::hearsay) the storage nodes, but not for the map, which names them.
-    async fn route(&self) -> Result<Route, Fault> {
-        let hearsay = &self.members.hearsay;
-        let may_go_on = |it: &Testimony| {
-            it.deposits.inquire.get().is_none_or(|inquire| hearsay.settle(inquire)) || it.is_for_map
-        };
-        loop {
-            let route = self.members.route().await?;
-            if self.kind.testimony().is_none_or(may_go_on) {
-                return Ok(route);
-            } else if timeout(SILENT_AFTER, hearsay.until_news()).await.is_err() {
-                return Err(Fault::Unavailable(UNHEARD.into()));
-            }
-        }
-    }
-
-    async fn send(
-        &self,
-        route: Route,
-        inputs: Vec<K::Input>,
-        deadline: Instant,
-        era: Option<u64>,
-    ) -> Result<Vec<K::Output>, Fault> {
-        let time_left = deadline.saturating_duration_since(Instant::now());
-        let time_left_ms = u32::try_from(time_left.as_millis()).unwrap_or(u32::MAX);
-        let mut request =
-            Request { time_left_ms, relay: route.is_relay, era, ..Request::default() };
-        let (members, kind) = (&self.members, &self.kind);
-        let edition = members.hearsay.show(&mut request);
-        let outputs = members.supervise(route, deadline, kind.send(route, inputs, request)).await?;
-        edition.inspect(|edition| members.hearsay.was_shown(*edition));
-        Ok(outputs)
-    }
-
-    /// Its operations are all of one era. If it is empty, the task that asked must end.
+    /// If it is empty, the task that asked must end.
     fn next_batch(&self) -> Vec<Operation<K>> {
         let (mut state, mut batch, mut bytes) = (self.state.lock(), Vec::new(), 0);
         let is_due = self.is_batch_due(&state);
         while is_due && batch.len() < self.limits.operations && bytes < BATCH_BYTES {
-            let era = batch.first().map(|first: &Operation<K>| first.era);
-            let fits = |next: &mut Operation<K>| era.is_none_or(|era| era == next.era);
-            let Some(operation) = state.queue.pop_front_if(fits) else { break };
+            let Some(operation) = state.queue.pop_front() else { break };
             if !operation.reply.is_closed() {
                 bytes += prost::Message::encoded_len(&operation.input);
                 batch.push(operation);

@@ -16,8 +16,8 @@ use prost::Message;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::hearsay::Hearsay;
-use super::protocol::{Hello, Request, Response, Status, explain};
+use super::memory::Memory;
+use super::protocol::{Hello, Proof, Request, Response, Status, explain};
 use crate::timers::{POLL, SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
 
@@ -31,7 +31,7 @@ pub(super) struct Members {
     hello: Bytes,
     pub(super) all: Vec<Member>,
     route: watch::Sender<Option<Route>>,
-    pub(super) hearsay: Hearsay,
+    pub(super) memory: Memory,
 }
 
 pub(super) struct Member {
@@ -71,7 +71,12 @@ impl Member {
 }
 
 impl Members {
-    pub(super) fn new(shard: ShardId, addresses: &[String], dialer: Dialer) -> Arc<Self> {
+    pub(super) fn new(
+        shard: ShardId,
+        addresses: &[String],
+        dialer: Dialer,
+        memory: Memory,
+    ) -> Arc<Self> {
         let member = |address: &String| Member {
             address: address.clone(),
             health: Health::new(COOLDOWNS),
@@ -82,8 +87,7 @@ impl Members {
         };
         let (all, hello) =
             (addresses.iter().map(member).collect(), Hello { shard }.encode_to_vec());
-        let (route, hearsay) = (watch::Sender::default(), Hearsay::new(shard));
-        Arc::new(Self { dialer, hello: hello.into(), all, route, hearsay })
+        Arc::new(Self { dialer, hello: hello.into(), all, route: watch::Sender::default(), memory })
     }
 
     /// How many members the shard has, by the word of one. The list of addresses may have others.
@@ -111,6 +115,14 @@ impl Members {
                 None => drop(timeout(POLL, routes.changed()).await),
             }
         }
+    }
+
+    /// A request for `route` that lacks only its operation.
+    pub(super) fn request(&self, route: Route, deadline: Instant, proof: Proof) -> Request {
+        let time_left = deadline.saturating_duration_since(Instant::now());
+        let time_left_ms = u32::try_from(time_left.as_millis()).unwrap_or(u32::MAX);
+        let (relay, shown) = (route.is_relay, self.memory.show());
+        Request { time_left_ms, relay, operation: None, shown, proof: proof.into() }
     }
 
     /// Returns when requests go to another member than `route`'s.
@@ -165,6 +177,7 @@ impl Members {
             Some(connection) => request.send(&connection).await,
             None => Err(Fault::Unavailable("there is no connection".into())),
         };
+        result.iter().for_each(|response| self.memory.learn(response));
         self.learn(index, result.as_ref().ok().map(|response| &response.status));
         match result.and_then(|mut it| it.failure.take().map_or(Ok(it), |it| Err(it.into()))) {
             Ok(response) => Ok(response),
@@ -186,7 +199,6 @@ impl Members {
                     self.learn(index, None);
                     Fault::Unavailable(why)
                 })?;
-                self.hearsay.doubt();
                 *member.connection.lock() = Some(connection);
             }
             self.send(index, &Request::default()).await.map(|response| response.status)
@@ -221,7 +233,7 @@ impl Members {
         *known = status.cloned();
         drop(known);
         self.route.send_if_modified(|route| {
-            let best = self.choose().inspect(|best| self.hearsay.follow(best.term));
+            let best = self.choose();
             std::mem::replace(route, best) != best
         });
     }

@@ -1,10 +1,8 @@
 //! Shards whose members are `keelhaul catalog` processes, reached over the network.
 
 mod batcher;
-mod deposits;
-mod hearsay;
-pub mod lineage;
 mod members;
+mod memory;
 pub mod protocol;
 mod read;
 mod subscriptions;
@@ -15,20 +13,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
+use keelhaul_model::note::{Order, Standing};
 use keelhaul_model::{ShardId, cluster};
 use keelhaul_mux::{Budget, Dialer};
 use keelhaul_queue::{RequestContext, Tenant};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::batcher::{Batcher, Kind, Limits};
-pub use self::deposits::Deposits;
-pub use self::hearsay::Inquiry;
-use self::lineage::Testimony;
 use self::members::{Members, Route};
-use self::protocol::{Execute, Operation, Request, Status};
+use self::memory::Memory;
+use self::protocol::{Execute, Operation, Proof, Request, Status};
 use self::read::Reader;
 pub use self::read::is_confirmed;
 pub use self::subscriptions::Subscription;
@@ -59,45 +55,21 @@ pub struct Remote {
     timings: Timings,
     configured: Vec<String>,
     root: Arc<Root>,
-    /// The same members, for the requests that are only about the map.
-    root_for_map: Arc<Root>,
     others: Mutex<HashMap<ShardId, Arc<Shard>>>,
-    /// The root's, if this process keeps marks.
-    testimony: Option<Testimony>,
 }
 
 impl Remote {
     /// Connects when first used.
     ///
-    /// The root shard is sought at `root_endpoints`, and also wherever the map says. With the map
+    /// The root shard is sought at the `configured` addresses, and also wherever the map says. With the map
     /// alone, a mistake in it could never be put right.
-    pub fn new(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
-        Self::with(root_endpoints, tls, false)
-    }
-
-    /// The same for a process that confirms writes to clients. It keeps each shard's latest
-    /// [mark](lineage), and gets no answer from one that has gone back in time.
-    pub fn for_gateway(root_endpoints: Vec<String>, tls: &rustls::ClientConfig) -> Self {
-        Self::with(root_endpoints, tls, true)
-    }
-
-    fn with(configured: Vec<String>, tls: &rustls::ClientConfig, keeps_marks: bool) -> Self {
+    pub fn new(configured: Vec<String>, tls: &rustls::ClientConfig) -> Self {
         let (tls, budget) = (Arc::new(tls.clone()), Budget::new(BUDGET_BYTES));
         let dialer = Dialer { tls, budget, config: protocol::transport() };
         let timings = Timings::default();
-        let members = Members::new(ROOT, &configured, dialer.clone());
-        let testimony = keeps_marks.then(Testimony::default);
-        let [root_for_map, root] = [testimony.as_ref().map(Testimony::for_map), testimony.clone()]
-            .map(|it| Arc::new(Root(Shard::new(members.clone(), it, &timings).into())));
-        Self {
-            dialer,
-            timings,
-            configured,
-            root,
-            root_for_map,
-            others: Mutex::default(),
-            testimony,
-        }
+        let members = Members::new(ROOT, &configured, dialer.clone(), Memory::default());
+        let root = Arc::new(Root(Shard::new(members, &timings).into()));
+        Self { dialer, timings, configured, root, others: Mutex::default() }
     }
 
     fn other(&self, shard: &cluster::Shard) -> Arc<Shard> {
@@ -105,10 +77,9 @@ impl Remote {
         if let Some(known) = others.get(&shard.id).filter(|it| it.endpoints == shard.endpoints) {
             return known.clone();
         }
-        let members = Members::new(shard.id, &shard.endpoints, self.dialer.clone());
-        let earlier = others.get(&shard.id).and_then(|it| it.testimony.clone());
-        let testimony = earlier.or_else(|| self.testimony.as_ref().map(|it| it.sibling(shard.id)));
-        let client = Shard::new(members, testimony, &self.timings);
+        let memory = others.get(&shard.id).map(|it| it.members.memory.clone()).unwrap_or_default();
+        let members = Members::new(shard.id, &shard.endpoints, self.dialer.clone(), memory);
+        let client = Shard::new(members, &self.timings);
         others.insert(shard.id, client.clone());
         client
     }
@@ -119,22 +90,8 @@ impl ShardSet for Remote {
         self.root.clone()
     }
 
-    fn root_for_map(&self) -> Arc<dyn ShardClient> {
-        if self.testimony.is_some() { self.root_for_map.clone() } else { self.root() }
-    }
-
     fn shard(&self, shard: &cluster::Shard) -> Arc<dyn ShardClient> {
         self.other(shard)
-    }
-
-    fn shard_for_map(&self, shard: &cluster::Shard) -> Arc<dyn ShardClient> {
-        let usual = self.other(shard);
-        let for_map = usual.testimony.as_ref().map(Testimony::for_map);
-        Shard::new(usual.members.clone(), for_map, &self.timings)
-    }
-
-    fn refusals_as_unchecked(&self) -> Option<watch::Receiver<()>> {
-        self.testimony.as_ref().map(|it| it.refusals.subscribe())
     }
 
     fn follow_root(&self, root: &cluster::Shard) {
@@ -142,19 +99,10 @@ impl ShardSet for Remote {
         endpoints.extend(root.endpoints.iter().filter(|it| !self.configured.contains(it)).cloned());
         let mut current = self.root.0.write();
         if current.endpoints != endpoints {
-            let members = Members::new(ROOT, &endpoints, self.dialer.clone());
-            let for_map = current.testimony.as_ref().map(Testimony::for_map);
-            *self.root_for_map.0.write() = Shard::new(members.clone(), for_map, &self.timings);
-            *current = Shard::new(members, current.testimony.clone(), &self.timings);
+            let memory = current.members.memory.clone();
+            let members = Members::new(ROOT, &endpoints, self.dialer.clone(), memory);
+            *current = Shard::new(members, &self.timings);
         }
-    }
-
-    fn follow_era(&self, era: u64) {
-        self.testimony.iter().for_each(|it| it.note_era(era));
-    }
-
-    fn deposits(&self) -> Option<Arc<Deposits>> {
-        self.testimony.as_ref().map(|it| it.deposits.clone())
     }
 
     fn register(&self, registry: &mut Registry) {
@@ -184,6 +132,14 @@ impl ShardClient for Root {
         Box::pin(async move { self.current().execute(command, attempt).await })
     }
 
+    fn order(
+        &self,
+        order: Order,
+        attempt: AttemptContext,
+    ) -> BoxFuture<'_, Result<Standing, Fault>> {
+        Box::pin(async move { self.current().order(order, attempt).await })
+    }
+
     fn subscribe(&self, key: &[u8]) -> Subscription {
         self.0.read().subscribe(key)
     }
@@ -208,41 +164,35 @@ impl ShardClient for Root {
 struct Shard {
     endpoints: Vec<String>,
     members: Arc<Members>,
-    testimony: Option<Testimony>,
-    reads: Arc<Batcher<Reader>>,
-    scans: Arc<Batcher<Reader>>,
-    commands: Arc<Batcher<Executor>>,
+    /// By their [`Proof`]. They are apart, so that nothing waits behind a note that it does not need.
+    queues: [Queues; 3],
     subscriptions: Arc<Subscriptions>,
     timings: Timings,
 }
 
+struct Queues {
+    reads: Arc<Batcher<Reader>>,
+    scans: Arc<Batcher<Reader>>,
+    commands: Arc<Batcher<Executor>>,
+}
+
 impl Shard {
-    fn new(members: Arc<Members>, testimony: Option<Testimony>, timings: &Timings) -> Arc<Self> {
+    fn new(members: Arc<Members>, timings: &Timings) -> Arc<Self> {
         let endpoints = members.all.iter().map(|member| member.address.clone()).collect();
-        let reader = |limits| {
-            let reader = Reader { members: members.clone(), testimony: testimony.clone() };
-            Batcher::new(reader, members.clone(), limits)
-        };
-        let executor = Executor { members: members.clone(), testimony: testimony.clone() };
-        let commands = Batcher::new(executor, members.clone(), COMMANDS);
-        let (reads, scans) = (reader(READS), reader(SCANS));
+        let queues = [Proof::Usual, Proof::None, Proof::Confirmed].map(|proof| {
+            let reader = |limits| {
+                Batcher::new(Reader { members: members.clone() }, members.clone(), limits, proof)
+            };
+            let executor = Executor { members: members.clone() };
+            let commands = Batcher::new(executor, members.clone(), COMMANDS, proof);
+            Queues { reads: reader(READS), scans: reader(SCANS), commands }
+        });
         let (subscriptions, timings) = (Subscriptions::new(members.clone()), timings.clone());
-        Arc::new(Self {
-            endpoints,
-            members,
-            testimony,
-            reads,
-            scans,
-            commands,
-            subscriptions,
-            timings,
-        })
+        Arc::new(Self { endpoints, members, queues, subscriptions, timings })
     }
 
-    /// Settles the era before the attempt is queued. Only a process that keeps marks names one.
-    fn dated(&self, attempt: AttemptContext) -> AttemptContext {
-        let era = self.testimony.as_ref().and_then(|it| attempt.era.or_else(|| it.era()));
-        AttemptContext { era, ..attempt }
+    fn queues(&self, proof: Proof) -> &Queues {
+        &self.queues[proof as usize]
     }
 
     /// A member's role, once it has applied the entry with this index.
@@ -293,9 +243,8 @@ impl Drop for Shard {
 
 impl ShardClient for Shard {
     fn read(&self, query: Query, attempt: AttemptContext) -> BoxFuture<'_, Result<Answer, Fault>> {
-        let (batcher, keys) =
-            (if query.span.is_some() { &self.scans } else { &self.reads }, query.keys.len());
-        let attempt = self.dated(attempt);
+        let Queues { reads, scans, .. } = self.queues(attempt.proof);
+        let (batcher, keys) = (if query.span.is_some() { scans } else { reads }, query.keys.len());
         Box::pin(async move {
             let found =
                 self.timings.time(&self.timings.reads, batcher.call(query, attempt)).await?;
@@ -309,7 +258,7 @@ impl ShardClient for Shard {
                 max_file_bytes: found.max_file_bytes,
                 next: found.next,
                 clock: Clock { now_ms: found.clock_ms, period_ms: found.period_ms },
-                tip: found.tip,
+                is_confirmed: found.is_confirmed,
             })
         })
     }
@@ -319,16 +268,23 @@ impl ShardClient for Shard {
         command: Bytes,
         attempt: AttemptContext,
     ) -> BoxFuture<'_, Result<Bytes, Fault>> {
-        let attempt = self.dated(attempt);
+        let commit = self.queues(attempt.proof).commands.call(command, attempt);
+        Box::pin(self.timings.time(&self.timings.commits, commit))
+    }
+
+    fn order(
+        &self,
+        order: Order,
+        attempt: AttemptContext,
+    ) -> BoxFuture<'_, Result<Standing, Fault>> {
         Box::pin(async move {
-            let commit = self.commands.call(command, attempt);
-            let answer = self.timings.time(&self.timings.commits, commit).await?;
-            // An operator needs the map while no storage node is up, if only to replace them.
-            if let Some(testimony) = self.testimony.as_ref().filter(|it| !it.is_for_map) {
-                testimony.deposits.until_kept(attempt.deadline).await?;
-                testimony.deposits.check_era(attempt.era)?;
-            }
-            Ok(answer)
+            let (members, deadline) = (&self.members, attempt.deadline);
+            let route = members.route().await?;
+            let operation = Some(Operation::Order(order));
+            let request = Request { operation, ..members.request(route, deadline, Proof::None) };
+            let response = members.supervise(route, deadline, members.send(route.member, &request));
+            let malformed = || Fault::Unknown("a member's response is malformed".into());
+            response.await?.standing.ok_or_else(malformed)
         })
     }
 
@@ -372,8 +328,8 @@ impl ShardClient for Shard {
 
     fn is_overloaded(&self, work: Work, request: &RequestContext) -> bool {
         match work {
-            Work::Read => self.reads.admission.is_overloaded(request),
-            Work::Command => self.commands.admission.is_overloaded(request),
+            Work::Read => self.queues(Proof::Usual).reads.admission.is_overloaded(request),
+            Work::Command => self.queues(Proof::Usual).commands.admission.is_overloaded(request),
         }
     }
 
@@ -382,10 +338,10 @@ impl ShardClient for Shard {
     }
 
     fn remind(&self) {
-        if self.testimony.as_ref().is_some_and(Testimony::is_unshown) {
-            let (reads, deadline) = (self.reads.clone(), Instant::now() + 2 * SILENT_AFTER);
-            let attempt =
-                self.dated(AttemptContext { tenant: Tenant::default(), deadline, era: None });
+        if self.members.memory.is_unshown() {
+            let (deadline, proof) = (Instant::now() + 2 * SILENT_AFTER, Proof::None);
+            let attempt = AttemptContext { tenant: Tenant::default(), deadline, proof };
+            let reads = self.queues(proof).reads.clone();
             tokio::spawn(async move { reads.call(Query::default(), attempt).await.ok() });
         }
     }
@@ -393,16 +349,11 @@ impl ShardClient for Shard {
 
 struct Executor {
     members: Arc<Members>,
-    testimony: Option<Testimony>,
 }
 
 impl Kind for Executor {
     type Input = Bytes;
     type Output = Bytes;
-
-    fn testimony(&self) -> Option<&Testimony> {
-        self.testimony.as_ref()
-    }
 
     async fn send(
         &self,
@@ -411,13 +362,6 @@ impl Kind for Executor {
         request: Request,
     ) -> Result<Vec<Bytes>, Fault> {
         let operation = Some(Operation::Execute(Execute { commands }));
-        let mut request = Request { operation, ..request };
-        self.testimony.iter().for_each(|it| it.show(&mut request));
-        let response = self.members.send(route.member, &request).await;
-        let response = response.inspect_err(|it| Testimony::heed(&self.testimony, it))?;
-        if let (Some(testimony), Some(mark)) = (&self.testimony, response.mark) {
-            testimony.note(mark);
-        }
-        Ok(response.answers)
+        Ok(self.members.send(route.member, &Request { operation, ..request }).await?.answers)
     }
 }

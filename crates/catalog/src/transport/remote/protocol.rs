@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::checksum::BodySum;
+use keelhaul_model::note::{Mark, Order, Standing};
 use keelhaul_model::{ShardId, Term};
 use keelhaul_mux::{
     BLOCK_SIZE, Code, Connection, Credit, MAX_MESSAGE, Open, Outcome as Fate, ServerStream, Stream,
 };
 use prost::Message;
 
-use super::lineage::{Mark, Tip};
 use crate::timers::{SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
 
@@ -57,20 +57,37 @@ pub struct Request {
     #[prost(bool, tag = "2")]
     pub relay: bool,
     /// With none, the member only gives its status.
-    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 8, 9")]
+    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 8, 9, 16, 17")]
     pub operation: Option<Operation>,
-    /// The latest that the caller has been given. With any, a shard that has gone back refuses it.
-    #[prost(message, optional, tag = "10")]
-    pub mark: Option<Mark>,
-    /// It is only about the cluster map, and so is not refused for that.
-    #[prost(bool, tag = "11")]
-    pub is_for_map: bool,
-    /// The [era](super::lineage::Lineage::era) of the caller's cached buckets. A later shard refuses it.
-    #[prost(uint64, optional, tag = "12")]
-    pub era: Option<u64>,
-    /// Marks that the caller has heard from storage nodes. They count only beside `mark`, and as it does.
-    #[prost(message, repeated, tag = "13")]
-    pub recalled: Vec<Mark>,
+    /// The latest that the caller has been given. A shard that lacks it stops.
+    #[prost(message, optional, tag = "14")]
+    pub shown: Option<Shown>,
+    /// What the leader must have done before it answers.
+    #[prost(enumeration = "Proof", tag = "15")]
+    pub proof: i32,
+}
+
+/// A mark, as a caller remembers it.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Shown {
+    /// As in the [`Status`] that came with it. The mark says nothing of any other creation.
+    #[prost(fixed64, tag = "1")]
+    pub creation: u64,
+    /// How far the shard had come.
+    #[prost(message, required, tag = "2")]
+    pub mark: Mark,
+}
+
+/// Whether an answer waits until storage nodes have a note of the writes that it rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub enum Proof {
+    /// A command's does, and a read's does not.
+    Usual = 0,
+    /// Neither does, and even a shard that has no witnesses yet answers. It is for the cluster map,
+    /// which an operator must be able to change while the storage nodes are down.
+    None = 1,
+    /// Both do. It is for a read whose caller then acts outside the shard.
+    Confirmed = 2,
 }
 
 /// What a request asks for.
@@ -98,6 +115,13 @@ pub enum Operation {
     /// Among members only: the response has one empty answer if this number was still kept.
     #[prost(fixed64, tag = "9")]
     RedeemPledge(u64),
+    /// Give the leader an order. The response has its [`Standing`].
+    #[prost(message, tag = "16")]
+    Order(Order),
+    /// Among members only: the response has one empty answer for each of these storage nodes that
+    /// the member can reach.
+    #[prost(message, tag = "17")]
+    Reach(keelhaul_model::note::WitnessList),
 }
 
 /// The credit that each end of a [subscription's](Operation::Subscribe) stream keeps open.
@@ -232,9 +256,12 @@ pub struct Response {
     /// One for each command.
     #[prost(bytes = "bytes", repeated, tag = "4")]
     pub answers: Vec<Bytes>,
-    /// Of those commands, if the request had a mark.
-    #[prost(message, optional, tag = "5")]
+    /// How far the shard has come, if its leader is open and has witnesses.
+    #[prost(message, optional, tag = "6")]
     pub mark: Option<Mark>,
+    /// For an order.
+    #[prost(message, optional, tag = "7")]
+    pub standing: Option<Standing>,
 }
 
 /// Why a request was not carried out.
@@ -320,9 +347,9 @@ pub struct Found {
     /// The size of file that this member's memory allows, if the span had no limit.
     #[prost(uint32, optional, tag = "7")]
     pub max_file_bytes: Option<u32>,
-    /// Where the shard's history ended, at the read or just before.
-    #[prost(message, optional, tag = "8")]
-    pub tip: Option<Tip>,
+    /// See [`Answer::is_confirmed`](crate::transport::Answer::is_confirmed).
+    #[prost(bool, tag = "9")]
+    pub is_confirmed: bool,
 }
 
 /// A key's value, or its absence.
@@ -364,23 +391,7 @@ impl Request {
             Some(Operation::Read(read)) if read.expects_long_response() => Credit::Window,
             _ => Credit::None,
         };
-        let exchange = async {
-            let request = Bytes::from(self.encode_to_vec());
-            let stream = if request.len() <= MAX_MESSAGE {
-                connection
-                    .open(Open { credit, end: Some(Bytes::new()), ..Open::new(request) })
-                    .await?
-            } else {
-                let stream = connection.open(Open { credit, ..Open::new(Bytes::new()) }).await?;
-                send_body(&stream, &request).await?;
-                stream.end(Bytes::new());
-                stream
-            };
-            let body = receive_body(&stream).await?;
-            let answer = stream.answer().await?;
-            Ok::<_, keelhaul_mux::Error>(if answer.is_empty() { body } else { answer })
-        };
-        match exchange.await {
+        match exchange(self, credit, connection).await {
             Ok(response) => Response::decode(response).map_err(|it| Fault::Unknown(it.to_string())),
             Err(error) if error.outcome() == Fate::Refused => {
                 Err(Fault::Unavailable(error.to_string()))
@@ -388,23 +399,41 @@ impl Request {
             Err(error) => Err(Fault::Unknown(error.to_string())),
         }
     }
-
-    /// Reads the request of a stream that was opened with `opening`.
-    pub async fn receive(opening: Bytes, stream: &ServerStream) -> io::Result<Self> {
-        let bytes = if opening.is_empty() { receive_body(stream).await? } else { opening };
-        Ok(Self::decode(bytes)?)
-    }
 }
 
-impl Response {
-    /// Answers the request of `stream`.
-    pub async fn send(&self, stream: &ServerStream) {
-        let response = Bytes::from(self.encode_to_vec());
-        if response.len() <= MAX_MESSAGE {
-            stream.finish(Code::OK, response);
-        } else if send_body(stream, &response).await.is_ok() {
-            stream.finish(Code::OK, Bytes::new());
-        }
+/// Sends any request, and gives the bytes of its response. Members call storage nodes in this way too.
+pub async fn exchange(
+    request: &impl Message,
+    credit: Credit,
+    connection: &Connection,
+) -> Result<Bytes, keelhaul_mux::Error> {
+    let request = Bytes::from(request.encode_to_vec());
+    let stream = if request.len() <= MAX_MESSAGE {
+        connection.open(Open { credit, end: Some(Bytes::new()), ..Open::new(request) }).await?
+    } else {
+        let stream = connection.open(Open { credit, ..Open::new(Bytes::new()) }).await?;
+        send_body(&stream, &request).await?;
+        stream.end(Bytes::new());
+        stream
+    };
+    let body = receive_body(&stream).await?;
+    let answer = stream.answer().await?;
+    Ok(if answer.is_empty() { body } else { answer })
+}
+
+/// Reads the request of a stream that was opened with `opening`.
+pub async fn receive<T: Message + Default>(opening: Bytes, stream: &ServerStream) -> io::Result<T> {
+    let bytes = if opening.is_empty() { receive_body(stream).await? } else { opening };
+    Ok(T::decode(bytes)?)
+}
+
+/// Answers the request of `stream`.
+pub async fn respond(response: &impl Message, stream: &ServerStream) {
+    let response = Bytes::from(response.encode_to_vec());
+    if response.len() <= MAX_MESSAGE {
+        stream.finish(Code::OK, response);
+    } else if send_body(stream, &response).await.is_ok() {
+        stream.finish(Code::OK, Bytes::new());
     }
 }
 

@@ -15,7 +15,6 @@ use keelhaul_mux::SmallUnordered;
 use tokio::time::{Instant, timeout};
 
 use super::batcher::Kind;
-use super::lineage::Testimony;
 use super::members::{Members, Route};
 use super::protocol::{Found, Operation, Query, Read, Request, Status};
 use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
@@ -23,16 +22,11 @@ use crate::transport::Fault;
 
 pub(super) struct Reader {
     pub(super) members: Arc<Members>,
-    pub(super) testimony: Option<Testimony>,
 }
 
 impl Kind for Reader {
     type Input = Query;
     type Output = Found;
-
-    fn testimony(&self) -> Option<&Testimony> {
-        self.testimony.as_ref()
-    }
 
     async fn send(
         &self,
@@ -40,12 +34,9 @@ impl Kind for Reader {
         queries: Vec<Query>,
         mut request: Request,
     ) -> Result<Vec<Found>, Fault> {
-        self.testimony.iter().for_each(|it| it.show(&mut request));
-        let heed = |fault: &Fault| Testimony::heed(&self.testimony, fault);
         request.operation = Some(Operation::Read(Read { queries, through_log: false }));
         if !route.is_relay
-            && let Some(found) =
-                self.with_witnesses(route.member, &request).await.inspect_err(heed)?
+            && let Some(found) = self.with_witnesses(route.member, &request).await?
         {
             return Ok(found);
         }
@@ -54,7 +45,7 @@ impl Kind for Reader {
         if let Some(Operation::Read(read)) = &mut request.operation {
             read.through_log = true;
         }
-        Ok(self.members.send(route.member, &request).await.inspect_err(heed)?.found)
+        Ok(self.members.send(route.member, &request).await?.found)
     }
 }
 

@@ -129,7 +129,11 @@ impl World {
 
 /// For one attempt on a shard.
 pub(crate) fn attempt() -> AttemptContext {
-    AttemptContext { tenant: Tenant::default(), deadline: Instant::now() + TIMEOUT, era: None }
+    AttemptContext {
+        tenant: Tenant::default(),
+        deadline: Instant::now() + TIMEOUT,
+        proof: Default::default(),
+    }
 }
 
 #[derive(Clone)]

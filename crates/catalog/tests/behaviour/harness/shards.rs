@@ -115,7 +115,7 @@ impl Shards {
     }
 
     pub(crate) fn connect_with_marks(&self) -> Remote {
-        Remote::for_gateway(self.map().remove(0).endpoints, &self.tls)
+        Remote::new(self.map().remove(0).endpoints, &self.tls)
     }
 
     pub(crate) fn members(&self, shard: usize) -> &[Member] {

@@ -10,6 +10,7 @@ use keelhaul_catalog::transport::{
     Answer, AttemptContext, Fault, MemberStatus, Query, ShardClient, ShardSet, Subscription, Work,
 };
 use keelhaul_model::cluster::Shard;
+use keelhaul_model::note::{Order, Standing};
 use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -175,6 +176,14 @@ impl ShardClient for Tapped<dyn ShardClient> {
             self.tap.counts.lock().commits += 1;
             Ok(answer)
         })
+    }
+
+    fn order(
+        &self,
+        order: Order,
+        attempt: AttemptContext,
+    ) -> BoxFuture<'_, Result<Standing, Fault>> {
+        self.inner.order(order, attempt)
     }
 
     fn subscribe(&self, key: &[u8]) -> Subscription {

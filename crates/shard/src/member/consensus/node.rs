@@ -2,6 +2,7 @@
 //!
 //! What could make a member vote or stand for election is visible only to [`Consensus`](super::Consensus).
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use keelhaul_model::Term;
@@ -28,6 +29,9 @@ const MESSAGES_IN_FLIGHT: usize = 32;
 /// How much of the log is applied before messages are looked at again.
 const APPLY_BYTES: u64 = 1 << 20;
 
+/// The context of a vote from a member that is [proven](Raft::is_proven).
+const PROVEN: &[u8] = b"proven";
+
 pub(crate) struct Raft<L: LogReader> {
     node: RawNode<Log<L>>,
     pub(crate) writes: Writes,
@@ -35,6 +39,11 @@ pub(crate) struct Raft<L: LogReader> {
     pub(super) replies: Vec<(MemberId, Message)>,
     /// Of the last batch of work that was taken from raft-rs.
     last_ready: u64,
+    /// It has caught up with a leader that had opened the shard, since it started. So its disk is no
+    /// old copy.
+    pub(crate) is_proven: bool,
+    /// The latest term in which proven members have voted for this one, and which they are.
+    proven_votes: (Term, BTreeSet<u64>),
 }
 
 impl<L: LogReader> Raft<L> {
@@ -59,7 +68,14 @@ impl<L: LogReader> Raft<L> {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &logger).expect("the config above is valid");
-        let mut this = Self { node, writes: Writes::default(), replies: Vec::new(), last_ready: 0 };
+        let mut this = Self {
+            node,
+            writes: Writes::default(),
+            replies: Vec::new(),
+            last_ready: 0,
+            is_proven: false,
+            proven_votes: Default::default(),
+        };
         if settings.size == 1 {
             this.campaign();
         }
@@ -92,6 +108,13 @@ impl<L: LogReader> Raft<L> {
     }
 
     pub(super) fn step(&mut self, message: eraftpb::Message) {
+        let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse && !message.reject;
+        if is_vote && message.context == PROVEN && Term(message.term) == self.term() {
+            if self.proven_votes.0 != self.term() {
+                self.proven_votes = (self.term(), BTreeSet::new());
+            }
+            self.proven_votes.1.insert(message.from);
+        }
         // An error means that the message is of a kind that no peer should send.
         self.regaining_lead(|this| drop(this.node.step(message)));
     }
@@ -158,7 +181,12 @@ impl<L: LogReader> Raft<L> {
             }
             actions.push(Action::Send(to, Message::Raft(Box::new(message))));
         }
-        let addressed = |it: eraftpb::Message| (MemberId(it.to), Message::Raft(Box::new(it)));
+        let addressed = |mut it: eraftpb::Message| {
+            if self.is_proven && it.msg_type == MessageType::MsgRequestVoteResponse {
+                it.context = PROVEN.into();
+            }
+            (MemberId(it.to), Message::Raft(Box::new(it)))
+        };
         for (to, message) in after_writes.into_iter().map(addressed).chain(self.replies.drain(..)) {
             self.writes.hold(to, message);
         }
@@ -168,6 +196,12 @@ impl<L: LogReader> Raft<L> {
 
     pub(crate) fn leader(&self) -> Option<MemberId> {
         Some(MemberId(self.node.raft.leader_id)).filter(|id| id.0 != raft::INVALID_ID)
+    }
+
+    /// How many proven members have voted for this one in this term, itself included.
+    pub(crate) fn proven_votes(&self) -> usize {
+        let (term, voters) = &self.proven_votes;
+        usize::from(self.is_proven) + if *term == self.term() { voters.len() } else { 0 }
     }
 
     pub(crate) fn is_leader(&self) -> bool {

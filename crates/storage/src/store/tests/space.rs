@@ -287,13 +287,15 @@ async fn p5_g_pages_that_fill_the_budget_do_not_stop_the_appends_that_would_free
 }
 
 #[tokio::test]
-async fn p1_e_a_disk_with_no_free_block_keeps_its_first_marks() {
+async fn p1_e_a_disk_with_no_free_block_keeps_its_first_notes() {
+    use keelhaul_model::note::{Author, Keep, Note};
+
     let (disk, store) = fresh();
-    store.reserve_room_for_marks().unwrap();
+    store.reserve_room_for_notes().unwrap();
     disk.set_capacity(disk.used_bytes());
-    let mark = |shard| keelhaul_model::chunk::ShardMark { shard, reign: 7, ..Default::default() };
-    for shards in [0..1, 0..1000] {
-        store.keep_marks(shards.map(mark).collect()).await.unwrap();
+    for shard in 0..1000 {
+        let ticket = store.ask_for_note(Author { shard, ..Author::default() }).ticket;
+        store.keep_note(Keep { ticket, note: Some(Note::default()) }).await.unwrap();
     }
-    assert_eq!(cut_power(&disk, store).upkeep().status().marks.len(), 1000);
+    assert_eq!(cut_power(&disk, store).upkeep().status().notes.len(), 1000);
 }

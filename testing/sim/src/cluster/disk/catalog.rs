@@ -158,18 +158,6 @@ impl Engine for CatalogDisk {
         false
     }
 
-    fn overrides(&self) -> io::Result<Vec<u64>> {
-        Ok(Vec::new())
-    }
-
-    fn keep_override(&self, _: u64) -> io::Result<()> {
-        unreachable!("a simulated operator never overrides")
-    }
-
-    fn forget_override(&self, _: u64) -> io::Result<()> {
-        unreachable!("a simulated operator never overrides")
-    }
-
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.device.free_bytes())
     }

@@ -1,0 +1,101 @@
+//! A storage node's part: it keeps one note for each creation of a shard, and takes the next only
+//! from whoever has asked for that note last.
+
+use super::{Author, Keep, KeptNote, Note, NoteReply};
+
+/// The folders of an earlier creation may be put back, and need their notes then.
+const CREATIONS_OF_A_SHARD: usize = 8;
+
+/// A storage node's notes, in memory.
+#[derive(Clone, Debug)]
+pub struct Notebook {
+    /// Oldest first.
+    pages: Vec<Page>,
+    last_ticket: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Page {
+    author: Author,
+    note: Option<Note>,
+    ticket: Option<u64>,
+}
+
+impl Author {
+    /// Whether both are the same creation of the same shard.
+    pub fn is_same_creation(&self, other: &Self) -> bool {
+        let agrees = |(member, drawn)| other.creation.get(member).is_none_or(|it| it == drawn);
+        self.shard == other.shard && self.creation.iter().all(agrees)
+    }
+}
+
+impl Notebook {
+    /// Starts from the notes that were [saved](Self::notes). `run` must be random.
+    pub fn new(saved: Vec<KeptNote>, run: u64) -> Self {
+        let page = |KeptNote { author, note }| Some(Page { author: author?, note, ticket: None });
+        Self { pages: saved.into_iter().filter_map(page).collect(), last_ticket: run }
+    }
+
+    /// Gives the note of `author`, and the only ticket with which it can now be replaced.
+    pub fn ask(&mut self, mut author: Author) -> NoteReply {
+        self.last_ticket = self.last_ticket.wrapping_add(1);
+        let ticket = self.last_ticket;
+        if let Some(page) = self.pages.iter_mut().find(|it| it.author.is_same_creation(&author)) {
+            author.creation.append(&mut page.author.creation);
+            (page.author, page.ticket) = (author, Some(ticket));
+            return NoteReply { ticket, note: page.note.clone() };
+        }
+        let others =
+            (0..self.pages.len()).filter(|&at| self.pages[at].author.shard == author.shard);
+        if others.clone().count() >= CREATIONS_OF_A_SHARD
+            && let Some(least_needed) = others.min_by_key(|&at| self.pages[at].note.is_some())
+        {
+            self.pages.remove(least_needed);
+        }
+        self.pages.push(Page { author, note: None, ticket: Some(ticket) });
+        NoteReply { ticket, note: None }
+    }
+
+    /// Says whether the note has changed, or `None` if the ticket is void.
+    pub fn keep(&mut self, Keep { ticket, note }: Keep) -> Option<bool> {
+        let page = self.pages.iter_mut().find(|page| page.ticket == Some(ticket))?;
+        Some(std::mem::replace(&mut page.note, note) != page.note)
+    }
+
+    /// What must be on the disk before a [`Keep`] is answered.
+    pub fn notes(&self) -> Vec<KeptNote> {
+        let kept = |it: &Page| KeptNote { author: Some(it.author.clone()), note: it.note.clone() };
+        self.pages.iter().filter(|page| page.note.is_some()).map(kept).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::note::Mark;
+
+    fn author(creation: &[(u64, u64)]) -> Author {
+        Author { creation: creation.iter().copied().collect(), ..Author::default() }
+    }
+
+    fn note(write: u64) -> Option<Note> {
+        Some(Note { mark: Some(Mark { write, ..Mark::default() }), tail: Vec::new() })
+    }
+
+    #[test]
+    fn an_ask_or_a_restart_voids_the_ticket_of_the_same_creation_only() {
+        let mut book = Notebook::new(Vec::new(), 0);
+        let first = book.ask(author(&[(1, 7), (2, 8)])).ticket;
+        let stranger = book.ask(author(&[(2, 5), (3, 6)])).ticket;
+        assert_eq!(book.keep(Keep { ticket: first, note: note(1) }), Some(true));
+
+        let second = book.ask(author(&[(2, 8), (3, 9)]));
+        assert_eq!(second.note, note(1));
+        assert_eq!(book.keep(Keep { ticket: first, note: note(2) }), None);
+        assert_eq!(book.keep(Keep { ticket: stranger, note: note(3) }), Some(true));
+
+        let mut book = Notebook::new(book.notes(), 100);
+        assert_eq!(book.keep(Keep { ticket: second.ticket, note: note(4) }), None);
+        assert_eq!(book.ask(author(&[(1, 7), (3, 9)])).note, note(1));
+    }
+}

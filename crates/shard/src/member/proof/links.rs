@@ -1,0 +1,256 @@
+//! A leader's links to the storage nodes that keep its notes.
+//!
+//! On each link it *asks* for the node's note, which voids the ticket of any other leader. It then
+//! commits an entry, which a deposed leader cannot, and only then sends notes. So no leader can have a
+//! write confirmed behind the back of a later one that has asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use keelhaul_model::note::{Keep, Note, Witness, WitnessList};
+
+use crate::member::{Action, Heard, Step};
+use crate::timers::RETRY_AFTER;
+
+/// Two confirm a write. The third keeps one slow disk from delaying it.
+const HOLDERS: usize = 3;
+/// A node that takes longer over a note is passed over, if the list has others.
+const LATE: Duration = Duration::from_millis(50);
+/// How often the next node in turn gets a note. That finds out whether another leader has asked it,
+/// and clears its tail.
+const VISIT_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) struct Links {
+    /// By the node's name.
+    all: BTreeMap<String, Link>,
+    /// Where a keeper last said that each node is. The shard cannot change its list while it waits.
+    pub(super) rumours: BTreeMap<String, String>,
+    /// Of the last connection. Those of different terms never meet.
+    last_number: u64,
+    /// Shards begin at different places in a list, so that they have different holders.
+    first: usize,
+    visits: usize,
+    next_visit: Instant,
+}
+
+pub(super) struct Link {
+    node: Witness,
+    /// Of its connection, while it has one.
+    number: Option<u64>,
+    /// How many connections it has lost.
+    losses: u32,
+    stage: Stage,
+    ticket: u64,
+    /// The node has answered an ask, or failed to.
+    pub(super) was_tried: bool,
+    /// It has answered one, and whether it had a note then.
+    pub(super) had_note: Option<bool>,
+    /// Its connection has lasted since the shard opened.
+    is_anchor: bool,
+    is_echoing: bool,
+    /// The index of the last write that it has synced a note of, or 0.
+    pub(super) noted: u64,
+    was_late: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Resting {
+        until: Instant,
+    },
+    Asking,
+    /// It waits for the commit of an entry after this one.
+    Asked {
+        at: u64,
+    },
+    Ready,
+    Keeping {
+        through: u64,
+        since: Instant,
+    },
+}
+
+impl Link {
+    /// Whether it has a ticket.
+    pub(super) fn is_up(&self) -> bool {
+        !matches!(self.stage, Stage::Resting { .. } | Stage::Asking)
+    }
+
+    fn is_late(&self, now: Instant) -> bool {
+        self.was_late || matches!(self.stage, Stage::Keeping { since, .. } if now > since + LATE)
+    }
+}
+
+impl Links {
+    pub(super) fn new(term: u64, first: usize, now: Instant) -> Self {
+        Self {
+            all: BTreeMap::new(),
+            rumours: BTreeMap::new(),
+            last_number: term << 32,
+            first,
+            visits: 0,
+            next_visit: now,
+        }
+    }
+
+    /// Whether `node` has a link of which `holds` is true.
+    pub(super) fn is(&self, node: &Witness, holds: impl Fn(&Link) -> bool) -> bool {
+        self.all.get(&node.name).is_some_and(holds)
+    }
+
+    /// The last write that the node with this name has synced a note of.
+    pub(super) fn noted_by(&self, name: &str) -> u64 {
+        self.all.get(name).map_or(0, |link| link.noted)
+    }
+
+    /// Has a link to each node of `lists`, at its last address there, and to no other.
+    pub(super) fn follow<'a, C>(
+        &mut self,
+        lists: impl Iterator<Item = &'a WitnessList>,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) {
+        let wanted = BTreeMap::from_iter(lists.flat_map(|it| &it.nodes).map(|it| (&it.name, it)));
+        let is_unwanted = |name: &String, link: &mut Link| {
+            wanted.get(name).is_none_or(|node| node.address != link.node.address)
+        };
+        let numbers = self.all.extract_if(.., is_unwanted).filter_map(|(_, link)| link.number);
+        actions.extend(numbers.map(|number| Action::Witness(number, Step::Close)));
+        for node in wanted.into_values() {
+            self.all.entry(node.name.clone()).or_insert_with(|| Link {
+                node: node.clone(),
+                number: None,
+                losses: 0,
+                stage: Stage::Resting { until: now },
+                ticket: 0,
+                was_tried: false,
+                had_note: None,
+                is_anchor: false,
+                is_echoing: false,
+                noted: 0,
+                was_late: false,
+            });
+        }
+    }
+
+    /// Asks the nodes that have rested. One that may have moved is dialled at both addresses in turn.
+    pub(super) fn ask<C>(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
+        for link in self.all.values_mut() {
+            if matches!(link.stage, Stage::Resting { until } if until <= now) {
+                self.last_number += u64::from(link.number.is_none());
+                let number = *link.number.get_or_insert(self.last_number);
+                link.stage = Stage::Asking;
+                let rumour = self.rumours.get(&link.node.name).filter(|_| link.losses % 2 == 1);
+                let address = rumour.unwrap_or(&link.node.address).clone();
+                let node = Witness { address, ..link.node.clone() };
+                actions.push(Action::Witness(number, Step::Ask(node)));
+            }
+        }
+    }
+
+    /// Takes in a reply, when the log ends at `end`. Gives the node's name, unless the link is closed.
+    pub(super) fn hear(
+        &mut self,
+        number: u64,
+        heard: &Heard,
+        end: u64,
+        now: Instant,
+    ) -> Option<&str> {
+        let link = self.all.values_mut().find(|link| link.number == Some(number))?;
+        match (heard, link.stage) {
+            (Heard::Asked(reply), Stage::Asking) => {
+                (link.stage, link.ticket) = (Stage::Asked { at: end }, reply.ticket);
+                (link.was_tried, link.had_note) = (true, Some(reply.note.is_some()));
+            }
+            (Heard::Kept, Stage::Keeping { through, since }) => {
+                (link.stage, link.noted, link.was_late) =
+                    (Stage::Ready, through, now > since + LATE);
+            }
+            (Heard::Echoed(_), _) => link.is_echoing = false,
+            (Heard::Refused | Heard::Lost, _) => {
+                // A node that has been working may only have restarted, or met a deposed leader.
+                let until = if link.noted > 0 { now } else { now + RETRY_AFTER };
+                (link.stage, link.was_tried, link.noted) = (Stage::Resting { until }, true, 0);
+                if matches!(heard, Heard::Lost) {
+                    (link.number, link.is_anchor, link.is_echoing) = (None, false, false);
+                    link.losses += 1;
+                }
+            }
+            _ => return None,
+        }
+        Some(&link.node.name)
+    }
+
+    /// Whether a link waits for an entry that has yet to be proposed.
+    pub(super) fn needs_entry(&self, end: u64) -> bool {
+        self.all.values().any(|link| link.stage == Stage::Asked { at: end })
+    }
+
+    pub(super) fn applied(&mut self, index: u64) {
+        let is_ripe = |link: &&mut Link| matches!(link.stage, Stage::Asked { at } if at < index);
+        self.all.values_mut().filter(is_ripe).for_each(|link| link.stage = Stage::Ready);
+    }
+
+    /// Sends a note that covers the writes up to `through` to the nodes that are due one.
+    pub(super) fn send<'a, C>(
+        &mut self,
+        lists: impl Iterator<Item = &'a WitnessList>,
+        (through, note): (u64, impl Fn() -> Note),
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) {
+        let holders = BTreeSet::from_iter(lists.flat_map(|list| self.holders(list, now)));
+        let visited = (now >= self.next_visit).then(|| {
+            (self.visits, self.next_visit) = (self.visits + 1, now + VISIT_EVERY);
+            self.visits % self.all.len().max(1)
+        });
+        for (at, (name, link)) in self.all.iter_mut().enumerate() {
+            let is_behind = link.noted == 0 || link.noted < through && holders.contains(&**name);
+            if let (Some(number), Stage::Ready) = (link.number, link.stage)
+                && (is_behind || visited == Some(at))
+            {
+                link.stage = Stage::Keeping { through, since: now };
+                let keep = Keep { ticket: link.ticket, note: Some(note()) };
+                actions.push(Action::Witness(number, Step::Keep(keep)));
+            }
+        }
+    }
+
+    /// The names of the nodes that get every note.
+    fn holders<'a>(&self, list: &'a WitnessList, now: Instant) -> Vec<&'a str> {
+        let mut nodes = Vec::from_iter(list.by_domain());
+        nodes.rotate_left(self.first % list.nodes.len().max(1));
+        nodes.retain(|(node, _)| self.is(node, |link| link.noted > 0));
+        nodes.sort_by_cached_key(|(node, _)| self.is(node, |link| link.is_late(now)));
+        let mut domains = BTreeSet::new();
+        nodes.retain(|(_, domain)| domains.insert(*domain));
+        nodes.into_iter().take(HOLDERS).map(|(node, _)| &*node.name).collect()
+    }
+
+    /// Takes the connections that work now for anchors.
+    pub(super) fn anchor(&mut self) {
+        self.all.values_mut().for_each(|link| link.is_anchor = link.is_up());
+    }
+
+    pub(super) fn is_anchored(&self) -> bool {
+        self.all.values().any(|link| link.is_anchor)
+    }
+
+    /// Sends an echo on each anchor that has none under way.
+    pub(super) fn echo<C>(&mut self, round: u64, actions: &mut Vec<Action<C>>) {
+        for link in self.all.values_mut().filter(|link| link.is_anchor && !link.is_echoing) {
+            link.is_echoing = true;
+            actions.extend(link.number.map(|number| Action::Witness(number, Step::Echo(round))));
+        }
+    }
+
+    /// When a node is next to be asked, or to be taken for late.
+    pub(super) fn next_wake(&self, now: Instant) -> Option<Instant> {
+        let due = |link: &Link| match link.stage {
+            Stage::Resting { until } => Some(until),
+            Stage::Keeping { .. } if !link.is_late(now) => Some(now + LATE),
+            _ => None,
+        };
+        self.all.values().filter_map(due).min()
+    }
+}

@@ -1,0 +1,193 @@
+//! How a leader opens its shard: it hears the witnesses, and then stops or replays.
+
+use std::time::{Duration, Instant};
+
+use keelhaul_model::defect::Defect;
+use keelhaul_model::note::{Doubt, Mark, Note, Stop, TailWrite, Witness};
+
+use super::links::Link;
+use super::tail::{self, Signer};
+use super::{Phase, Prover};
+use crate::member::message::Payload;
+use crate::member::{Action, DiskError, Heard};
+
+/// How long a warm leader waits for enough witnesses. Longer covers more nodes whose own memory was
+/// restored, and lengthens each election while two domains are down.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a leader waits for the last witnesses. They matter only if another has lost its note, and
+/// one that is paused adds this much to each election.
+pub(super) const STRAGGLERS: Duration = Duration::from_millis(100);
+/// Calls wait for an opening for this long. After that they are told why it has not ended.
+const USUAL_OPENING: Duration = Duration::from_millis(500);
+const MAX_DOUBTS: usize = 8;
+
+pub(super) struct Inquiry {
+    began: Instant,
+    /// This leader has been open before.
+    is_repeat: bool,
+    /// The writes of the last reign that the witnesses have brought.
+    tails: Vec<TailWrite>,
+}
+
+impl Inquiry {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { began: now, is_repeat: false, tails: Vec::new() }
+    }
+}
+
+impl Prover {
+    /// Whether calls should be refused, and not kept waiting until the shard is open.
+    pub(in crate::member) fn is_closed(&self, now: Instant) -> bool {
+        match &self.phase {
+            Phase::Asking(inquiry) => now >= inquiry.began + USUAL_OPENING,
+            phase => matches!(phase, Phase::Stopped),
+        }
+    }
+
+    /// Takes in what has come on a link.
+    pub(in crate::member) fn hear<C>(
+        &mut self,
+        link: u64,
+        heard: Heard,
+        (now, wall_ms): (Instant, u64),
+        actions: &mut Vec<Action<C>>,
+    ) {
+        let Some(node) = self.links.hear(link, &heard, self.end, now) else { return };
+        let node = node.to_owned();
+        match heard {
+            Heard::Asked(reply) => {
+                let Some(Note { mark: Some(mark), mut tail }) = reply.note else { return };
+                tail.retain(|write| self.signer.has_signed(mark.reign_id, write));
+                if self.check(mark, &format!("storage node {node}"), now, actions) {
+                    self.hear_tail(node, mark, tail, (now, wall_ms), actions);
+                }
+            }
+            Heard::Kept => self.confirm(self.links.noted_by(&node)),
+            Heard::Echoed(round) => self.echoed = self.echoed.max(round),
+            Heard::Refused | Heard::Lost => {}
+        }
+    }
+
+    /// Stops the shard if it lacks `mark`, and says whether it goes on.
+    pub(in crate::member) fn check<C>(
+        &mut self,
+        mark: Mark,
+        witness: &str,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) -> bool {
+        if self.history.lacks(&mark, self.applied.last_write) && !Defect::OldDiskVotes.is_planted()
+        {
+            let own = self.history.tip(self.applied.last_write);
+            self.stop(format!(
+                "it is at write {} of reign {}, and lacks write {} of reign {}, which {witness} has seen",
+                own.write, own.reign, mark.write, mark.reign
+            ));
+            self.follow_lists(now, actions);
+        }
+        self.history.stop.is_none()
+    }
+
+    pub(super) fn stop(&mut self, reason: String) {
+        if self.history.stop.is_none() {
+            let reached = Some(self.history.tip(self.last_write));
+            (self.history.stop, self.has_changed) = (Some(Stop { reason, reached }), true);
+            self.phase = Phase::Stopped;
+        }
+    }
+
+    fn hear_tail<C>(
+        &mut self,
+        node: String,
+        mark: Mark,
+        tail: Vec<TailWrite>,
+        (now, found_ms): (Instant, u64),
+        actions: &mut Vec<Action<C>>,
+    ) {
+        let Some(last) = tail.last().map(|write| Mark { write: write.index, ..mark }) else {
+            return;
+        };
+        if !self.history.lacks(&last, self.last_write) {
+            return;
+        }
+        match (self.history.successor(&mark), &mut self.phase) {
+            (None, Phase::Asking(inquiry)) => inquiry.tails.extend(tail),
+            // This leader has made a write that it does not remember, so its memory was restored.
+            (None, _) => self.reopen(now, actions),
+            // After a warm opening, Raft shows that the tail was never committed.
+            (Some(next), _) if next.is_cold => {
+                let doubts = &mut self.history.doubts;
+                if doubts.iter().all(|doubt| doubt.mark != Some(last)) {
+                    doubts.push(Doubt { node, mark: Some(last), found_ms });
+                    doubts.drain(..doubts.len().saturating_sub(MAX_DOUBTS));
+                    self.has_changed = true;
+                }
+            }
+            (Some(_), _) => {}
+        }
+    }
+
+    /// A node that has no note may have lost it, so it counts as silent.
+    pub(super) fn is_heard(&self, node: &Witness) -> bool {
+        self.links.is(node, |link| link.had_note == Some(true))
+            || self.order.without.contains(&node.name)
+    }
+
+    pub(super) fn may_begin(&self, is_warm: bool, now: Instant) -> bool {
+        let Phase::Asking(Inquiry { began, is_repeat, .. }) = self.phase else { return false };
+        let all = |holds: fn(&Link) -> bool| {
+            self.lists().flat_map(|list| &list.nodes).all(|node| self.links.is(node, holds))
+        };
+        let is_proven = self.lists().all(|list| list.is_enough(|node| self.is_heard(node)))
+            && (all(|link| link.was_tried) || now >= began + STRAGGLERS);
+        let is_out_of_patience = all(|link| link.had_note.is_some()) || now >= began + PATIENCE;
+        self.applied.position.index == self.end
+            && (is_proven || (is_warm || is_repeat) && is_out_of_patience)
+    }
+
+    /// The entry that replays the longest tail, and begins a reign.
+    pub(super) fn begin(&mut self, is_warm: bool, wall_ms: u64) -> Result<Payload, DiskError> {
+        self.links.anchor();
+        let has_anchors = self.links.is_anchored();
+        let inquiry = std::mem::replace(&mut self.phase, Phase::Beginning { has_anchors });
+        let Phase::Asking(Inquiry { is_repeat, tails, .. }) = inquiry else {
+            unreachable!("only a leader that is asking may begin")
+        };
+        let (mut payload, mut last) = (Payload::default(), self.applied.last_write);
+        for write in tail::following(&tails, last) {
+            for effect in Payload::parse(write.entry.clone().into())?.into_effects() {
+                payload.push(effect?);
+            }
+            // Its records have stamps by that clock.
+            payload.clock_ms = Some(write.clock_ms).filter(|it| *it > self.applied.clock_ms);
+            last = write.index;
+        }
+        payload.checksum_before = Some(self.applied.checksum);
+
+        let (secret, position) = (Signer::new(&self.settings.secret), self.applied.position);
+        let draw = |what: &[u8]| secret.digest([position.term.0, position.index, wall_ms, 0], what);
+        if self.history.key.is_empty() {
+            self.history.key = draw(b"key").as_ref().to_vec();
+            self.signer = Signer::new(&self.history.key);
+        }
+        let id = draw(b"reign").as_ref().first_chunk().map_or(0, |it| u64::from_be_bytes(*it));
+        self.history.begin_reign(id, last, !(is_warm || is_repeat));
+        (self.has_changed, self.order.without) = (true, Vec::new());
+        Ok(payload)
+    }
+
+    /// A leader whose memory was restored does not know that it has started, but has lost all its
+    /// connections. One that had none to lose opens anew as soon as it has one.
+    pub(super) fn must_reopen(&self) -> bool {
+        let Phase::Open { has_anchors } = self.phase else { return false };
+        let mut listed = self.lists().flat_map(|list| &list.nodes);
+        !self.links.is_anchored()
+            && (has_anchors || listed.any(|node| self.links.is(node, Link::is_up)))
+    }
+
+    pub(super) fn reopen<C>(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
+        self.phase = Phase::Asking(Inquiry { is_repeat: true, ..Inquiry::new(now) });
+        self.links.follow(std::iter::empty(), now, actions);
+        self.follow_lists(now, actions);
+    }
+}

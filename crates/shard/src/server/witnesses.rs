@@ -1,0 +1,179 @@
+//! A leader's connections to the storage nodes that keep its notes.
+//!
+//! The member decides what to send. A connection that fails is never dialled again under the same
+//! number, since the member must learn of each loss.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request};
+use keelhaul_model::chunk::LinkHello;
+use keelhaul_model::note::{
+    Author, NoteReply, NoteRequest, Order, Phase, Standing, Witness, WitnessList, note_request,
+};
+use keelhaul_mux::{Connection, Credit, task};
+use keelhaul_node::Role;
+use prost::Message as _;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::{Event, Run};
+use crate::engine::Engine;
+use crate::member::{Heard, MemberId, Step};
+use crate::timers::RETRY_AFTER;
+
+/// A storage node that takes longer to be dialled does not count as within a member's reach.
+const REACH_WITHIN: Duration = Duration::from_millis(500);
+
+/// The driver's ends of the connections, by number. Each closes when its end is dropped.
+#[derive(Default)]
+pub(super) struct Witnesses(HashMap<u64, mpsc::UnboundedSender<Step>>);
+
+impl Witnesses {
+    /// A link has at most an echo and one other step under way, which bounds its queue.
+    pub(super) fn take<E: Engine>(&mut self, run: &Arc<Run<E>>, link: u64, step: Step) {
+        if let (Step::Ask(node), false) = (&step, self.0.contains_key(&link)) {
+            let (steps, queued) = mpsc::unbounded_channel();
+            self.0.insert(link, steps);
+            task::spawn(run.clone().keep_witness(link, node.clone(), queued));
+        }
+        match step {
+            Step::Close => self.forget(link),
+            step => drop(self.0.get(&link).map(|steps| steps.send(step))),
+        }
+    }
+
+    pub(super) fn forget(&mut self, link: u64) {
+        self.0.remove(&link);
+    }
+}
+
+impl<E: Engine> Run<E> {
+    async fn dial_witness(&self, node: &Witness) -> Result<Connection, keelhaul_mux::Error> {
+        let (dialer, hello) =
+            (self.server.node.dialer(protocol::transport()), LinkHello::default());
+        let name = Role::Storage.node_dns_name(&node.name);
+        Ok(dialer.dial(&node.address, &name, hello.encode_to_vec().into()).await?.0)
+    }
+
+    async fn keep_witness(
+        self: Arc<Self>,
+        link: u64,
+        node: Witness,
+        mut steps: mpsc::UnboundedReceiver<Step>,
+    ) {
+        let serve = async {
+            let connection = self.dial_witness(&node).await?;
+            let mut under_way = FuturesUnordered::new();
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(heard) = under_way.next() => self.tell(Event::Witnessed(link, heard?)).await,
+                    step = steps.recv() => match step {
+                        Some(step) => under_way.push(self.take_step(&connection, step)),
+                        None => return Ok(()),
+                    },
+                    error = connection.closed() => return Err(error),
+                }
+            }
+        };
+        let ended: Result<(), keelhaul_mux::Error> = tokio::select! {
+            ended = serve => ended,
+            () = self.inbox.closed() => Ok(()),
+        };
+        if let Err(error) = ended {
+            tracing::debug!(node = node.name, error = protocol::explain(&error), "lost a witness");
+            self.tell(Event::Witnessed(link, Heard::Lost)).await;
+        }
+    }
+
+    async fn take_step(
+        &self,
+        connection: &Connection,
+        step: Step,
+    ) -> Result<Heard, keelhaul_mux::Error> {
+        let (request, heard, credit) = match step {
+            Step::Keep(keep) => (note_request::Step::Keep(keep), Some(Heard::Kept), Credit::None),
+            Step::Echo(round) => {
+                (note_request::Step::Echo(true), Some(Heard::Echoed(round)), Credit::None)
+            }
+            Step::Ask(_) | Step::Close => {
+                (note_request::Step::Ask(self.author()), None, Credit::Window)
+            }
+        };
+        match protocol::exchange(&NoteRequest { step: Some(request) }, credit, connection).await {
+            Ok(reply) => Ok(heard
+                .unwrap_or_else(|| NoteReply::decode(reply).map_or(Heard::Refused, Heard::Asked))),
+            Err(_) if connection.is_usable() && !matches!(heard, Some(Heard::Echoed(_))) => {
+                Ok(Heard::Refused)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn author(&self) -> Author {
+        let members = self.server.members.borrow().clone().into_iter();
+        Author {
+            shard: self.server.settings.shard.0,
+            creation: self.creation.introduction().marks.by_member,
+            members: members.map(|member| (member.name, member.address)).collect(),
+        }
+    }
+
+    /// `None` unless this member leads.
+    pub(super) async fn order(&self, order: Order) -> Option<Standing> {
+        let (caller, standing) = oneshot::channel();
+        self.tell(Event::Order(order, caller)).await;
+        super::service::driver_answer(&self.inbox, standing).await?
+    }
+
+    /// How many of the nodes this member can dial.
+    pub(super) async fn reach(&self, list: &WitnessList) -> usize {
+        let dials = list.nodes.iter().map(|node| timeout(REACH_WITHIN, self.dial_witness(node)));
+        join_all(dials).await.into_iter().flatten().flatten().count()
+    }
+
+    /// Reports a leader that cannot confirm writes, and hands over if another member could.
+    pub(super) async fn watch_witnesses(self: Arc<Self>) {
+        let (mut last, mut reported) = (String::new(), String::new());
+        loop {
+            sleep(2 * RETRY_AFTER).await;
+            let standing = self.order(Order::default()).await.unwrap_or_default();
+            let is_lasting = std::mem::replace(&mut last, standing.problem.clone()) == last;
+            self.server.metrics.is_unproven.set((is_lasting && !last.is_empty()).into());
+            if is_lasting && last != reported {
+                reported.clone_from(&last);
+                match &*last {
+                    "" => tracing::info!("this member no longer waits for storage nodes"),
+                    problem => tracing::warn!("{problem}; see `keelhaul admin status`"),
+                }
+            }
+            if let Some(list) = &standing.witnesses
+                && is_lasting
+                && !last.is_empty()
+                && standing.phase() != Phase::Stopped
+                && let Some(successor) = self.better_placed(list).await
+            {
+                tracing::warn!("handing over, since another member reaches more storage nodes");
+                self.tell(Event::HandOver(successor)).await;
+            }
+        }
+    }
+
+    async fn better_placed(&self, list: &WitnessList) -> Option<MemberId> {
+        let request =
+            Request { operation: Some(Operation::Reach(list.clone())), ..Request::default() };
+        let ask = async |id| {
+            let response =
+                timeout(2 * REACH_WITHIN, request.send(&self.peers.connection(id)?)).await;
+            Some((response.ok()?.ok()?.answers.len(), id))
+        };
+        let (most, id) =
+            join_all(self.server.settings.peers().map(ask)).await.into_iter().flatten().max()?;
+        // This comes second, so that nodes which have just started count for this member too.
+        (most > self.reach(list).await).then_some(id)
+    }
+}

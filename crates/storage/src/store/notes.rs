@@ -1,0 +1,189 @@
+//! The notes that the catalog's shards leave here, by which one can tell that it has lost a write
+//! which was confirmed.
+//!
+//! Writes wait for a save, so it costs only one sync: two files are overwritten in turn, and one of
+//! them is whole at every moment. Each is wrapped like a half of the [`superblock`].
+
+use std::io;
+use std::sync::Arc;
+
+use keelhaul_model::ErrorKind;
+use keelhaul_model::chunk::ShardMark;
+use keelhaul_model::note::{Author, Keep, KeptNote, NoteReply, Notebook};
+use parking_lot::Mutex;
+use prost::Message;
+
+use super::{Error, Store, superblock};
+use crate::disk::{Disk, File, Mode, Reach};
+
+pub(super) const NAMES: [&str; 2] = ["notes-0", "notes-1"];
+const NAMES_IN_FORMAT_2: [&str; 2] = ["marks-0", "marks-1"];
+
+/// Enough for the longest tail, or for some hundreds of notes that have none.
+const SPARE_BYTES: u64 = 160 << 10;
+
+/// What one of the files holds.
+#[derive(Clone, PartialEq, Message)]
+struct Edition {
+    /// Rises with each change.
+    #[prost(uint64, tag = "1")]
+    number: u64,
+    /// Only in format 2.
+    #[prost(message, repeated, tag = "2")]
+    marks: Vec<ShardMark>,
+    #[prost(message, repeated, tag = "3")]
+    notes: Vec<KeptNote>,
+    /// A file that was saved while its folder was being emptied may be out of date.
+    #[prost(fixed64, tag = "4")]
+    disk_id: u64,
+}
+
+pub(super) struct Notes {
+    disk_id: u64,
+    /// With the number of its edition.
+    latest: Mutex<(Notebook, u64)>,
+    /// `None` once the store is closed.
+    files: Mutex<Option<NoteFiles>>,
+    /// The keeper compares each shard with these before it gives that shard its first witnesses.
+    pub(super) marks_of_format_2: Vec<ShardMark>,
+}
+
+#[derive(Default)]
+struct NoteFiles {
+    open: [Option<Arc<dyn File>>; 2],
+    /// Which of them does not hold the last edition that was saved.
+    spare: usize,
+    /// The number of the last edition that this process has synced.
+    saved: u64,
+}
+
+impl Store {
+    /// See [`Notebook::ask`]. It needs no disk.
+    pub(crate) fn ask_for_note(&self, author: Author) -> NoteReply {
+        self.core.notes.latest.lock().0.ask(author)
+    }
+
+    /// Returns once the note, or a later one, is durable. Calls that overlap share a sync.
+    pub(crate) async fn keep_note(&self, keep: Keep) -> Result<(), keelhaul_model::Error> {
+        self.core.check_writable()?;
+        let void =
+            || keelhaul_model::Error::new(ErrorKind::Unavailable, "another leader has asked");
+        let (core, number) = (Arc::clone(&self.core), self.core.notes.add(keep).ok_or_else(void)?);
+        let save = move || core.notes.save(&*core.files.disk, number);
+        Ok(self.notes_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed))?)
+    }
+
+    /// Gives the files room for more than they hold. A delete waits for its note, and deletes are what
+    /// a full disk needs most. This blocks, and must come before any note.
+    pub(crate) fn reserve_room_for_notes(&self) -> io::Result<()> {
+        let room = self.core.notes.edition().encoded_len() as u64 + SPARE_BYTES;
+        for name in NAMES {
+            let file = open(&*self.core.files.disk, name)?;
+            let size = file.size()?;
+            if size < room {
+                file.write_slice(&vec![0; (room - size) as usize], size)?;
+            }
+            // The last process may have died before it synced the one that the next save relies on.
+            file.sync()?;
+        }
+        Ok(())
+    }
+}
+
+impl Notes {
+    /// Other nodes have the notes too, so a file that cannot be read is only overwritten.
+    pub(super) fn load(disk: &dyn Disk, disk_id: u64) -> Self {
+        let (Edition { number, notes, .. }, spare) = read_later(disk, NAMES, disk_id);
+        Self {
+            disk_id,
+            latest: Mutex::new((Notebook::new(notes, rand::random()), number)),
+            files: Mutex::new(Some(NoteFiles { spare, ..NoteFiles::default() })),
+            marks_of_format_2: read_later(disk, NAMES_IN_FORMAT_2, 0).0.marks,
+        }
+    }
+
+    pub(super) fn without_entries(&self) -> Vec<KeptNote> {
+        let mut notes = self.edition().notes;
+        let tails = notes.iter_mut().flat_map(|it| &mut it.note).flat_map(|note| &mut note.tail);
+        tails.for_each(|write| (write.entry, write.tag) = Default::default());
+        notes
+    }
+
+    /// Blocks until nothing is writing to the files, and nothing will.
+    pub(super) fn close(&self) {
+        *self.files.lock() = None;
+    }
+
+    fn edition(&self) -> Edition {
+        let (book, number) = &*self.latest.lock();
+        Edition { number: *number, marks: Vec::new(), notes: book.notes(), disk_id: self.disk_id }
+    }
+
+    /// Gives the number of an edition that has the note, unless the ticket is void.
+    fn add(&self, keep: Keep) -> Option<u64> {
+        let (book, number) = &mut *self.latest.lock();
+        *number += u64::from(book.keep(keep)?);
+        Some(*number)
+    }
+
+    fn save(&self, disk: &dyn Disk, number: u64) -> Result<(), Error> {
+        let mut files = self.files.lock();
+        let files = files.as_mut().ok_or(Error::Closed)?;
+        if files.saved < number {
+            let edition = self.edition();
+            let file = match files.open[files.spare].take() {
+                Some(file) => file,
+                None => open(disk, NAMES[files.spare])?,
+            };
+            file.write_slice(&superblock::wrap(superblock::FORMAT, &edition.encode_to_vec()), 0)?;
+            file.sync()?;
+            files.open[files.spare] = Some(file);
+            (files.spare, files.saved) = (1 - files.spare, edition.number);
+        }
+        Ok(())
+    }
+}
+
+/// The later edition of two files, and which of them does not hold it.
+fn read_later(disk: &dyn Disk, names: [&str; 2], disk_id: u64) -> (Edition, usize) {
+    let read = |name| {
+        let file = disk.open(name, Mode::ReadOnly).ok()?;
+        let bytes = file.read_vec(0, file.size().ok()? as usize, Reach::Device).ok()?;
+        Edition::decode(superblock::unwrap(&bytes)?.1).ok().filter(|it| it.disk_id == disk_id)
+    };
+    let [first, second] = names.map(|name| read(name).unwrap_or_default());
+    if first.number > second.number { (first, 1) } else { (second, 0) }
+}
+
+fn open(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
+    let file = match disk.open(name, Mode::Existing) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.open(name, Mode::Create)?,
+        opened => opened?,
+    };
+    disk.sync()?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::note::{Mark, Note};
+
+    use super::*;
+    use crate::disk::simulated::SimulatedDisk;
+
+    #[test]
+    fn a_torn_save_leaves_the_one_before_it() {
+        let disk = SimulatedDisk::new(0);
+        let note = |write| Note { mark: Some(Mark { write, ..Mark::default() }), tail: Vec::new() };
+        let ask = |notes: &Notes| notes.latest.lock().0.ask(Author::default());
+        for write in 1..=3 {
+            let notes = Notes::load(&disk, 7);
+            let keep = Keep { ticket: ask(&notes).ticket, note: Some(note(write)) };
+            notes.save(&disk, notes.add(keep).unwrap()).unwrap();
+            assert_eq!(ask(&Notes::load(&disk, 7)).note, Some(note(write)));
+        }
+        disk.flip(NAMES[0], 20);
+        assert_eq!(ask(&Notes::load(&disk, 7)).note, Some(note(2)));
+        assert_eq!(ask(&Notes::load(&disk, 8)).note, None, "a new disk has another's note");
+    }
+}
