@@ -1,11 +1,9 @@
 //! Making, deleting and finding buckets.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use keelhaul_model::limits::SECOND_QUESTION;
 use keelhaul_model::object::{BucketInfo, BucketPage, List};
 use keelhaul_model::{BucketId, Stamp};
 use parking_lot::RwLock;
@@ -281,40 +279,8 @@ impl Buckets<'_> {
         Ok((known, position))
     }
 
-    /// Runs a command on the records at `position`, until it does not find their bucket closed.
-    pub(super) async fn execute_when_open(
-        self,
-        bucket: &Known,
-        position: &NamePosition,
-        key: &WriteKey,
-        action: impl Fn() -> Action,
-        retry: &mut Retry,
-    ) -> Result<Reply> {
-        let mut is_gone = false;
-        loop {
-            match self.router.execute(Destination::At(position.as_bytes()), action(), retry).await {
-                Ok(Reply::Closed(())) if is_gone => {
-                    return Err(retry.failure(Error::BucketNotFound));
-                }
-                // It may have been open once more before it went, so the key is looked up again.
-                Ok(Reply::Closed(())) => {
-                    is_gone = Box::pin(self.is_gone(bucket, position, key, retry)).await?;
-                }
-                Err(Error::OtherGeneration { found, .. })
-                    if key.generation >= Some(SECOND_QUESTION) =>
-                {
-                    let since = Box::pin(self.since_refusal((bucket, found), position, key, retry));
-                    let in_ms = |it: Duration| it.as_millis().try_into().unwrap_or(u32::MAX);
-                    let since_refusal_ms = since.await?.map(in_ms);
-                    return Err(Error::OtherGeneration { found, since_refusal_ms });
-                }
-                reply => return reply,
-            }
-        }
-    }
-
     /// For a write that met a closure at `position`: whether it may be refused for want of its bucket.
-    async fn is_gone(
+    pub(super) async fn is_gone(
         self,
         known: &Known,
         position: &NamePosition,

@@ -7,6 +7,7 @@ mod audit_fence;
 pub(crate) mod backup;
 pub(crate) mod buckets;
 pub(crate) mod collect;
+mod commit;
 pub(crate) mod feed;
 pub(crate) mod handle;
 pub(crate) mod leadership;

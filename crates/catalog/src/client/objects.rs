@@ -10,6 +10,7 @@ use keelhaul_model::object::{Condition, Deleted, List, ListPage, ObjectInfo};
 use parking_lot::Mutex;
 use prost::Message;
 
+use super::commit::Commit;
 use super::list::{self, AgedPage};
 use super::request::request_digest;
 use super::router::Destination;
@@ -117,7 +118,7 @@ impl Objects<'_> {
                 claim: None,
             })
         };
-        match buckets.execute_when_open(&bucket, &intent.position, &key, action, retry).await? {
+        match Commit::new(buckets, &bucket, &intent.position, &key).run(action, retry).await? {
             Reply::Decided(receipt) => {
                 let version = receipt.answer(request)?.version;
                 Ok(Deleted { version: (version != Version::NONE).then_some(version.0) })

@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::evaluate::Clock;
-use crate::format::commands::{Action, Command};
+use crate::format::commands::Action;
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::BucketState;
@@ -136,18 +136,30 @@ impl Router {
         action: Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
-        let mut range = self.locate(place, retry).await?;
-        let (mut command, mut wait) = (range.command(action), MoveWait::default());
+        let mut wait = MoveWait::default();
         loop {
-            match range.shard.try_execute(&command, retry).await? {
-                Some(Reply::NotHere(())) => self.relocate(&range, &mut wait, retry).await?,
-                Some(Reply::Frozen(departure)) => wait.for_thaw(&range, departure, retry).await?,
-                Some(reply) => return Ok(reply),
-                None => {}
+            if let Some(reply) = self.try_execute(place, action.clone(), &mut wait, retry).await? {
+                return Ok(reply);
             }
-            range = self.locate(place, retry).await?;
-            command = Command { range: range.start.clone(), epoch: range.epoch, ..command };
         }
+    }
+
+    /// Makes one attempt at that. If the owner gives no answer, or its range is moving, this does what
+    /// must come before the next, and gives `None`.
+    pub(crate) async fn try_execute(
+        &self,
+        place: Destination<'_>,
+        action: Action,
+        wait: &mut MoveWait,
+        retry: &mut Retry,
+    ) -> Result<Option<Reply>> {
+        let range = self.locate(place, retry).await?;
+        match range.shard.try_execute(&range.command(action), retry).await? {
+            Some(Reply::NotHere(())) => self.relocate(&range, wait, retry).await?,
+            Some(Reply::Frozen(departure)) => wait.for_thaw(&range, departure, retry).await?,
+            reply => return Ok(reply),
+        }
+        Ok(None)
     }
 
     /// Runs a command that rests on a scan of `range`. Fails with [`Error::Conflict`] if that has
@@ -265,7 +277,7 @@ impl std::fmt::Debug for Router {
 
 /// How long one call has been held up by a move.
 #[derive(Default)]
-struct MoveWait {
+pub(crate) struct MoveWait {
     refused_since: Option<Instant>,
     /// The latest freeze, and when the call first met it.
     freeze: Option<(Departure, Instant)>,

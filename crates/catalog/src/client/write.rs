@@ -9,23 +9,18 @@ use keelhaul_model::chunk::{Layout, Owner};
 use keelhaul_model::object::{Metadata, ObjectInfo, Tag, Written};
 use keelhaul_model::{PartSet, now_ms};
 use prost::Message;
-use tokio::time::Instant;
 
 use super::audit_fence::Claims;
 use super::buckets::Known;
+use super::commit::{Commit, Patience};
 use super::request::request_digest;
 use crate::format::commands::{self, Action, Completion, Content, Intent, PartNumber, WriteStep};
 use crate::format::keys;
 use crate::format::records::{Multipart, Outcome, Progress, Receipt};
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
-use crate::timers::SUSPECT_AFTER;
 use crate::transport::Work;
 use crate::{Assembly, Catalog, Error, Result, WriteRequest};
-
-/// While its shard's leader answers, a commit may take this many times as long as another call. By
-/// default that is just over the time for which a client waits.
-const COMMIT_TIMEOUTS: u32 = 4;
 
 /// What a put or a copy stores. Its chunks must be durable already.
 #[derive(Clone, Debug, Default)]
@@ -222,7 +217,7 @@ impl Write {
     pub async fn commit_unless_overtaken(
         &self,
         body: Body,
-        may_wait: impl FnMut() -> bool,
+        may_wait: impl FnMut() -> bool + Send,
     ) -> Result<Written> {
         self.store(body, None, may_wait).await
     }
@@ -262,7 +257,7 @@ impl Write {
         &self,
         body: Body,
         completes: Option<Completion>,
-        may_wait: impl FnMut() -> bool,
+        may_wait: impl FnMut() -> bool + Send,
     ) -> Result<Written> {
         let Body { sum: BodySum { size, checksum }, layout, metadata, tag } = body;
         let content = Content { size, checksum, layout, metadata, tag, completes };
@@ -274,39 +269,19 @@ impl Write {
     }
 
     /// Gives the key a result, unless it has one.
-    async fn finish(&self, step: WriteStep, mut may_wait: impl FnMut() -> bool) -> Result<Receipt> {
-        // The chunks are durable, and would have to be written again if this gave up (P6.d).
-        let mut router = self.0.catalog.router.clone();
-        let timeout = COMMIT_TIMEOUTS * router.maps.options.timeout;
-        let limit = || self.0.catalog.router.context.step_deadline(timeout);
-        router.context.deadline = Some(limit());
-        let (retry, mut successor) = (&mut router.retry(), None);
+    async fn finish(
+        &self,
+        step: WriteStep,
+        mut may_wait: impl FnMut() -> bool + Send,
+    ) -> Result<Receipt> {
+        let patience = Patience::new(&self.0.catalog.router, &mut may_wait, &self.0.result);
+        let retry = &mut patience.retry();
         // Set while we wait, in case this call is dropped.
         retry.in_doubt = self.0.in_doubt.swap(true, Ordering::Relaxed);
-        let result = loop {
-            match self.execute(&step, retry).await {
-                Ok(Reply::Decided(receipt)) => break Ok(receipt),
-                Ok(Reply::Overtaken(_)) if successor.is_none() && !may_wait() => {
-                    break Err(Error::Superseded);
-                }
-                Ok(Reply::Overtaken(size)) => {
-                    if successor.replace(size) != Some(size) {
-                        router.context.deadline = Some(limit());
-                        retry.deadline = router.retry().deadline;
-                    } else if Instant::now() + 2 * SUSPECT_AFTER >= retry.deadline {
-                        break Err(Error::Superseded);
-                    }
-                    tokio::time::sleep(SUSPECT_AFTER / 2).await;
-                }
-                Ok(other) => break Err(other.unexpected()),
-                Err(Error::Unavailable(_) | Error::Unknown(_))
-                    if self.0.result.get().is_none()
-                        && router.is_worth_waiting_for(&self.0.intent.position, retry).await =>
-                {
-                    retry.deadline = router.retry().deadline;
-                }
-                Err(error) => break self.0.result.get().map(|it| Receipt::clone(it)).ok_or(error),
-            }
+        let result = match self.execute(&step, Some(patience), retry).await {
+            Ok(Reply::Decided(receipt)) => Ok(receipt),
+            Ok(other) => Err(other.unexpected()),
+            Err(error) => self.0.result.get().map(|it| Receipt::clone(it)).ok_or(error),
         };
         self.0.in_doubt.store(retry.in_doubt, Ordering::Relaxed);
         result.map_err(|error| retry.failure(error))
@@ -318,7 +293,7 @@ impl Write {
         if let Some(receipt) = self.0.result.get() {
             return Ok(Reply::Decided(Receipt::clone(receipt)));
         }
-        match self.execute(&step, &mut self.0.catalog.router.retry()).await {
+        match self.execute(&step, None, &mut self.0.catalog.router.retry()).await {
             Ok(Reply::Decided(receipt)) => {
                 Ok(Reply::Decided(Receipt::clone(self.0.result.get_or_init(|| Box::new(receipt)))))
             }
@@ -327,7 +302,12 @@ impl Write {
         }
     }
 
-    async fn execute(&self, step: &WriteStep, retry: &mut Retry) -> Result<Reply> {
+    async fn execute<'a>(
+        &'a self,
+        step: &WriteStep,
+        patience: Option<Patience<'a>>,
+        retry: &mut Retry,
+    ) -> Result<Reply> {
         let Attempt { catalog, bucket, intent, claims, .. } = &*self.0;
         let action = || {
             let names_chunks = matches!(step, WriteStep::Store(_) | WriteStep::Checkpoint(_));
@@ -335,16 +315,9 @@ impl Write {
             let (intent, step) = (intent.clone(), Some(step.clone()));
             Action::Write(commands::Write { intent, step, claim })
         };
-        let buckets = catalog.buckets();
-        loop {
-            match buckets
-                .execute_when_open(bucket, &intent.position, &intent.key, action, retry)
-                .await?
-            {
-                Reply::BehindFence(epoch) => claims.meet_fence(epoch),
-                reply => return Ok(reply),
-            }
-        }
+        let mut commit = Commit::new(catalog.buckets(), bucket, &intent.position, &intent.key);
+        (commit.claims, commit.patience) = (Some(claims), patience);
+        commit.run(action, retry).await
     }
 
     fn written(&self, receipt: Receipt) -> Result<Written> {

@@ -10,6 +10,7 @@ use keelhaul_model::object::{
 };
 use prost::Message;
 
+use super::commit::Commit;
 use super::request::request_digest;
 use super::router::{Bounds, Destination, Router};
 use crate::format::commands::{self, AbortMultipart, Action, PartNumber};
@@ -194,7 +195,7 @@ impl Multiparts<'_> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (bucket, position) = buckets.locate_write(bucket, name, key, retry).await?;
-        buckets.execute_when_open(&bucket, &position, key, || action(position.clone()), retry).await
+        Commit::new(buckets, &bucket, &position, key).run(|| action(position.clone()), retry).await
     }
 
     /// The upload's record, unless it has ended.
