@@ -166,10 +166,6 @@ pub struct Departure {
     /// Tells one freeze from the next.
     #[prost(uint32, tag = "4")]
     pub freezes: u32,
-    /// It is read only when a shard of format 1 first opens: the shard's last pardon at which it was known
-    /// not to have given the range up.
-    #[prost(fixed64, tag = "5")]
-    pub pardon: u64,
 }
 
 /// A set of dates that only ever grows, kept as a few spans.
