@@ -7,7 +7,7 @@ use protox::prost_reflect::prost_types::{
 
 /// The integer fields that have a type of their own in Rust. `src/proto.rs` encodes them.
 const TYPED_FIELDS: &[(&str, &[&str])] = &[
-    ("NodeId", &["StorageNode.id", "ClusterMap.last_storage_id"]),
+    ("NodeId", &["StorageNode.id", "Topology.last_storage_id"]),
     ("NodeIds", &["Group.members", "Group.leavers", "Fetch.sources"]),
     ("GroupId", &["Chunk.group", "GroupEpoch.group"]),
     (
@@ -27,7 +27,7 @@ const TYPED_FIELDS: &[(&str, &[&str])] = &[
     (
         "Epoch",
         &[
-            "ClusterMap.epoch",
+            "Topology.epoch",
             "Group.epoch",
             "KeyRange.epoch",
             "RangeMove.epoch",

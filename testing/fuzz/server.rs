@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::Catalog;
 use keelhaul_client::{Client, Config, PutOptions};
-use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
+use keelhaul_model::cluster::{ClusterMap, Group, StorageNode, Topology};
 use keelhaul_model::{Epoch, NodeId};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
@@ -24,13 +24,13 @@ pub(crate) async fn start() -> Config {
         [Role::Storage, Role::Gateway, Role::Catalog, Role::Keeper]
             .map(|role| authority.provision(&dir, role, role.as_str(), free_address()).unwrap());
     let (name, address) = (storage.name.clone(), storage.listen.to_string());
-    let map = ClusterMap {
+    let map = ClusterMap::from(Topology {
         cluster_id: "c".into(),
         storage_nodes: vec![StorageNode { name, address, ..StorageNode::default() }],
         groups: vec![Group { epoch: Epoch(1), members: vec![NodeId(0)], ..Group::default() }],
         write_quorum: 1,
-        ..ClusterMap::default()
-    };
+        ..Topology::default()
+    });
     let endpoints = vec![member.listen.to_string()];
     let member = keelhaul_shard::Config::alone(member, dir.join("catalog"));
     keelhaul_shard::create(&member).unwrap();

@@ -173,8 +173,8 @@ impl Access {
     }
 
     fn adopt(&self, map: &ClusterMap, budget: &Budget) {
-        self.revoked.write().of_map = Targets::of(&map.revocations);
-        let quotas = map.tenant_limits.iter().map(|it| {
+        self.revoked.write().of_map = Targets::of(&map.policy.revocations);
+        let quotas = map.policy.tenant_limits.iter().map(|it| {
             let (connections, streams, memory) = (it.connections, it.streams, it.memory_bytes);
             (it.tenant.clone(), Quota { connections, streams, memory })
         });

@@ -116,7 +116,7 @@ impl Call<'_> {
     fn tenants_queue(self, memory: &WorkingMemory) -> Option<FairQueue> {
         let tenant = &self.session.pass.claims.tenant;
         let map = self.gateway.maps.borrow().clone();
-        let limit = map.tenant_limits.iter().find(|it| it.tenant == *tenant)?.memory_bytes?;
+        let limit = map.policy.tenant_limits.iter().find(|it| it.tenant == *tenant)?.memory_bytes?;
         Some(memory.queue_of(tenant, limit))
     }
 }

@@ -31,7 +31,7 @@ pub(crate) async fn change(
 ) -> Result<Policy, Error> {
     let changed = |mut map: ClusterMap| {
         // Or a request that was under way could undo the revocation of its own token.
-        if map.revocations.iter().any(|entry| author.is_revoked_by(entry)) {
+        if map.policy.revocations.iter().any(|entry| author.is_revoked_by(entry)) {
             return ready(Err(unauthenticated(Rejected::Revoked)));
         }
         let applied = change.clone().map_or(Ok(()), |it| apply(it, &mut map));
@@ -81,9 +81,9 @@ pub(crate) async fn edit<F: Future<Output = Result<ClusterMap, Error>>>(
 
 fn policy_of(map: &ClusterMap) -> Policy {
     Policy {
-        revocations: map.revocations.clone(),
-        tenant_limits: map.tenant_limits.clone(),
-        expiry_rules: map.expiry_rules.clone(),
+        revocations: map.policy.revocations.clone(),
+        tenant_limits: map.policy.tenant_limits.clone(),
+        expiry_rules: map.policy.expiry_rules.clone(),
         resumption: None,
     }
 }
@@ -96,23 +96,25 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
             }
             let past = (now_ms() / 1000).saturating_sub(CLOCK_SLACK_SECONDS);
             let is_over = |old: &Revocation| old.expires.is_some_and(|expires| expires < past);
-            map.revocations.retain(|old| !is_over(old) && !has_same_target(old, &entry));
-            map.revocations.push(entry);
+            map.policy.revocations.retain(|old| !is_over(old) && !has_same_target(old, &entry));
+            map.policy.revocations.push(entry);
         }
-        Change::Reinstate(entry) => map.revocations.retain(|old| !has_same_target(old, &entry)),
+        Change::Reinstate(entry) => {
+            map.policy.revocations.retain(|old| !has_same_target(old, &entry))
+        }
         Change::Limit(limits) => {
-            map.tenant_limits.retain(|old| old.tenant != limits.tenant);
+            map.policy.tenant_limits.retain(|old| old.tenant != limits.tenant);
             if limits.connections.or(limits.streams).or(limits.memory_bytes).is_some() {
-                map.tenant_limits.push(limits);
+                map.policy.tenant_limits.push(limits);
             }
         }
         Change::Expire(rule) => {
             validate::bucket_name(&rule.bucket)?;
             validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)?;
             let place = |it: &ExpiryRule| (it.tenant.clone(), it.bucket.clone(), it.prefix.clone());
-            map.expiry_rules.retain(|old| place(old) != place(&rule));
+            map.policy.expiry_rules.retain(|old| place(old) != place(&rule));
             if rule.after_ms > 0 {
-                map.expiry_rules.push(rule);
+                map.policy.expiry_rules.push(rule);
             }
         }
         Change::ResumeCollection(seen) if seen != resumption_of(map) => {
@@ -121,12 +123,12 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
             return Err(Error::new(ErrorKind::ConditionFailed, reason));
         }
         Change::PrepareResumption(_) | Change::ResumeCollection(_)
-            if map.restored.is_some_and(|restored| !restored.audited) =>
+            if map.keeper.restored.is_some_and(|restored| !restored.audited) =>
         {
             return Err(invalid("the keeper has yet to audit the restored catalog"));
         }
         Change::PrepareResumption(_) => {}
-        Change::ResumeCollection(_) => map.restored = None,
+        Change::ResumeCollection(_) => map.keeper.restored = None,
         Change::ForgetGateway(name) => map.former_gateways.retain(|it| it.name != name),
     }
     Ok(())

@@ -75,7 +75,9 @@ async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>
     body::send_report(call, (&call.gateway.memory.lists, WORKING_BYTES), async {
         let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
-        settings.lifecycle.retain(|rule| map.expiry_rules.contains(&bucket.expiry_rule(rule)));
+        settings
+            .lifecycle
+            .retain(|rule| map.policy.expiry_rules.contains(&bucket.expiry_rule(rule)));
         Ok(settings.encode_to_vec())
     })
     .await
@@ -121,7 +123,14 @@ async fn end_turn(permit: Option<Permit>) {
 /// Takes a deleted bucket's lifecycle rules out of the map. That is a change like any other.
 pub(crate) async fn forget_rules(call: Call<'_>, bucket: BucketName<'_>) -> Result<(), Error> {
     let catalog = call.catalog();
-    if catalog.refresh_map().await?.expiry_rules.iter().any(|rule| is_lifecycle_of(bucket, rule)) {
+    if catalog
+        .refresh_map()
+        .await?
+        .policy
+        .expiry_rules
+        .iter()
+        .any(|rule| is_lifecycle_of(bucket, rule))
+    {
         let permit = queue_for_lifecycle(call).await?;
         copy_rules_to_map(&catalog, bucket, &[]).await?;
         end_turn(Some(permit)).await;
@@ -179,7 +188,7 @@ async fn copy_rules_to_map(
     let edit = |mut map: ClusterMap| async move {
         // Read after the map, so that a later change of both makes this edit begin again.
         let mut current = catalog.buckets().expiry_rules(bucket).await?;
-        let (before, rules) = (map.expiry_rules.clone(), &mut map.expiry_rules);
+        let (before, rules) = (map.policy.expiry_rules.clone(), &mut map.policy.expiry_rules);
         rules.retain(|rule| !is_lifecycle_of(bucket, rule));
         rules.extend(proposed.iter().map(|rule| bucket.expiry_rule(rule)));
         if !proposed.is_empty() {

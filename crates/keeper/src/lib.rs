@@ -249,8 +249,8 @@ fn log_changes(old: &ClusterMap, new: &ClusterMap) {
             _ => {}
         }
     }
-    if new.skipped_dates.iter().any(|span| !old.skipped_dates.contains(span)) {
-        let spans = &new.skipped_dates;
+    if new.keeper.skipped_dates.iter().any(|span| !old.keeper.skipped_dates.contains(span)) {
+        let spans = &new.keeper.skipped_dates;
         tracing::warn!(?spans, "a clock is or was wrong: the catalog refuses dates yet to come");
     }
     let moving = new.groups.iter().filter(|group| !group.leavers.is_empty()).count();

@@ -86,8 +86,8 @@ impl Metrics {
 
     /// Shows what the audit has recorded in `map`.
     pub(crate) fn show_findings(&self, map: &ClusterMap) {
-        self.lost_chunks.set(map.lost_chunks as i64);
-        self.unreachable_chunks.set(map.unreachable_chunks as i64);
+        self.lost_chunks.set(map.keeper.lost_chunks as i64);
+        self.unreachable_chunks.set(map.keeper.unreachable_chunks as i64);
     }
 
     pub(crate) fn clear_usage(&self) {

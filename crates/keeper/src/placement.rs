@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet};
 
 use keelhaul_model::chunk::{Health, NodeStatus, Scheme};
-use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
+use keelhaul_model::cluster::{ClusterMap, Group, StorageNode, Topology};
 use keelhaul_model::{Epoch, GroupId, NodeId};
 
 use crate::domains::Domains;
@@ -97,11 +97,11 @@ pub fn first_map(cluster_id: &str, roster: &Roster) -> Result<ClusterMap, Error>
     if !matches!(copies, 1 | 3) {
         return Err(Error::Roster(format!("`copies` must be 1 or 3, not {copies}")));
     }
-    let mut map = ClusterMap {
+    let mut map = ClusterMap::from(Topology {
         cluster_id: cluster_id.to_owned(),
         write_quorum: copies as u32 / 2 + 1,
-        ..ClusterMap::default()
-    };
+        ..Topology::default()
+    });
     roster.enrol(&mut map);
     let too_few = || Error::Roster(format!("{copies} copies need {copies} failure domains"));
     let staying = map.storage_nodes.iter().filter(|node| !node.draining).map(|node| node.id);
@@ -178,6 +178,7 @@ pub(crate) fn begin_moves(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> Nod
 fn begin_moves_of(map: &mut ClusterMap, scheme: Scheme, state_of: impl Fn(NodeId) -> NodeState) {
     let mut loads = Loads::of(map, scheme);
     let presumed_dead = crate::roster::presumed_dead(map);
+    let map = &mut map.topology;
     let mut groups: Vec<_> = map.groups.iter_mut().filter(|it| it.scheme() == scheme).collect();
     let answers = |node| !matches!(state_of(node), NodeState::Silent | NodeState::Dead);
     let fit = |node| state_of(node) == NodeState::Fit;

@@ -191,7 +191,7 @@ impl Reclaimer<'_> {
 
     /// After a restore, they are all that is left of whatever was saved since the backup.
     pub(crate) fn spares_orphans(self) -> bool {
-        self.0.map().restored.is_some()
+        self.0.map().keeper.restored.is_some()
     }
 
     /// Those of `candidates` that nothing names, or ever will.

@@ -207,12 +207,12 @@ impl Roster {
             let (id, name) = (map.last_storage_id, name.clone());
             map.storage_nodes.push(StorageNode { id, name, ..StorageNode::default() });
         }
-        for node in &mut map.storage_nodes {
+        for node in &mut map.topology.storage_nodes {
             let listed = self.storage.get(&node.name);
             let is_draining = listed.is_none_or(|it| it.drain);
             if is_draining != node.draining {
-                map.left_out.retain(|name| *name != node.name);
-                map.left_out.extend(is_draining.then(|| node.name.clone()));
+                map.keeper.left_out.retain(|name| *name != node.name);
+                map.keeper.left_out.extend(is_draining.then(|| node.name.clone()));
             }
             node.silent_since_drain = is_draining && (node.silent_since_drain || !node.draining);
             node.given_up &= node.silent_since_drain;
@@ -237,7 +237,7 @@ pub(crate) fn move_to_next_site(node: &mut StorageNode) {
 /// Takes the disks of the storage nodes with these `names` for empty ones, at an operator's word. One
 /// that drains and yet answers is drained as usual.
 pub(crate) fn give_up(map: &mut ClusterMap, names: &[String]) {
-    map.left_out.retain(|name| !names.contains(name));
+    map.keeper.left_out.retain(|name| !names.contains(name));
     for node in map.storage_nodes.iter_mut().filter(|node| names.contains(&node.name)) {
         move_to_next_site(node);
         if node.draining {
@@ -268,7 +268,7 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
     changes
         .extend(map.storage_nodes.iter().filter(draining).map(|it| format!("{} drains", it.name)));
     if !needed.is_empty() && may_hide_a_chunk(map) {
-        changes.extend(map.unaudited_gateways.iter().map(|name| {
+        changes.extend(map.keeper.unaudited_gateways.iter().map(|name| {
             format!("{name} is to end its uploads or be removed, since nodes that are down may have them")
         }));
     }
@@ -325,11 +325,11 @@ pub(crate) fn release_unneeded(map: &mut ClusterMap, earlier: &ClusterMap) {
     if map.roster_revision == earlier.roster_revision {
         let unneeded = &awaiting_audit(map) & &awaiting_audit(earlier);
         map.storage_nodes.iter_mut().for_each(|it| it.given_up |= unneeded.contains(&it.id));
-        if map.lost_chunks == 0 {
+        if map.keeper.lost_chunks == 0 {
             let needed = still_needed(earlier);
             let needed =
                 Vec::from_iter(earlier.storage_nodes.iter().filter(|it| needed.contains(&it.id)));
-            map.left_out.retain(|name| needed.iter().any(|node| node.name == *name));
+            map.keeper.left_out.retain(|name| needed.iter().any(|node| node.name == *name));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use keelhaul_model::NodeId;
 use keelhaul_model::chunk::Status;
-use keelhaul_model::cluster::{ClusterMap, Site, StorageNode};
+use keelhaul_model::cluster::{ClusterMap, Site, StorageNode, Topology};
 use tokio::sync::watch;
 
 use crate::storage_admin::StorageAdmin;
@@ -35,7 +35,7 @@ pub(crate) async fn arrivals(
         return BTreeMap::new();
     }
     storage_nodes.iter_mut().for_each(roster::move_to_next_site);
-    let moved = Arc::new(ClusterMap { storage_nodes, ..ClusterMap::default() });
+    let moved = Arc::new(ClusterMap::from(Topology { storage_nodes, ..Topology::default() }));
     let (_sender, only_moved) = watch::channel(moved.clone());
     let storage = StorageAdmin::new(&keeper.node, only_moved);
     let there = Survey::take(&storage, moved, &Status::default()).await;

@@ -67,25 +67,25 @@ impl Survey {
     /// A disk can be wiped or swapped for an older copy only while its node is stopped, so every
     /// start counts. A node that was removed may have taken the last copy of a chunk with it.
     pub(crate) fn unaudited_events(&self, map: &ClusterMap) -> Vec<String> {
-        let audited = &map.audited_incarnations;
+        let audited = &map.keeper.audited_incarnations;
         let started = self.started_since_audit(map);
         let mut events: Vec<_> = started.map(|node| format!("{} has started", node.name)).collect();
         let remaining = map.storage_nodes.iter().filter(|node| audited.contains_key(&node.id.0));
         if remaining.count() < audited.len() {
             events.push("a storage node was removed".to_owned());
         }
-        if map.unreachable_chunks > 0 && self.statuses.values().all(Result::is_ok) {
+        if map.keeper.unreachable_chunks > 0 && self.statuses.values().all(Result::is_ok) {
             events.push("the storage nodes that were down are back".to_owned());
         }
         // Only an audit can let these go. Once it has found that it cannot, there is no more hurry.
-        if map.unreachable_chunks == 0 {
+        if map.keeper.unreachable_chunks == 0 {
             let mut waiting = &roster::retired(map) & &roster::still_needed(map);
             waiting.extend(roster::awaiting_audit(map));
             let sick = map.storage_nodes.iter().filter(|it| it.down || it.broken);
             let sick = sick.filter(|it| waiting.contains(&it.id));
             events.extend(sick.map(|it| format!("{} failed while it drained", it.name)));
         }
-        if map.restored.is_some_and(|restored| !restored.audited) {
+        if map.keeper.restored.is_some_and(|restored| !restored.audited) {
             events.push("the catalog was restored".to_owned());
         }
         events
@@ -96,7 +96,7 @@ impl Survey {
         map: &'a ClusterMap,
     ) -> impl Iterator<Item = &'a StorageNode> {
         map.storage_nodes.iter().filter(|node| {
-            let audited = map.audited_incarnations.get(&node.id.0);
+            let audited = map.keeper.audited_incarnations.get(&node.id.0);
             self.status(node.id).is_some_and(|it| audited != Some(&it.incarnation))
         })
     }
@@ -225,7 +225,7 @@ mod tests {
     #[test]
     fn p1_h_a_start_or_a_removal_calls_for_an_audit_and_a_silence_does_not() {
         let mut map = first_map("c", &roster(4, 4)).unwrap();
-        map.audited_incarnations = (1..=4).map(|node| (node, 7)).collect();
+        map.keeper.audited_incarnations = (1..=4).map(|node| (node, 7)).collect();
         // The incarnations of the nodes that answer, from node 1 on.
         let events = |map: &ClusterMap, incarnations: &[u64]| {
             let status = |&incarnation| Ok(NodeStatus { incarnation, ..NodeStatus::default() });

@@ -41,9 +41,11 @@ impl DateSpan {
 impl ClusterMap {
     /// The date to give when the wall clock shows `wall_ms`. It is `wall_ms`, unless that is skipped.
     pub fn date_ms(&self, wall_ms: u64) -> u64 {
-        self.skipped_dates.iter().fold(wall_ms, |date_ms, span| match span.contains(date_ms) {
-            true => span.last_ms.saturating_add(1 + wall_ms % CYCLE_MS),
-            false => date_ms,
+        self.keeper.skipped_dates.iter().fold(wall_ms, |date_ms, span| {
+            match span.contains(date_ms) {
+                true => span.last_ms.saturating_add(1 + wall_ms % CYCLE_MS),
+                false => date_ms,
+            }
         })
     }
 
@@ -53,7 +55,7 @@ impl ClusterMap {
             first_ms: span.first_ms.saturating_sub(MARGIN_MS),
             last_ms: span.last_ms.saturating_add(MARGIN_MS),
         };
-        let spans = &mut self.skipped_dates;
+        let spans = &mut self.keeper.skipped_dates;
         spans.retain(|span| span.last_ms > wall_ms);
         spans.extend(refused.iter().filter(|span| span.last_ms > wall_ms).map(widen));
         DateSpan::merge(spans);
@@ -94,7 +96,7 @@ mod tests {
         let mut map = ClusterMap::default();
         let mut listed = |refused: &[DateSpan], wall_ms| {
             map.skip_dates(refused, wall_ms);
-            map.skipped_dates.clone()
+            map.keeper.skipped_dates.clone()
         };
         assert_eq!(listed(&[past], 100_000), []);
         for wall_ms in [100_000, 250_000, 305_000] {

@@ -1,6 +1,7 @@
 //! Keelhaul's vocabulary: names, requests, errors, checksums and the cluster map.
 
 pub mod checksum;
+mod cluster_map;
 pub mod column;
 mod dates;
 pub mod defect;
@@ -48,5 +49,7 @@ pub mod chunk {
 /// The cluster map.
 #[allow(missing_docs)]
 pub mod cluster {
+    pub use crate::cluster_map::ClusterMap;
+
     include!(concat!(env!("OUT_DIR"), "/keelhaul.cluster.rs"));
 }

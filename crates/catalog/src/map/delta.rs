@@ -72,7 +72,7 @@ fn fields(message: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_model::cluster::{ClusterMap, Group};
+    use keelhaul_model::cluster::{ClusterMap, Group, Topology};
     use keelhaul_model::{Epoch, NodeId};
     use proptest::prelude::*;
 
@@ -85,7 +85,7 @@ mod tests {
             ..Group::default()
         };
         let groups = groups.into_iter().map(group).collect();
-        ClusterMap { groups, partitions: 16, ..ClusterMap::default() }.encode_to_vec()
+        ClusterMap::from(Topology { groups, partitions: 16, ..Topology::default() }).encode_to_vec()
     }
 
     proptest! {

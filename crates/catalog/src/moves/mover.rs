@@ -273,7 +273,9 @@ impl<'a> Mover<'a> {
     }
 
     async fn finish(&self) -> Result<Step> {
-        map::update(self.maps, ClusterMap { range_move: None, ..self.map.clone() }).await?;
+        let mut next = self.map.clone();
+        next.range_move = None;
+        map::update(self.maps, next).await?;
         Ok(Step::Finished)
     }
 

@@ -3,7 +3,7 @@
 use keelhaul_catalog::Error;
 use keelhaul_catalog::transport::ShardSet;
 use keelhaul_lab::one_minute::eventually_some;
-use keelhaul_model::cluster::{self, ClusterMap};
+use keelhaul_model::cluster::{self, ClusterMap, Topology};
 
 use crate::harness::{Gateway, World, attempt, key};
 use crate::uploads::checkpointed;
@@ -12,7 +12,11 @@ use crate::uploads::checkpointed;
 async fn audit(keeper: &Gateway, roster_revision: u64, names: &[&str]) {
     let entry = |name: &&str| cluster::Gateway { name: (*name).to_owned(), address: String::new() };
     let (gateways, map) = (names.iter().map(entry).collect(), keeper.refresh_map().await.unwrap());
-    let next = ClusterMap { gateways, roster_revision, ..ClusterMap::clone(&map) };
+    let next = ClusterMap::from(Topology {
+        gateways,
+        roster_revision,
+        ..ClusterMap::clone(&map).topology
+    });
     keeper.raise_audit_fence(&keeper.update_map(next).await.unwrap()).await.unwrap();
 }
 
@@ -85,8 +89,11 @@ async fn a_fence_whose_map_was_lost_is_replaced() {
     gateway.write_as_gateway("stays");
     audit(&keeper, 1, &["stays"]).await;
     let map = keeper.map().await;
-    let lost =
-        ClusterMap { epoch: map.epoch.next(), roster_revision: 2, ..ClusterMap::clone(&map) };
+    let lost = ClusterMap::from(Topology {
+        epoch: map.epoch.next(),
+        roster_revision: 2,
+        ..ClusterMap::clone(&map).topology
+    });
     keeper.raise_audit_fence(&lost).await.unwrap();
     assert_eq!(gateway.put("a", key("k"), "bytes").await, Err(Error::Superseded));
     keeper.mend_audit_fence(&map).await.unwrap();

@@ -162,7 +162,7 @@ async fn a_restore_keeps_every_age_and_stops_a_keeper_of_the_old_catalog() {
     let is_late = async || (world.clock(0).await.now_ms >= 2000).then_some(());
     eventually_some("the new shards' clocks have passed the old stamps", is_late).await;
     let (restorer, began) = (world.gateway(), Instant::now());
-    let shards = Vec::from_iter(world.map().shards.into_iter().map(|shard| shard.endpoints));
+    let shards = Vec::from_iter(world.shards.map().into_iter().map(|shard| shard.endpoints));
     restorer.restore(Cursor::new(backup), "test", &shards).await.unwrap();
     // The range's time is reached at its shard's next tick.
     world.pass(Duration::ZERO).await;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_catalog::{Error, Options};
-use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::cluster::{ClusterMap, Group, Topology};
 use keelhaul_model::{Epoch, NodeId};
 use tokio::time::timeout;
 
@@ -22,7 +22,7 @@ async fn the_map_changes_only_by_compare_and_swap() {
     keeper.tap.lose_next_answer();
     assert_eq!(keeper.update_map(maps.clone()).await.unwrap().epoch, Epoch(2));
     assert_eq!(
-        rival.update_map(ClusterMap { write_quorum: 3, ..maps }).await,
+        rival.update_map(ClusterMap::from(Topology { write_quorum: 3, ..maps.topology })).await,
         Err(Error::Conflict)
     );
     assert_eq!(watcher.wait_for(|map| map.epoch == Epoch(2)).await.unwrap().write_quorum, 2);
@@ -36,7 +36,7 @@ async fn making_the_map_may_stop_at_any_step() {
         let world = World::empty();
         let (sleeper, other) = (world.gateway(), world.gateway());
         let mut pause = sleeper.tap.pause_after(step);
-        let proposal = ClusterMap { partitions: 6, ..world.map() };
+        let proposal = ClusterMap::from(Topology { partitions: 6, ..world.map().topology });
         let slow = tokio::spawn(async move { sleeper.create_map(proposal).await });
         pause.reached().await;
         assert!(matches!(other.refresh_map().await, Err(Error::Unavailable(_))));
@@ -92,7 +92,9 @@ async fn a_standby_takes_over_only_from_a_silent_leader() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_map_that_the_root_has_lost_neither_hides_nor_replaces_a_later_change() {
     let world = World::start().await;
-    let with_quorum = |map: &ClusterMap, write_quorum| ClusterMap { write_quorum, ..map.clone() };
+    let with_quorum = |map: &ClusterMap, write_quorum| {
+        ClusterMap::from(Topology { write_quorum, ..map.clone().topology })
+    };
     let options = Options { timeout: TIMEOUT, map_poll: 100 * TIMEOUT, takes_older_maps: true };
     let (keeper, gateway) = (world.gateway_that_never_polls(), world.gateway_with(options));
     world.shards.change_folder(0, |folder| {

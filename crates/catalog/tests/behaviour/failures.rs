@@ -12,7 +12,7 @@ use futures::future::join_all;
 use keelhaul_catalog::transport::{Query, Role, ShardClient, ShardSet};
 use keelhaul_catalog::{Catalog, Error, Options};
 use keelhaul_lab::one_minute::eventually_some;
-use keelhaul_model::cluster::{ClusterMap, Shard};
+use keelhaul_model::cluster::{ClusterMap, Shard, Topology};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{List, ListPage};
 use tokio::time::sleep;
@@ -70,7 +70,10 @@ async fn read_map(root: &Arc<dyn ShardClient>) -> Bytes {
 
 /// Gives the map's record some bytes that can be looked for.
 async fn mark_map(catalog: &Catalog, mark: &str) {
-    let map = ClusterMap { cluster_id: mark.into(), ..ClusterMap::clone(&*catalog.map().await) };
+    let map = ClusterMap::from(Topology {
+        cluster_id: mark.into(),
+        ..ClusterMap::clone(&*catalog.map().await).topology
+    });
     catalog.update_map(map).await.unwrap();
 }
 
@@ -101,7 +104,7 @@ async fn p4_h_a_process_that_knows_one_member_reads_the_latest_through_it() {
     let options = Options { timeout: TIMEOUT, ..Options::default() };
     let through = |n| Catalog::new(Arc::new(shards.connect_to(n..n + 1)), options.clone());
     // This map lists no member, so that nobody learns of the others from it.
-    let map = ClusterMap { shards: vec![Shard::default()], ..ClusterMap::default() };
+    let map = ClusterMap::from(Topology { shards: vec![Shard::default()], ..Topology::default() });
     through(0).create_map(map).await.unwrap();
     let readers = [0, 1, 2].map(|n| shards.connect_to(n..n + 1).root());
     for (n, mark) in ["the first", "the second", "the third"].into_iter().enumerate() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use keelhaul_catalog::{Error, FeedReader, Step, Waiter};
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, Topology};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::watch::From;
 use keelhaul_model::object::{Change, ChangeKind, ChangePage};
@@ -140,7 +140,7 @@ async fn o_103_every_cursor_gives_each_names_changes_once_and_in_order_through_m
 async fn o_103_a_feed_outlives_a_split_among_the_names_of_one_partition() {
     let world = World::empty();
     let (keeper, names, mut done) = (world.gateway(), names("name"), Changes::new());
-    let mut map = ClusterMap { partitions: 1, ..world.map() };
+    let mut map = ClusterMap::from(Topology { partitions: 1, ..world.map().topology });
     let second = map.shards.pop().unwrap();
     keeper.create_map(map).await.unwrap();
     keeper.buckets().create_with_feed(BUCKET, new_key()).await.unwrap();
@@ -221,7 +221,7 @@ async fn o_105_a_restore_voids_every_cursor_and_begins_the_feed_with_each_object
 
     (0..2).for_each(|shard| world.shards.wipe(shard));
     let restorer = world.gateway();
-    let shards = Vec::from_iter(world.map().shards.into_iter().map(|shard| shard.endpoints));
+    let shards = Vec::from_iter(world.shards.map().into_iter().map(|shard| shard.endpoints));
     restorer.restore(std::io::Cursor::new(backup), "test", &shards).await.unwrap();
     let mut done = Changes::new();
     for name in &names {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
 use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
-use keelhaul_model::cluster::{ClusterMap, RangeMove, Shard};
+use keelhaul_model::cluster::{ClusterMap, RangeMove, Shard, Topology};
 use keelhaul_model::object::List;
 use keelhaul_model::units::Size;
 use keelhaul_model::{ShardId, Version};
@@ -232,7 +232,7 @@ async fn a_shard_that_leaves_gives_up_its_ranges_and_an_empty_one_gets_half_of_o
     // With a single partition, the split has to be found among the names.
     let world = World::empty();
     let keeper = world.gateway();
-    let mut map = ClusterMap { partitions: 1, ..world.map() };
+    let mut map = ClusterMap::from(Topology { partitions: 1, ..world.map().topology });
     let second = map.shards.pop().unwrap();
     keeper.create_map(map).await.unwrap();
     keeper.buckets().create(BUCKET, new_key()).await.unwrap();
@@ -381,7 +381,7 @@ async fn p3_e_a_move_that_is_called_off_does_not_carry_off_the_log_of_one_to_ano
         pause.reached().await;
         edit_map(&keeper, |map| map.shards[1].leaving = true).await;
         finish(&keeper).await;
-        edit_map(&keeper, |map| map.shards.push(world.map().shards.remove(2))).await;
+        edit_map(&keeper, |map| map.shards.push(world.shards.map().remove(2))).await;
         assert_eq!(keeper.moves().plan().await, Ok(true));
         advance_to(&keeper, Step::Copied).await;
         let versions = join_all(names.iter().map(put)).await;
@@ -430,7 +430,7 @@ async fn p3_e_a_large_range_is_copied_in_files_and_split_near_its_middle() {
     shards.add(|_| {});
     let world = World { shards };
     let (keeper, writer) = (world.gateway(), world.gateway());
-    edit_map(&keeper, |map| map.shards = world.map().shards).await;
+    edit_map(&keeper, |map| map.shards = world.shards.map()).await;
     assert_eq!(keeper.moves().plan().await, Ok(true));
     assert!(keeper.tap.counts().rows < COUNT / 4);
 

@@ -24,7 +24,7 @@ async fn start() -> (World, Gateway) {
     map.shards.pop();
     keeper.create_map(map).await.unwrap();
     keeper.buckets().create(BUCKET, new_key()).await.unwrap();
-    edit_map(&keeper, |map| map.shards = world.map().shards).await;
+    edit_map(&keeper, |map| map.shards = world.shards.map()).await;
     put_all(&keeper, "name").await;
     (world, keeper)
 }

@@ -20,7 +20,7 @@ async fn put_late(gateway: &Gateway, name: &str) -> Result<(), Error> {
 /// Gives a process that has seen nothing of the earlier catalog, and how many objects came back.
 async fn restore(world: &World, backup: Vec<u8>) -> (Gateway, u64) {
     (0..2).for_each(|shard| world.shards.wipe(shard));
-    let shards = Vec::from_iter(world.map().shards.into_iter().map(|shard| shard.endpoints));
+    let shards = Vec::from_iter(world.shards.map().into_iter().map(|shard| shard.endpoints));
     let restorer = world.gateway();
     let objects = restorer.restore(Cursor::new(backup), "test", &shards).await.unwrap();
     (restorer, objects)

@@ -9,7 +9,7 @@ use keelhaul_chunks::StorageClient;
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{files_under, http_get};
 use keelhaul_model::chunk::{Chunk, Layout};
-use keelhaul_model::cluster::{ClusterMap, Group, Keeper, StorageNode};
+use keelhaul_model::cluster::{ClusterMap, Group, Keeper, StorageNode, Topology};
 use keelhaul_model::object::Hello;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{Epoch, NodeId};
@@ -297,14 +297,14 @@ fn map_of(storage_nodes: Vec<StorageNode>, keepers: Vec<Keeper>) -> ClusterMap {
         }
     }
     let cluster_id = "test".to_owned();
-    ClusterMap {
+    ClusterMap::from(Topology {
         keepers,
         cluster_id,
         storage_nodes,
         groups,
         write_quorum: 2,
-        ..ClusterMap::default()
-    }
+        ..Topology::default()
+    })
 }
 
 /// On a loopback address of its own, so that no other test can take the port meanwhile.

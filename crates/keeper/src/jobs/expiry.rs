@@ -43,9 +43,9 @@ impl Expiry {
     /// Takes up the map's rules. A new one waits its turn behind its owner's others.
     fn follow(&mut self, map: &ClusterMap) {
         self.epoch = map.epoch;
-        self.walks.retain(|walk| map.expiry_rules.contains(&walk.rule));
+        self.walks.retain(|walk| map.policy.expiry_rules.contains(&walk.rule));
         let mut counts = HashMap::<_, u32>::new();
-        let rules = map.expiry_rules.iter().filter(|rule| !rule.disabled);
+        let rules = map.policy.expiry_rules.iter().filter(|rule| !rule.disabled);
         let (known, new): (Vec<_>, Vec<_>) =
             rules.partition(|rule| self.walks.iter().any(|walk| walk.rule == **rule));
         known.into_iter().for_each(|rule| *counts.entry(owner(rule)).or_default() += 1);
@@ -87,7 +87,7 @@ impl Job for Expiry {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let map = keeper.map();
         // A restored catalog has old rules too, and they wait for the operator's word.
-        if map.restored.is_some() {
+        if map.keeper.restored.is_some() {
             return Ok(ROUND / 2);
         }
         if map.epoch != self.epoch {
@@ -173,7 +173,7 @@ fn is_due(rule: &ExpiryRule, age: Duration, modified_ms: u64, now_ms: u64) -> bo
 async fn is_in_force(keeper: &Keeper, rule: &ExpiryRule) -> Result<bool, Error> {
     let (catalog, bucket) =
         (&keeper.catalog, BucketName { tenant: &rule.tenant, name: &rule.bucket });
-    Ok(catalog.refresh_map().await?.expiry_rules.contains(rule)
+    Ok(catalog.refresh_map().await?.policy.expiry_rules.contains(rule)
         && (rule.id.is_empty() || catalog.buckets().expiry_rules(bucket).await?.contains(rule)))
 }
 
@@ -225,11 +225,12 @@ mod tests {
         };
         let mut expiry_rules = Vec::from_iter((0..1600).map(|n| rule("rude", n.to_string())));
         expiry_rules.extend([rule("modest", "only".into()), rule("rude", String::new())]);
-        let (mut expiry, map) =
-            (Expiry::default(), ClusterMap { expiry_rules, ..ClusterMap::default() });
+        let (mut expiry, mut map) = (Expiry::default(), ClusterMap::default());
         // They come a bucket at a time.
-        expiry.follow(&ClusterMap { expiry_rules: map.expiry_rules[..200].into(), ..map.clone() });
-        expiry.follow(&map);
+        for count in [200, expiry_rules.len()] {
+            map.policy.expiry_rules = expiry_rules[..count].into();
+            expiry.follow(&map);
+        }
 
         let (rude, others) = expiry.walks.split_at(1600);
         assert!(rude.windows(2).all(|pair| pair[1].due >= pair[0].due + LEAST_COST));

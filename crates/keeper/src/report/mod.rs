@@ -78,7 +78,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         probe_shards,
     );
     problems.extend(unserved);
-    let collection_held = map.restored.is_some();
+    let collection_held = map.keeper.restored.is_some();
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards, &members));
     let warnings = warnings::all(&survey, &members, &keeper.config);
@@ -94,11 +94,11 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
     let report = Report {
         healthy: problems.is_empty(),
-        under_replicated_chunks: short + map.lost_chunks + map.unreachable_chunks,
-        lost_chunks: map.lost_chunks,
-        lost_objects: listed(&map.lost_objects),
-        unreachable_chunks: map.unreachable_chunks,
-        unreachable_objects: listed(&map.unreachable_objects),
+        under_replicated_chunks: short + map.keeper.lost_chunks + map.keeper.unreachable_chunks,
+        lost_chunks: map.keeper.lost_chunks,
+        lost_objects: listed(&map.keeper.lost_objects),
+        unreachable_chunks: map.keeper.unreachable_chunks,
+        unreachable_objects: listed(&map.keeper.unreachable_objects),
         collection_held,
         problems,
         warnings,
@@ -116,7 +116,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         roster_revision: map.roster_revision,
         changes,
         obstacles: obstacles::all(keeper, &survey).await,
-        left_out: map.left_out.clone(),
+        left_out: map.keeper.left_out.clone(),
         audit_is_due: !survey.unaudited_events(&map).is_empty(),
         reported_by: keeper.node.name().to_owned(),
         shards,
@@ -199,13 +199,13 @@ fn shard_problems(shards: &[ShardReport], members: &[(ShardId, MemberStatus)]) -
 /// What the audit has found, and what it has yet to look into.
 fn audit_problems(survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
-    if let lost @ 1.. = survey.map.lost_chunks {
+    if let lost @ 1.. = survey.map.keeper.lost_chunks {
         problems.push(format!(
             "{lost} chunks have no undamaged copy left, or too few pieces; bring back their disks, or write again or \
              delete the objects in lost_objects"
         ));
     }
-    if let unreachable @ 1.. = survey.map.unreachable_chunks {
+    if let unreachable @ 1.. = survey.map.keeper.unreachable_chunks {
         problems.push(format!(
             "{unreachable} chunks could not be found while storage nodes were down; bring those back, or \
              remove them with --give-up, which loses the objects in unreachable_objects"
@@ -221,7 +221,7 @@ fn awaited_audit(survey: &Survey) -> Option<String> {
         let others = if others.is_empty() { "" } else { ", among other changes" };
         return Some(format!("{first}{others}, and the audit of the disks has yet to end"));
     }
-    let names = survey.map.unaudited_gateways.join(", ");
+    let names = survey.map.keeper.unaudited_gateways.join(", ");
     (!names.is_empty())
         .then(|| format!("uploads that were under way at {names} have yet to be audited"))
 }

@@ -33,14 +33,14 @@ pub(super) async fn all(keeper: &Keeper, survey: &Survey) -> Vec<String> {
 fn of_dead_nodes(survey: &Survey) -> Option<String> {
     let map = &survey.map;
     // A node that has just started may have what the last audit missed.
-    if map.unreachable_chunks == 0 || survey.started_since_audit(map).next().is_some() {
+    if map.keeper.unreachable_chunks == 0 || survey.started_since_audit(map).next().is_some() {
         return None;
     }
     let needed =
         &(&roster::presumed_dead(map) - &roster::given_up(map)) & &roster::still_needed(map);
     let needed = map.storage_nodes.iter().filter(|node| needed.contains(&node.id));
     let names = Vec::from_iter(needed.map(|node| &*node.name));
-    let objects = map.unreachable_objects.iter().take(OBJECTS_NAMED);
+    let objects = map.keeper.unreachable_objects.iter().take(OBJECTS_NAMED);
     let objects = Vec::from_iter(objects.map(|it| format!("{}/{}", it.bucket, it.name)));
     (!names.is_empty()).then(|| {
         format!(
@@ -48,7 +48,7 @@ fn of_dead_nodes(survey: &Survey) -> Option<String> {
              others in unreachable_objects; bring the nodes back, and their drain goes on, or lose \
              those objects with --give-up",
             names.join(", "),
-            map.unreachable_chunks,
+            map.keeper.unreachable_chunks,
             objects.join(", "),
         )
     })

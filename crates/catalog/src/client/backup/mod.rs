@@ -66,7 +66,7 @@ pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, Bac
     copy_space(router, Space::Settings, &mut writer).await?;
     // Last, so that it has every group that a record names.
     let mut map = ClusterMap::clone(&*router.maps.refresh().await?);
-    map.restored = Some(Restored { backup_ms, audited: false });
+    map.keeper.restored = Some(Restored { backup_ms, audited: false });
     writer.add(Row { key: MAP, value: format::encode(&map), age_ms: 0 })?;
     writer.finish()?;
     Ok(objects)

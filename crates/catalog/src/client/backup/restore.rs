@@ -47,10 +47,10 @@ pub(crate) async fn restore(
     shards: &[Vec<String>],
 ) -> Result<u64, BackupError> {
     let Summary { map: old, highest_version, buckets } = inspect(&mut backup)?;
-    let backup_ms = old.restored.unwrap_or_default().backup_ms;
+    let backup_ms = old.keeper.restored.unwrap_or_default().backup_ms;
     let leap = now_ms() * 1000;
     if old.cluster_id != cluster_id {
-        return Err(BackupError::OtherCluster(old.cluster_id));
+        return Err(BackupError::OtherCluster(old.topology.cluster_id));
     }
     if now_ms() <= backup_ms || leap <= highest_version.max(old.epoch.0) {
         return Err(BackupError::SlowClock);
@@ -237,7 +237,8 @@ fn map_after_restore(mut map: ClusterMap, shards: &[Vec<String>], leap: u64) -> 
     let shard = |(id, endpoints)| Shard { id, endpoints, ..Shard::default() };
     map.shards = (0..).map(ShardId).zip(shards.iter().cloned()).map(shard).collect();
     (map.ranges, map.range_move) = (Vec::new(), None);
-    let mut map = ClusterMap { epoch: Epoch(leap), origin: leap, ..map::complete(map) };
+    let mut map = map::complete(map);
+    (map.epoch, map.origin) = (Epoch(leap), leap);
     map.ranges.iter_mut().for_each(|range| range.epoch = Epoch(leap));
     map.groups.iter_mut().for_each(|group| group.epoch = Epoch(leap));
     map

@@ -20,7 +20,7 @@ use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::GroupId;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, Topology};
 pub(crate) use keelhaul_model::now_ms;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, Deleted, IdempotencyKey, Written};
@@ -58,7 +58,11 @@ impl World {
     }
 
     pub(crate) fn map(&self) -> ClusterMap {
-        ClusterMap { cluster_id: "test".into(), shards: self.shards.map(), ..ClusterMap::default() }
+        ClusterMap::from(Topology {
+            cluster_id: "test".into(),
+            shards: self.shards.map(),
+            ..Topology::default()
+        })
     }
 
     /// A new process.
@@ -298,7 +302,8 @@ pub(crate) fn sample_rows(
     partitions: u32,
     names: impl Iterator<Item = String>,
 ) -> Vec<(Bytes, Bytes)> {
-    let sample = Sample::new(ClusterMap { partitions, ..ClusterMap::default() }, BUCKET);
+    let sample =
+        Sample::new(ClusterMap::from(Topology { partitions, ..Topology::default() }), BUCKET);
     let mut rows = sample.base_rows();
     rows.extend(names.map(|name| sample.object_row(&name)));
     rows.sort();

@@ -36,8 +36,8 @@ impl Findings {
         let (lost, unreachable) =
             (self.lost.list(keeper).await?, self.unreachable.list(keeper).await?);
         let record = keeper.edit_map(|map| {
-            (map.lost_chunks, map.lost_objects) = lost.clone();
-            (map.unreachable_chunks, map.unreachable_objects) = unreachable.clone();
+            (map.keeper.lost_chunks, map.keeper.lost_objects) = lost.clone();
+            (map.keeper.unreachable_chunks, map.keeper.unreachable_objects) = unreachable.clone();
             edit(map);
             Ok(())
         });
@@ -51,17 +51,18 @@ impl Findings {
             true => tally.list(keeper).await.map(Some),
             false => Ok(None),
         };
-        let lost = outgrown(&self.lost, map.lost_chunks).await?;
-        let unreachable = outgrown(&self.unreachable, map.unreachable_chunks).await?;
+        let lost = outgrown(&self.lost, map.keeper.lost_chunks).await?;
+        let unreachable = outgrown(&self.unreachable, map.keeper.unreachable_chunks).await?;
         if lost.is_none() && unreachable.is_none() {
             return Ok(());
         }
         let record = keeper.edit_map(|map| {
             if let Some(lost) = &lost {
-                (map.lost_chunks, map.lost_objects) = lost.clone();
+                (map.keeper.lost_chunks, map.keeper.lost_objects) = lost.clone();
             }
             if let Some(unreachable) = &unreachable {
-                (map.unreachable_chunks, map.unreachable_objects) = unreachable.clone();
+                (map.keeper.unreachable_chunks, map.keeper.unreachable_objects) =
+                    unreachable.clone();
             }
             Ok(())
         });

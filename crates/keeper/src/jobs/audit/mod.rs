@@ -61,7 +61,7 @@ impl Job for Audit {
         let events = seen.survey.unaudited_events(&map);
         let asked = if events.is_empty() { map.clone() } else { keeper.renew_map().await? };
         let unaudited_gateways = self.unaudited_gateways(keeper, &asked, !events.is_empty()).await;
-        let have_ended = unaudited_gateways.is_empty() && !map.unaudited_gateways.is_empty();
+        let have_ended = unaudited_gateways.is_empty() && !map.keeper.unaudited_gateways.is_empty();
         let follows_event = !events.is_empty() || have_ended;
         if !follows_event && Instant::now() < self.rest_until {
             return Ok(Duration::ZERO);
@@ -82,19 +82,21 @@ impl Job for Audit {
             () = self.supervise(keeper, &pass, is_first) => return Ok(Duration::ZERO),
         }
         let record = |next: &mut ClusterMap| {
-            next.audited_incarnations.clone_from(&incarnations);
-            next.unaudited_gateways.clone_from(&pass.unaudited_gateways);
-            next.audit_place = None;
+            next.keeper.audited_incarnations.clone_from(&incarnations);
+            next.keeper.unaudited_gateways.clone_from(&pass.unaudited_gateways);
+            next.keeper.audit_place = None;
             // The rest takes a pass that began under `map`.
             if pass.is_resumed {
                 return;
             }
             let covers_uploads = pass.follows_event && pass.unaudited_gateways.is_empty();
-            if next.unreachable_chunks == 0 && (covers_uploads || !roster::may_hide_a_chunk(&map)) {
+            if next.keeper.unreachable_chunks == 0
+                && (covers_uploads || !roster::may_hide_a_chunk(&map))
+            {
                 roster::release_unneeded(next, &map);
             }
-            if map.restored.is_some() {
-                next.restored.iter_mut().for_each(|restored| restored.audited = true);
+            if map.keeper.restored.is_some() {
+                next.keeper.restored.iter_mut().for_each(|restored| restored.audited = true);
             }
         };
         persist(|| pass.findings.publish(keeper, record)).await;
@@ -132,7 +134,7 @@ impl Audit {
         if is_event {
             self.naming = NamingWait::default();
         }
-        let is_in_doubt = |name: &String| is_event || map.unaudited_gateways.contains(name);
+        let is_in_doubt = |name: &String| is_event || map.keeper.unaudited_gateways.contains(name);
         self.naming.remaining(keeper, map, is_in_doubt).await
     }
 
@@ -155,7 +157,7 @@ impl Audit {
                 && let Some(place) = pass.place().filter(|it| it.encoded_len() <= MAX_PLACE_BYTES)
             {
                 let save = keeper.edit_map(|map| {
-                    map.audit_place = Some(place.clone());
+                    map.keeper.audit_place = Some(place.clone());
                     Ok(())
                 });
                 if let Err(error) = save.await {
@@ -166,7 +168,7 @@ impl Audit {
             }
             if !pass.follows_event
                 && (!seen.survey.unaudited_events(&map).is_empty()
-                    || !map.unaudited_gateways.is_empty()
+                    || !map.keeper.unaudited_gateways.is_empty()
                         && self.unaudited_gateways(keeper, &map, false).await.is_empty())
             {
                 return;
@@ -180,7 +182,7 @@ impl Audit {
 fn incarnations(map: &ClusterMap, survey: &Survey) -> BTreeMap<u32, u64> {
     let incarnation = |node: &StorageNode| {
         let now = survey.status(node.id).map(|status| status.incarnation);
-        (node.id.0, now.or(map.audited_incarnations.get(&node.id.0).copied()).unwrap_or(0))
+        (node.id.0, now.or(map.keeper.audited_incarnations.get(&node.id.0).copied()).unwrap_or(0))
     };
     map.storage_nodes.iter().map(incarnation).collect()
 }

@@ -96,10 +96,13 @@ impl<'a> Pass<'a> {
         unaudited_gateways: Vec<String>,
     ) -> Self {
         let map = keeper.map();
-        let follows_loss = map.lost_chunks + map.unreachable_chunks > 0;
+        let follows_loss = map.keeper.lost_chunks + map.keeper.unreachable_chunks > 0;
         // Known losses are replaced by what a pass finds, so that must be a whole one.
-        let saved =
-            map.audit_place.clone().filter(|it| it.incarnations == incarnations && !follows_loss);
+        let saved = map
+            .keeper
+            .audit_place
+            .clone()
+            .filter(|it| it.incarnations == incarnations && !follows_loss);
         let saved = saved
             .filter(|it| it.unaudited_gateways.iter().all(|it| unaudited_gateways.contains(it)));
         let place = saved.map(|AuditPlace { kinds_done, remaining, .. }| Place {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::{ChunkId, Holding, Owner, UploadId};
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, Topology};
 use keelhaul_model::{BLOCK_SIZE, BucketId, ColumnId, Epoch, Priority};
 use keelhaul_queue::RequestContext;
 use rand::rngs::SmallRng;
@@ -44,7 +44,7 @@ fn open(disk: &SimulatedDisk) -> Store {
 }
 
 fn ready(store: Store) -> Store {
-    store.learn(&ClusterMap { epoch: Epoch(1), ..ClusterMap::default() });
+    store.learn(&ClusterMap::from(Topology { epoch: Epoch(1), ..Topology::default() }));
     store
 }
 
