@@ -51,7 +51,10 @@ The traps were found by reading the sources of raft-engine 0.4.2 and RocksDB 11.
 - **raft-engine keeps the last block that each thread read**, under its file number and offset,
   whichever log it came from. A log that replaces a damaged one would need a block of the same place
   and length to be confused by it.
-- **`protobuf` 2.28 overflows its stack on deeply nested input.** Only the shard's own members can
-  send it any.
+- **`protobuf` 2.28 gets no more fixes, and has an advisory** for a stack overflow on nested groups. We
+  parse members' messages with prost instead, so it reads only a member's own log. It cannot leave the
+  build: raft-rs 0.7.0 and raft-engine 0.4.2, the latest of each, need it even with `prost-codec`. We
+  had assumed that the overflow could be reached, and it could not. A message of 500,000 nested groups
+  was refused at the second, since in 2.28 `skip_group` does not call itself.
 
 **Topic:** The catalog. We guard against six traps in them.

@@ -5,7 +5,7 @@ use keelhaul_catalog::evaluate::Effect;
 use keelhaul_model::Term;
 use prost::Message as _;
 
-use super::{DiskError, LogPosition};
+use super::{DiskError, LogPosition, raft_codec};
 
 /// A message from one member of a shard to another.
 #[derive(Clone, Debug, PartialEq)]
@@ -93,8 +93,7 @@ impl Message {
     /// Appends a byte that names its kind, and then its fields as protobuf.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let (kind, fields) = match self {
-            // It fails only for a missing required field, and Raft's messages have none.
-            Self::Raft(it) => (0, protobuf::Message::write_to_bytes(&**it).unwrap_or_default()),
+            Self::Raft(it) => (0, raft_codec::encode(it)),
             Self::RejoinRequest(it) => (1, it.encode_to_vec()),
             Self::RejoinReply(it) => (2, it.encode_to_vec()),
             Self::Ping(it) => (3, it.encode_to_vec()),
@@ -108,10 +107,7 @@ impl Message {
     pub fn decode(bytes: &Bytes) -> Option<Self> {
         let (kind, fields) = (*bytes.first()?, bytes.slice(1..));
         match kind {
-            0 => {
-                let message = protobuf::Message::parse_from_carllerche_bytes(&fields).ok()?;
-                Some(Self::Raft(Box::new(without_unknown_fields(message))))
-            }
+            0 => raft_codec::decode(fields).map(|message| Self::Raft(Box::new(message))),
             1 => RejoinRequest::decode(fields).ok().map(Self::RejoinRequest),
             2 => RejoinReply::decode(fields).ok().map(Self::RejoinReply),
             3 => Ping::decode(fields).ok().map(Self::Ping),
@@ -119,21 +115,6 @@ impl Message {
             _ => None,
         }
     }
-}
-
-/// Raft's protobuf library keeps the fields that it does not know, and does not always write them back
-/// as they were. Our other messages drop them, and so do these.
-fn without_unknown_fields(mut message: raft::eraftpb::Message) -> raft::eraftpb::Message {
-    message.unknown_fields = Default::default();
-    message.entries.iter_mut().for_each(|entry| entry.unknown_fields = Default::default());
-    if let Some(snapshot) = message.snapshot.as_mut() {
-        snapshot.unknown_fields = Default::default();
-        if let Some(metadata) = snapshot.metadata.as_mut() {
-            metadata.unknown_fields = Default::default();
-            metadata.conf_state.mut_iter().for_each(|it| it.unknown_fields = Default::default());
-        }
-    }
-    message
 }
 
 /// The data of one log entry. The empty entry with which a leader begins its term is the default.

@@ -9,6 +9,7 @@ mod health;
 mod log;
 mod message;
 mod overlay;
+mod raft_codec;
 mod rejoin;
 mod sequencer;
 mod types;
