@@ -16,7 +16,7 @@ use crate::accounts::{Account, Accounts};
 use crate::intake::{INTAKE, Intake};
 use crate::overwrites::{Overwrite, Overwrites};
 use crate::prefix_url::{PrefixUrl, has_dot_segment};
-use crate::unsupported::{pairs, parameters};
+use crate::query::{pairs, parameters};
 use crate::{body, signed, unsupported, xml_body};
 
 /// All that a URL for a prefix can do. Its methods narrow that.

@@ -13,8 +13,10 @@ use tokio::sync::Semaphore;
 
 use crate::clients::{ClientLease, Clients};
 use crate::error::to_s3;
+use crate::keys::AccessKey;
 use crate::settings::{Settings, SettingsCache};
-use crate::{AccessKey, Error, intake, prefix_url};
+use crate::setup_error::Error;
+use crate::{intake, prefix_url};
 
 /// The keys that a front accepts. They can be replaced while it serves.
 pub(crate) struct Accounts {

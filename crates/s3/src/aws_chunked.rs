@@ -15,9 +15,9 @@ use http::{HeaderMap, StatusCode};
 use s3s::{S3Error, S3Result, s3_error};
 
 use crate::error::custom;
-use crate::keys::hex;
+use crate::keys::{AccessKey, hex};
+use crate::presign;
 use crate::region::Authorization;
-use crate::{AccessKey, presign};
 
 /// Far more than any client sends. A larger size is more likely to be damage.
 const MAX_CHUNK_BYTES: usize = 32 << 20;

@@ -26,7 +26,10 @@ use crate::error::{custom, to_s3};
 use crate::intake::Intake;
 use crate::keys::hex;
 use crate::overwrites::{CommitPermit, Overwrite};
-use crate::unsupported::parameters;
+use crate::query::parameters;
+
+/// How much of a download a connection is given at a time.
+pub(crate) const PIECE_BYTES: usize = 32 << 10;
 
 /// What a client has said about a body before sending it.
 #[derive(Default)]

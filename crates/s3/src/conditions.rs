@@ -7,6 +7,7 @@ use s3s::dto::{ETagCondition, Timestamp, TimestampFormat};
 use s3s::{S3Error, S3Result, s3_error};
 use time::OffsetDateTime;
 
+use crate::error::condition_failed;
 use crate::etag;
 use crate::metadata::timestamp;
 
@@ -33,7 +34,7 @@ impl Preconditions {
         };
         let unmodified = self.if_unmodified_since.as_ref().is_none_or(|date| !is_newer(date));
         if !self.if_match.as_ref().map_or(unmodified, matches) {
-            return Err(failed());
+            return Err(condition_failed());
         }
         let unchanged = self.if_modified_since.as_ref().is_some_and(|date| !is_newer(date));
         if self.if_none_match.as_ref().map_or(unchanged, matches) {
@@ -41,10 +42,6 @@ impl Preconditions {
         }
         Ok(())
     }
-}
-
-pub(crate) fn failed() -> S3Error {
-    s3_error!(PreconditionFailed, "At least one of the pre-conditions you specified did not hold")
 }
 
 fn not_modified(object: &ObjectInfo) -> S3Error {

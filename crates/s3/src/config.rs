@@ -7,7 +7,8 @@ use keelhaul_model::units::Size;
 use keelhaul_node::ConfigPath;
 use serde::Deserialize;
 
-use crate::{AccessKey, Error};
+use crate::keys::AccessKey;
+use crate::setup_error::Error;
 
 /// What a front needs to know.
 #[derive(Clone, Debug)]

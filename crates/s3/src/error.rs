@@ -3,9 +3,7 @@
 use http::StatusCode;
 use keelhaul_client::{Error, ErrorKind};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
-use s3s::{S3Error, S3ErrorCode as Code};
-
-use crate::conditions;
+use s3s::{S3Error, S3ErrorCode as Code, s3_error};
 
 const NOT_IN_XML: &AsciiSet = &CONTROLS.add(b'&').add(b'<').add(b'>');
 
@@ -48,13 +46,17 @@ pub(crate) fn custom(status: StatusCode, code: &'static str, message: String) ->
     error
 }
 
+pub(crate) fn condition_failed() -> S3Error {
+    s3_error!(PreconditionFailed, "At least one of the pre-conditions you specified did not hold")
+}
+
 /// S3 clients retry a 500 or a 503, and take any other status to mean that nothing happened.
 pub(crate) fn to_s3(error: Error) -> S3Error {
     // S3 answers an If-Match that finds no object with a 404.
     let kind = if error.found_nothing() { ErrorKind::NotFound } else { error.kind() };
     // Some clients go by the wording of the commonest errors.
     let message = match kind {
-        ErrorKind::ConditionFailed => return conditions::failed(),
+        ErrorKind::ConditionFailed => return condition_failed(),
         ErrorKind::NotFound => "The specified key does not exist.".into(),
         ErrorKind::BucketNotFound => "The specified bucket does not exist".into(),
         ErrorKind::UploadNotFound => "The specified upload does not exist.".into(),

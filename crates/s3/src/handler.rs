@@ -19,13 +19,15 @@ use tokio::time::Instant;
 use crate::access::Access;
 use crate::accounts::Accounts;
 use crate::api::Api;
+use crate::config::Config;
 use crate::cors::CrossOrigin;
 use crate::error::{self, custom};
 use crate::intake::{self, INTAKE, Intake, MAX_DOCUMENT_BYTES, UnsignedForms};
 use crate::metrics::Metrics;
 use crate::prefix_url::{self, PrefixUrl};
-use crate::unsupported::parameters;
-use crate::{Config, MAX_PRESIGN_TIME, region, signed};
+use crate::presign::MAX_PRESIGN_TIME;
+use crate::query::parameters;
+use crate::{region, signed};
 
 pub(crate) struct Handler {
     service: S3Service,

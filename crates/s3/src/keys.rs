@@ -6,7 +6,7 @@ use std::path::Path;
 use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::setup_error::Error;
 
 /// A pair of S3 credentials.
 #[derive(Clone, PartialEq, Eq, Deserialize, Serialize)]

@@ -31,9 +31,11 @@ mod overwrites;
 mod policy;
 mod prefix_url;
 mod presign;
+mod query;
 mod region;
 mod server;
 mod settings;
+mod setup_error;
 mod signed;
 mod tags;
 mod unsupported;
@@ -47,29 +49,4 @@ pub use keys::AccessKey;
 pub use prefix_url::{presign_prefix, revocation_of};
 pub use presign::{MAX_PRESIGN_TIME, presign};
 pub use server::Server;
-
-/// The region that the front says it is in. Requests may be signed for any.
-const REGION: &str = "us-east-1";
-
-/// Why a front could not start, or a URL could not be made.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// Its settings, or a file that they name, will not do.
-    #[error("{0}")]
-    Config(String),
-    /// Its address is taken, or is not this machine's.
-    #[error("cannot listen on {0}")]
-    Listen(String, #[source] std::io::Error),
-    /// Its metrics cannot be served.
-    #[error(transparent)]
-    Monitor(#[from] keelhaul_node::Error),
-    /// The client's config will not do, or the cluster accepts no key.
-    #[error(transparent)]
-    Cluster(#[from] keelhaul_client::Error),
-}
-
-impl Error {
-    fn in_file(path: &std::path::Path, problem: impl std::fmt::Display) -> Self {
-        Self::Config(format!("{}: {problem}", path.display()))
-    }
-}
+pub use setup_error::Error;

@@ -12,8 +12,8 @@ use s3s::dto::{self, GetObjectOutput, Timestamp, TimestampFormat};
 use s3s::{S3Result, s3_error};
 
 use crate::etag;
+use crate::query::parameters;
 use crate::tags::{self, Tags};
-use crate::unsupported::parameters;
 
 const HEADER_PREFIX: &str = "http:";
 

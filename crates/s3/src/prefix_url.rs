@@ -19,8 +19,9 @@ use percent_encoding::{percent_decode_str, utf8_percent_encode};
 use prost::Message;
 use s3s::{S3Error, S3Result, s3_error};
 
+use crate::keys::AccessKey;
 use crate::presign::{IN_PATH, check_lifetime, origin};
-use crate::{AccessKey, Error};
+use crate::setup_error::Error;
 
 pub(crate) const START: &str = "/_/";
 

@@ -7,8 +7,11 @@ use http::Uri;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use time::OffsetDateTime;
 
-use crate::keys::hex;
-use crate::{AccessKey, Error, REGION};
+use crate::keys::{AccessKey, hex};
+use crate::setup_error::Error;
+
+/// The region that the front says it is in. Requests may be signed for any.
+pub(crate) const REGION: &str = "us-east-1";
 
 /// The longest that a presigned URL can work: a week, as in S3.
 pub const MAX_PRESIGN_TIME: Duration = Duration::from_secs(7 * 86_400);

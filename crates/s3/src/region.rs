@@ -11,10 +11,10 @@ use percent_encoding::{percent_decode_str, percent_encode};
 use s3s::region::Region;
 use s3s::{S3Result, s3_error};
 
-use crate::REGION;
 use crate::accounts::Accounts;
+use crate::presign::REGION;
 use crate::presign::{IN_PATH, IN_QUERY, signature};
-use crate::unsupported::pairs;
+use crate::query::pairs;
 
 /// The fields of version 4's `Authorization` header.
 pub(crate) struct Authorization<'a> {

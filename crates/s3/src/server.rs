@@ -26,19 +26,20 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::accounts::Accounts;
+use crate::body::PIECE_BYTES;
+use crate::config::Config;
 use crate::ffmpeg::{self, MutedSocket};
 use crate::handler::Handler;
 use crate::metrics::Metrics;
 use crate::overwrites::Arrival;
-use crate::{Config, Error, upkeep};
+use crate::setup_error::Error;
+use crate::upkeep;
 
-// A stalled client costs what these three allow, and some 20 KiB of tasks. Smaller ones would cost
+// A stalled client costs what these two and `PIECE_BYTES` allow, and some 20 KiB of tasks. Smaller ones would cost
 // more system calls for each byte. journal/stalled-http-clients.md has the measurements.
 
 /// hyper reads this much at a time, and asks for more of a download while it has less.
 const BUFFER_BYTES: usize = 64 << 10;
-/// How much of a download it is then given.
-pub(crate) const PIECE_BYTES: usize = 32 << 10;
 /// What the kernel may hold that it cannot send yet. Bytes in flight are not limited.
 const MAX_UNSENT_BYTES: usize = 16 << 10;
 

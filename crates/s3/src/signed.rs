@@ -11,8 +11,8 @@ use s3s::{S3Result, s3_error};
 use time::format_description::well_known::{Iso8601, Rfc2822};
 use time::{Duration, OffsetDateTime};
 
-use crate::MAX_PRESIGN_TIME;
-use crate::unsupported::parameters;
+use crate::presign::MAX_PRESIGN_TIME;
+use crate::query::parameters;
 
 /// How far a client's clock may be from the front's.
 const MAX_SKEW: Duration = Duration::minutes(15);

@@ -7,7 +7,7 @@ use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use s3s::dto::Tag;
 use s3s::{S3Result, s3_error};
 
-use crate::unsupported::pairs;
+use crate::query::pairs;
 
 /// No header's name has a colon, so no user metadata can be mistaken for it.
 pub(crate) const ATTRIBUTE: &str = "s3:tagging";

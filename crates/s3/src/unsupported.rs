@@ -1,11 +1,11 @@
 //! Refuses a request that asks for something unsupported, so that nothing is silently ignored.
 
-use http::{HeaderMap, Uri};
-use percent_encoding::percent_decode_str;
+use http::HeaderMap;
 use s3s::access::S3AccessContext;
 use s3s::{S3Result, s3_error};
 
 use crate::checksum::Algorithm;
+use crate::query::parameters;
 use crate::settings::PUBLIC_READ;
 
 /// Headers that begin with one of these ask for a feature that the front lacks.
@@ -214,19 +214,4 @@ pub(crate) fn supported(name: &str, value: &str) -> S3Result<()> {
         return Err(s3_error!(NotImplemented, "{name} is not supported, or not with this value."));
     }
     Ok(())
-}
-
-/// The query's parameters as `s3s` decodes them, with their names in lower case.
-pub(crate) fn parameters(uri: &Uri) -> impl Iterator<Item = (String, String)> {
-    pairs(uri.query().unwrap_or_default()).map(|(name, value)| (name.to_ascii_lowercase(), value))
-}
-
-/// The names and values in text that is written as a query is.
-pub(crate) fn pairs(text: &str) -> impl Iterator<Item = (String, String)> {
-    let decode =
-        |text: &str| percent_decode_str(&text.replace('+', " ")).decode_utf8_lossy().into_owned();
-    text.split('&').filter(|pair| !pair.is_empty()).map(move |pair| {
-        let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-        (decode(name), decode(value))
-    })
 }

@@ -8,9 +8,10 @@ use std::time::Duration;
 use keelhaul_node::{Monitor, reload};
 use tokio::time::{Instant, sleep_until};
 
-use crate::AccessKey;
 use crate::accounts::Accounts;
+use crate::keys::AccessKey;
 use crate::metrics::Metrics;
+use crate::setup_error::Error;
 
 /// How often the keys are checked, and how long each has to connect. A check of a key that is
 /// connected sends nothing. It trades how soon `/readyz` is right against false alarms.
@@ -19,7 +20,7 @@ const CHECK_PERIOD: Duration = Duration::from_secs(2);
 /// Never returns.
 pub(crate) async fn follow_keys(accounts: &Accounts, file: Option<PathBuf>, keys: Vec<AccessKey>) {
     let Some(file) = file else { return pending().await };
-    let failure = |error: crate::Error| keelhaul_node::Error::Credentials(error.to_string());
+    let failure = |error: Error| keelhaul_node::Error::Credentials(error.to_string());
     let read = move || AccessKey::load(&file).map_err(failure);
     reload::follow("access keys", keys, read, |keys| accounts.replace(keys).map_err(failure)).await;
 }

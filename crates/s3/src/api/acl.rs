@@ -8,9 +8,10 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::arguments::unversioned;
+use super::caller::Caller;
 use super::read::head;
 use super::settings::{document, set_document};
-use super::{Caller, unversioned};
 use crate::error::custom;
 use crate::settings::{ACL, PUBLIC_READ};
 

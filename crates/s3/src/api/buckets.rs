@@ -7,10 +7,10 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::Caller;
-use crate::REGION;
+use super::caller::Caller;
 use crate::error::to_s3;
 use crate::metadata::timestamp;
+use crate::presign::REGION;
 use crate::settings::{ACL, PUBLIC_READ};
 
 /// A cluster is one place, whatever a client calls it, so any location will do.

@@ -14,14 +14,15 @@ use s3s::dto::{
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::acl::check_acl;
+use super::arguments::unversioned;
+use super::caller::Caller;
 use super::multipart::{prepare_part, store_part, upload};
 use super::read::head;
-use super::{Caller, unversioned};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, with_checksum};
 use crate::conditions::{self, Preconditions};
 use crate::detail::checksum_of;
-use crate::error::to_s3;
+use crate::error::{condition_failed, to_s3};
 use crate::etag;
 use crate::metadata::{metadata_in, timestamp};
 use crate::tags::Tags;
@@ -69,7 +70,7 @@ impl Original {
 
     /// To a copy, "not modified" is a failure like any other.
     fn check(&self, object: &ObjectInfo) -> S3Result<()> {
-        self.conditions.check(object).map_err(|_| conditions::failed())
+        self.conditions.check(object).map_err(|_| condition_failed())
     }
 }
 
@@ -120,7 +121,7 @@ pub(super) async fn copy_object(
             options.source_condition = Some(Condition::NotVersion(source.version));
             options.based_on = Some(source.version);
         }
-        Ok(_) => return Err(conditions::failed()),
+        Ok(_) => return Err(condition_failed()),
         Err(error) if caller.key.is_some() && is_missing(error.code()) => {
             options.based_on = Some(0)
         }

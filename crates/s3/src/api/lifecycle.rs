@@ -11,7 +11,7 @@ use s3s::dto::{
 };
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
-use super::Caller;
+use super::caller::Caller;
 use super::settings::not_set;
 use crate::error::to_s3;
 

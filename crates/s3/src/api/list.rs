@@ -11,8 +11,9 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::arguments::{page_size, unversioned};
+use super::caller::Caller;
 use super::multipart::algorithm_name;
-use super::{Caller, page_size, unversioned};
 use crate::checksum::Checksum;
 use crate::detail::{Detail, checksum_of};
 use crate::error::to_s3;

@@ -1,7 +1,9 @@
 //! S3's operations, in terms of the client library. Any that is not here is `NotImplemented`.
 
 mod acl;
+mod arguments;
 mod buckets;
+mod caller;
 mod copy;
 mod form;
 mod lifecycle;
@@ -12,53 +14,11 @@ mod settings;
 mod tagging;
 mod write;
 
-use std::sync::Arc;
+use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, dto};
 
-use keelhaul_client::Key;
-use s3s::dto::{self, Initiator, Owner};
-use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
-use tokio::time::Instant;
-
-use crate::accounts::Account;
-use crate::clients::ClientLease;
-use crate::overwrites::Arrival;
-
-/// The most entries in a page of any list, and the default.
-const MAX_PAGE: usize = 1000;
+use self::caller::Caller;
 
 pub(crate) struct Api;
-
-/// Who has sent a request.
-struct Caller {
-    account: Arc<Account>,
-    /// A download keeps it until its body has ended.
-    client: Arc<ClientLease>,
-    /// From the `Idempotency-Key` header.
-    key: Option<Key>,
-}
-
-impl Caller {
-    fn of<T>(request: &S3Request<T>) -> S3Result<Self> {
-        let account = request.extensions.get::<Arc<Account>>();
-        let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
-        let arrival = request.extensions.get::<Arrival>();
-        let began = arrival.map_or_else(Instant::now, |it| it.sent_by).into();
-        let key = request.headers.get("idempotency-key");
-        let key = key.map(|key| Key::new(key.as_bytes().to_vec()).begun_at(began));
-        Ok(Self { client: Arc::new(account.lease()?), account, key })
-    }
-
-    /// Buckets belong to tenants, which S3 has no word for. To each caller, all it sees is its own.
-    fn owner(&self) -> Owner {
-        let name = Some(self.account.key.access_key.clone());
-        Owner { id: name.clone(), display_name: name }
-    }
-
-    fn initiator(&self) -> Initiator {
-        let Owner { id, display_name } = self.owner();
-        Initiator { id, display_name }
-    }
-}
 
 /// Hands each operation to the function of that name. Those that are `unset` read a
 /// setting that no bucket has.
@@ -148,17 +108,4 @@ operations! {
         get_object_lock_configuration: GetObjectLockConfigurationInput
             => GetObjectLockConfigurationOutput, ObjectLockConfigurationNotFoundError;
     }
-}
-
-/// In a bucket that has never had versioning, the only version is called `null`.
-fn unversioned(version: Option<&str>) -> S3Result<()> {
-    match version {
-        None | Some("null" | "") => Ok(()),
-        Some(_) => Err(s3_error!(InvalidArgument, "Invalid version id specified")),
-    }
-}
-
-fn page_size(wanted: Option<i32>) -> S3Result<usize> {
-    let wanted = wanted.map_or(Ok(MAX_PAGE), usize::try_from);
-    Ok(wanted.map_err(|_| s3_error!(InvalidArgument, "A page's size is negative."))?.min(MAX_PAGE))
 }

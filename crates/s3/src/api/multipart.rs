@@ -17,7 +17,8 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use tokio::task::spawn_blocking;
 
 use super::acl::check_acl;
-use super::{Caller, page_size};
+use super::arguments::page_size;
+use super::caller::Caller;
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
 use crate::detail::{Detail, checksum_of};

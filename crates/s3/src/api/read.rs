@@ -15,14 +15,15 @@ use s3s::dto::{
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 
-use super::{Caller, page_size, unversioned};
+use super::arguments::{page_size, unversioned};
+use super::caller::Caller;
+use crate::body::PIECE_BYTES;
 use crate::checksum::with_checksum;
 use crate::conditions::Preconditions;
 use crate::detail::{Detail, checksum_of};
 use crate::error::{custom, to_s3};
 use crate::etag;
 use crate::metadata::{self, describe};
-use crate::server::PIECE_BYTES;
 
 /// What a GET or a HEAD asks about the version that it finds.
 struct Reading {

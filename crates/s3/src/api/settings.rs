@@ -11,8 +11,8 @@ use s3s::dto::{
 };
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
-use super::Caller;
 use super::buckets::find_bucket;
+use super::caller::Caller;
 use crate::cors;
 use crate::error::to_s3;
 use crate::policy::Policy;

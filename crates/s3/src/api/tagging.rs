@@ -10,10 +10,11 @@ use s3s::dto::{
 };
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result};
 
+use super::arguments::unversioned;
+use super::caller::Caller;
 use super::copy::{is_missing, purpose};
 use super::read::head;
 use super::settings::{document, not_set, set_document};
-use super::{Caller, unversioned};
 use crate::error::to_s3;
 use crate::settings::{TAGS, from_xml, to_xml};
 use crate::tags::{MAX_BUCKET_TAGS, MAX_OBJECT_TAGS, Tags};

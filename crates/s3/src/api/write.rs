@@ -12,15 +12,18 @@ use s3s::dto::{
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::acl::check_acl;
-use super::{Caller, form, unversioned};
+use super::arguments::unversioned;
+use super::caller::Caller;
+use super::form;
 use crate::access::ByPrefixUrl;
 use crate::body::{Body, Claims, Order};
 use crate::checksum::{Checksum, checksum_in, with_checksum};
+use crate::content_type::content_type_of;
 use crate::detail::checksum_of;
-use crate::error::to_s3;
+use crate::error::{condition_failed, to_s3};
 use crate::metadata::{metadata_in, timestamp};
-use crate::unsupported::parameters;
-use crate::{conditions, content_type_of, etag};
+use crate::query::parameters;
+use crate::{conditions, etag};
 
 const MAX_DELETES: usize = 1000;
 const PARALLEL_DELETES: usize = 32;
@@ -165,7 +168,7 @@ async fn delete_one(caller: &Caller, bucket: &str, object: &ObjectIdentifier) ->
             if size.is_some_and(|size| size != found.size as i64)
                 || last_modified_time.as_ref().is_some_and(|it| *it != timestamp(found.modified_ms))
             {
-                return Err(conditions::failed());
+                return Err(condition_failed());
             }
             condition = Some(Condition::Version(found.version));
         }

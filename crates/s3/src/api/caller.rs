@@ -1,0 +1,44 @@
+//! The sender of a request, and its way to the cluster.
+
+use std::sync::Arc;
+
+use keelhaul_client::Key;
+use s3s::dto::{Initiator, Owner};
+use s3s::{S3Request, S3Result, s3_error};
+use tokio::time::Instant;
+
+use crate::accounts::Account;
+use crate::clients::ClientLease;
+use crate::overwrites::Arrival;
+
+/// Who has sent a request.
+pub(super) struct Caller {
+    pub(super) account: Arc<Account>,
+    /// A download keeps it until its body has ended.
+    pub(super) client: Arc<ClientLease>,
+    /// From the `Idempotency-Key` header.
+    pub(super) key: Option<Key>,
+}
+
+impl Caller {
+    pub(super) fn of<T>(request: &S3Request<T>) -> S3Result<Self> {
+        let account = request.extensions.get::<Arc<Account>>();
+        let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
+        let arrival = request.extensions.get::<Arrival>();
+        let began = arrival.map_or_else(Instant::now, |it| it.sent_by).into();
+        let key = request.headers.get("idempotency-key");
+        let key = key.map(|key| Key::new(key.as_bytes().to_vec()).begun_at(began));
+        Ok(Self { client: Arc::new(account.lease()?), account, key })
+    }
+
+    /// Buckets belong to tenants, which S3 has no word for. To each caller, all it sees is its own.
+    pub(super) fn owner(&self) -> Owner {
+        let name = Some(self.account.key.access_key.clone());
+        Owner { id: name.clone(), display_name: name }
+    }
+
+    pub(super) fn initiator(&self) -> Initiator {
+        let Owner { id, display_name } = self.owner();
+        Initiator { id, display_name }
+    }
+}
