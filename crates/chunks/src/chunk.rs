@@ -21,12 +21,14 @@ use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, GroupId, NodeId, Priority};
 use keelhaul_mux::{Block, Lease};
 use keelhaul_queue::overloaded;
+use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::client::StorageClient;
 use crate::coded::Pieces;
 use crate::copies::{CaughtUp, Copies};
 use crate::node::Node;
+use crate::patience::Patience;
 use crate::quorum::SealRule;
 use crate::scope::RequestScope;
 use crate::timers::{DEAD_AFTER, POLL, STALL};
@@ -59,11 +61,12 @@ pub(crate) struct Destination {
     pub(crate) storage: StorageClient,
     pub(crate) upload: Upload,
     next_sequence: AtomicU32,
+    patience: Mutex<Patience>,
 }
 
 impl Destination {
     pub(crate) fn new(storage: StorageClient, upload: Upload) -> Self {
-        Self { storage, upload, next_sequence: AtomicU32::new(0) }
+        Self { storage, upload, next_sequence: AtomicU32::new(0), patience: Mutex::default() }
     }
 
     /// Writes and seals a chunk in one request to each replica. The blocks are kept until that
@@ -277,14 +280,24 @@ impl OpenChunk {
         self.copies.append(&self.destination.storage.scope, (), append);
     }
 
-    /// Drives the appends. Returns whether that has made room for another.
-    pub(crate) fn drive(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
+    /// Drives the appends. Returns whether that has made room for another. `is_blocked` says whether
+    /// the upload can take no more blocks until they have moved.
+    pub(crate) fn drive(
+        &mut self,
+        is_blocked: impl FnOnce() -> bool,
+        context: &mut Context<'_>,
+    ) -> Result<bool, Error> {
         self.cut_short |= self.too_old.as_mut().poll(context).is_ready();
-        let storage = &self.destination.storage;
+        let Destination { storage, patience, .. } = &*self.destination;
         let explain = |error| storage.topology().explain(self.chunk.group, error);
-        let progressed = self.copies.drive(storage, context).map_err(explain)?;
-        if progressed && self.copies.in_flight() == 0 {
+        let progressed =
+            self.copies.drive(storage, patience, is_blocked, context).map_err(explain)?;
+        // Blocks wait for company only while some can come.
+        let in_flight = self.copies.in_flight();
+        let is_futile = self.copies.is_held_up() && in_flight < MAX_APPENDS;
+        if !self.held.is_empty() && (in_flight == 0 || is_futile) {
             self.send_held();
+            return Ok(true);
         }
         Ok(progressed)
     }

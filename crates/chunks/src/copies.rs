@@ -16,14 +16,19 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::{Error, NodeId};
 use keelhaul_mux::Block;
+use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::client::StorageClient;
 use crate::node::{Node, Preference};
+use crate::patience::Patience;
 use crate::scope::RequestScope;
 
 /// A replica may lag by this many of the majority's usual writes, if that is more than the setting.
 const LAG_IN_WRITES: u32 = 8;
+
+/// A timer cannot wait for less.
+const TICK: Duration = Duration::from_millis(1);
 
 /// Resolves when a replica has answered all its appends.
 pub(crate) type CaughtUp = Shared<BoxFuture<'static, Result<(), Error>>>;
@@ -40,7 +45,18 @@ pub(crate) struct Copies {
     catch_up: Option<(u32, Pin<Box<Sleep>>)>,
     /// When the appends that the majority is working on were started, roughly.
     busy_since: Instant,
+    holdup: Option<Box<Holdup>>,
     is_degraded: bool,
+}
+
+/// A time in which the majority has answered every append, and the upload waits for the others.
+struct Holdup {
+    laggards: Vec<NodeId>,
+    /// The busiest of the majority, and its [idle time](Node::idle_time) at the start. Only while it
+    /// is idle would the upload be faster without the laggards.
+    witness: (Arc<Node>, Duration),
+    /// When the first laggard will have used up the upload's patience, at the earliest.
+    timer: Pin<Box<Sleep>>,
 }
 
 struct Member {
@@ -65,12 +81,18 @@ impl Copies {
         // Every parked upload has these, so they are kept small.
         let [quorum, majority] =
             [quorum, quorum.min(nodes.len() / 2 + 1)].map(|it| it.try_into().unwrap_or(u8::MAX));
-        Self { members, quorum, majority, catch_up: None, busy_since: now, is_degraded: false }
+        let (catch_up, holdup, is_degraded) = Default::default();
+        Self { members, quorum, majority, catch_up, busy_since: now, holdup, is_degraded }
     }
 
     /// Whether a replica has failed, or fallen behind.
     pub(crate) fn is_degraded(&self) -> bool {
         self.is_degraded
+    }
+
+    /// Whether the upload waits for a minority of the replicas alone.
+    pub(crate) fn is_held_up(&self) -> bool {
+        self.holdup.is_some()
     }
 
     /// The most appends that any replica has yet to answer.
@@ -119,6 +141,8 @@ impl Copies {
     pub(crate) fn drive(
         &mut self,
         storage: &StorageClient,
+        patience: &Mutex<Patience>,
+        is_blocked: impl FnOnce() -> bool,
         context: &mut Context<'_>,
     ) -> Result<bool, Error> {
         let (before, mut failure) = (self.in_flight(), None);
@@ -135,9 +159,14 @@ impl Copies {
             }
         }
         let lag = self.lag(storage.shared.config.replica_lag);
-        if !self.is_degraded && self.poll_lag(lag, context).is_ready() {
+        if !self.is_degraded
+            && let Poll::Ready(laggards) = match self.poll_lag(lag, context) {
+                Poll::Pending => self.poll_holdup(lag, patience, is_blocked, context),
+                ready => ready,
+            }
+        {
             self.is_degraded = true;
-            self.note_laggards(storage);
+            self.leave_behind(&laggards, storage, &mut patience.lock());
         }
         Ok(self.in_flight() < before)
     }
@@ -151,9 +180,9 @@ impl Copies {
         self.members.drain(..).map(close).collect()
     }
 
-    /// Ready once a replica has not answered an append that the majority answered `lag` ago. When
+    /// Gives the replicas that have not answered an append that the majority answered `lag` ago. When
     /// the majority is slow too, the lag stretches: early seals would only add to an overload.
-    fn poll_lag(&mut self, lag: Duration, context: &mut Context<'_>) -> Poll<()> {
+    fn poll_lag(&mut self, lag: Duration, context: &mut Context<'_>) -> Poll<Vec<NodeId>> {
         let counts = || self.members.iter().map(|member| member.answered);
         let has_majority =
             |count: &u32| counts().filter(|other| other >= count).count() >= self.majority.into();
@@ -162,19 +191,59 @@ impl Copies {
             self.busy_since = Instant::now();
         }
         if let Some(target) = by_majority.filter(|_| by_majority > least) {
-            let (_, deadline) = self.catch_up.get_or_insert_with(|| {
+            let (target, deadline) = self.catch_up.get_or_insert_with(|| {
                 (target, Box::pin(sleep(lag.max(2 * self.busy_since.elapsed()))))
             });
-            return deadline.as_mut().poll(context);
+            let laggards = self.members.iter().filter(|member| member.answered < *target);
+            return deadline.as_mut().poll(context).map(|()| laggards.map(Member::id).collect());
         }
         Poll::Pending
     }
 
-    fn note_laggards(&self, storage: &StorageClient) {
+    /// Gives the replicas that have held the upload up for as long as its `patience` lasts.
+    fn poll_holdup(
+        &mut self,
+        lag: Duration,
+        patience: &Mutex<Patience>,
+        is_blocked: impl FnOnce() -> bool,
+        context: &mut Context<'_>,
+    ) -> Poll<Vec<NodeId>> {
+        let laggards = || self.members.iter().filter(|member| member.appends.is_some());
+        let idle = || self.members.iter().filter(|member| member.appends.is_none());
+        let is_uneven = laggards().next().is_some() && idle().count() >= self.majority.into();
+        let earlier = self.holdup.take();
+        // An upload that is no longer blocked has not been waiting for the laggards' answers.
+        if !(is_uneven || earlier.is_some()) || !is_blocked() {
+            return Poll::Pending;
+        }
+        let (now, patience) = (Instant::now(), &mut *patience.lock());
+        if let Some(Holdup { laggards, witness: (witness, idle_time), .. }) = earlier.as_deref() {
+            let delay = witness.idle_time(now).saturating_sub(*idle_time);
+            laggards.iter().for_each(|&node| patience.charge(node, delay, now));
+        }
+        let witness = idle().map(|member| &member.node).max_by_key(|node| node.write_time());
+        let Some(witness) = witness.filter(|_| is_uneven) else { return Poll::Pending };
+        let mut laggards = Vec::from_iter(laggards().map(Member::id));
+        let left_for = |node: &NodeId| patience.left_for(*node, lag, now);
+        let left = laggards.iter().map(left_for).min().unwrap_or_default();
+        if left < TICK {
+            laggards.retain(|node| left_for(node) < TICK);
+            return Poll::Ready(laggards);
+        }
+        let (witness, timer) = ((witness.clone(), witness.idle_time(now)), Box::pin(sleep(left)));
+        let holdup = self.holdup.insert(Box::new(Holdup { laggards, witness, timer }));
+        if holdup.timer.as_mut().poll(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+
+    fn leave_behind(&self, laggards: &[NodeId], storage: &StorageClient, patience: &mut Patience) {
         let now = Instant::now();
-        let target = self.catch_up.as_ref().map_or(0, |(target, _)| *target);
-        for Member { node, on_probation, .. } in self.members.iter().filter(|m| m.answered < target)
+        for Member { node, on_probation, .. } in
+            self.members.iter().filter(|member| laggards.contains(&member.id()))
         {
+            patience.note_left(node.id, now);
             storage.shared.metrics.left_behind.inc();
             if node.write_preference(now) == Preference::Good {
                 tracing::warn!(node = node.name, "leaving a lagging replica behind");
@@ -188,6 +257,10 @@ impl Copies {
 }
 
 impl Member {
+    fn id(&self) -> NodeId {
+        self.node.id
+    }
+
     fn drive(&mut self, context: &mut Context<'_>) -> Result<(), Error> {
         let Some(appends) = &mut self.appends else { return Ok(()) };
         while let Poll::Ready(Some(result)) = appends.poll_next_unpin(context) {

@@ -16,6 +16,7 @@ mod link;
 mod link_limit;
 mod metrics;
 mod node;
+mod patience;
 mod quorum;
 mod read;
 mod reader;

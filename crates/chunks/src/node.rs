@@ -69,7 +69,17 @@ pub(crate) struct Node {
     pub(crate) write_queue: FairQueue,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
     seal_queue: FairQueue,
-    bulk_write_latency: Mutex<Latency<16>>,
+    bulk_writes: Mutex<BulkWrites>,
+}
+
+/// This process's bulk appends and seals to one node.
+#[derive(Default)]
+struct BulkWrites {
+    latency: Latency<16>,
+    in_flight: u32,
+    /// For how long there had been none, in all, when the latest began.
+    idle_time: Duration,
+    idle_since: Option<Instant>,
 }
 
 impl Node {
@@ -91,7 +101,7 @@ impl Node {
             read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
             write_queue: FairQueue::new([WRITE_PERMITS; 2]),
             seal_queue: FairQueue::new([WRITE_PERMITS]),
-            bulk_write_latency: Mutex::default(),
+            bulk_writes: Mutex::default(),
         }
     }
 
@@ -116,7 +126,13 @@ impl Node {
 
     /// How long its bulk writes have taken of late, queueing included.
     pub(crate) fn write_time(&self) -> Duration {
-        self.bulk_write_latency.lock().mean()
+        self.bulk_writes.lock().latency.mean()
+    }
+
+    /// A clock that runs only while the node has none of this process's bulk writes to answer.
+    pub(crate) fn idle_time(&self, now: Instant) -> Duration {
+        let writes = self.bulk_writes.lock();
+        writes.idle_time + writes.idle_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     pub(crate) fn failed_a_write(&self) {
@@ -176,17 +192,9 @@ impl Node {
         operation: Operation,
         body: Vec<Block>,
     ) -> Result<(), Error> {
-        struct InFlight<'a>(&'a AtomicU32);
-        impl Drop for InFlight<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, Relaxed);
-            }
-        }
-
         let priority = scope.context.priority;
         let _call = scope.waits.call(self.id);
-        self.writes_in_flight.fetch_add(1, Relaxed);
-        let _in_flight = InFlight(&self.writes_in_flight);
+        let _in_flight = InFlight::new(self, priority);
         let started = Instant::now();
         let weight = 1 + body.len() as u32 / BLOCKS_PER_PERMIT;
         let is_bulk_seal = body.is_empty() && !priority.is_small();
@@ -197,7 +205,7 @@ impl Node {
         }
         self.call(scope, operation, body).await?;
         if !priority.is_small() {
-            self.bulk_write_latency.lock().record(started.elapsed());
+            self.bulk_writes.lock().latency.record(started.elapsed());
         }
         Ok(())
     }
@@ -213,6 +221,36 @@ impl Node {
 
     pub(crate) fn timed_out(&self) -> Error {
         Error::new(ErrorKind::Unavailable, format!("{} did not answer in time", self.name))
+    }
+}
+
+/// Counts a write towards its node's load, until it ends or is given up.
+struct InFlight<'a> {
+    node: &'a Node,
+    is_bulk: bool,
+}
+
+impl<'a> InFlight<'a> {
+    fn new(node: &'a Node, priority: Priority) -> Self {
+        node.writes_in_flight.fetch_add(1, Relaxed);
+        let is_bulk = !priority.is_small();
+        if is_bulk {
+            let writes = &mut *node.bulk_writes.lock();
+            writes.in_flight += 1;
+            writes.idle_time += writes.idle_since.take().map_or(Duration::ZERO, |it| it.elapsed());
+        }
+        Self { node, is_bulk }
+    }
+}
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        self.node.writes_in_flight.fetch_sub(1, Relaxed);
+        if self.is_bulk {
+            let writes = &mut *self.node.bulk_writes.lock();
+            writes.in_flight -= 1;
+            writes.idle_since = (writes.in_flight == 0).then(Instant::now);
+        }
     }
 }
 

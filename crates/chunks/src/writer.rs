@@ -142,7 +142,13 @@ impl Writer {
     /// Does the writer's work, and returns when there may be more room or more saved.
     /// Cancel-safe. After an error, the writer is of no more use.
     pub async fn progress(&mut self) -> Result<(), Error> {
-        poll_fn(|context| match self.drive(context) {
+        self.progress_for(|| false).await
+    }
+
+    /// The same, for an owner that can tell when the body's source `is_waiting` for the memory of
+    /// earlier blocks. A replica that keeps it waiting is left behind (P5.f).
+    pub async fn progress_for(&mut self, is_waiting: impl Fn() -> bool) -> Result<(), Error> {
+        poll_fn(move |context| match self.drive(&is_waiting, context) {
             Ok(false) => Poll::Pending,
             result => Poll::Ready(result.map(drop).map_err(for_client)),
         })
@@ -281,7 +287,11 @@ impl Writer {
     }
 
     /// Returns whether anything has changed.
-    fn drive(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
+    fn drive(
+        &mut self,
+        is_waiting: impl Fn() -> bool,
+        context: &mut Context<'_>,
+    ) -> Result<bool, Error> {
         let mut progressed = false;
         if let Some(sealing) = &mut self.sealing
             && let Poll::Ready(saved) = sealing.as_mut().poll(context)
@@ -290,8 +300,9 @@ impl Writer {
             self.saved = saved?;
             progressed = true;
         }
+        let is_full = self.room() == 0;
         if let Some(open) = &mut self.open {
-            progressed |= open.drive(context)?;
+            progressed |= open.drive(|| is_full || is_waiting(), context)?;
         }
         if self.coding.is_some() {
             progressed |= self.drive_coding(context)?;

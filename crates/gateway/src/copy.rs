@@ -137,7 +137,7 @@ async fn read(
         });
         tokio::select! {
             biased;
-            result = writer.progress() => result?,
+            result = writer.progress_for(|| idle) => result?,
             result = checkpoints.keep() => result?,
             error = call.stream.closed() => return Err(gone(error)),
             blocks = step, if room > 0 || !idle => {

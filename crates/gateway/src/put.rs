@@ -240,7 +240,7 @@ impl Intake<'_> {
             let room = writer.room() as usize;
             let has_received = tokio::select! {
                 biased;
-                result = writer.progress() => result.map(|()| false)?,
+                result = writer.progress_for(|| stream.peer_credit() == 0) => result.map(|()| false)?,
                 result = checkpoints.keep() => result.map(|()| false)?,
                 note = stream.note() => {
                     let wanted = CheckpointWanted::decode(note.map_err(gone)?);

@@ -8,7 +8,7 @@ use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_chunks::StorageClient;
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{files_under, http_get};
-use keelhaul_model::chunk::{Chunk, Layout};
+use keelhaul_model::chunk::{Chunk, Layout, Scheme};
 use keelhaul_model::cluster::{ClusterMap, Group, Keeper, StorageNode};
 use keelhaul_model::object::Hello;
 use keelhaul_model::units::{Size, Time};
@@ -37,6 +37,8 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Plan {
     /// Every three of them make a group.
     pub(crate) storage_nodes: u32,
+    /// If it is a coded one, the first nodes make a coded group too.
+    pub(crate) scheme: Scheme,
     /// Of the first so many storage nodes. The others have no limit.
     pub(crate) capacities: Vec<Size>,
     pub(crate) memory: Size,
@@ -50,6 +52,7 @@ impl Default for Plan {
         let (memory, max_chunk_age) = (Size::mib(256), Time::secs(60));
         Self {
             storage_nodes: 3,
+            scheme: Scheme::Copies,
             capacities: Vec::new(),
             memory,
             max_chunk_age,
@@ -136,7 +139,12 @@ impl Cluster {
         let inspector =
             Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
         let catalog = Catalog::connect(endpoints.clone(), &inspector.client_tls());
-        let map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect(), plan.keepers);
+        let mut map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect(), plan.keepers);
+        if plan.scheme.is_coded() {
+            let members = (0..plan.scheme.pieces() as u32).map(NodeId).collect();
+            map.scheme = plan.scheme.into();
+            map.groups.push(Group { members, scheme: map.scheme, ..map.groups[0].clone() });
+        }
         storage_map.send_replace(catalog.create_map(map).await.unwrap());
         for (storage, _) in nodes {
             tokio::spawn(
@@ -244,6 +252,11 @@ impl Cluster {
         let series = format!("storage_{series}");
         let scrapes = self.storage_metrics.iter().map(|address| scrape(*address, &series));
         futures::future::join_all(scrapes).await.into_iter().flatten().sum()
+    }
+
+    /// How many bytes of appends storage node `id` has taken.
+    pub(crate) async fn received_by(&self, id: usize) -> usize {
+        scrape(self.storage_metrics[id], "storage_received_bytes_total").await.unwrap() as usize
     }
 
     /// Waits until so many requests are waiting for a storage node's answer.

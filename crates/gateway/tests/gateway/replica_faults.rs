@@ -1,11 +1,11 @@
-//! A dead, paused, full or damaged storage node costs time, and never a right answer.
+//! A dead, slow, paused, full or damaged storage node costs time, and never a right answer.
 
 use std::sync::Arc;
 
 use keelhaul_lab::one_minute::eventually;
-use keelhaul_model::chunk::Chunk;
+use keelhaul_model::chunk::{Chunk, Scheme};
 use keelhaul_model::object::Put;
-use keelhaul_model::units::Size;
+use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind, NodeId};
 
 use crate::cluster::{Cluster, Plan};
@@ -50,6 +50,35 @@ async fn p5_f_a_paused_replica_is_left_behind_and_its_queue_is_freed() {
     assert!(cluster.metric("replicas_left_behind_total").await >= 1.0);
     let is_free = async || cluster.metric("memory_held_bytes").await == 0.0;
     eventually("no page is held", is_free).await;
+}
+
+/// Storage node 0 would take 5 s over its part of the body, and is never a `replica_lag` behind.
+async fn upload_beside_a_slow_node(plan: Plan) -> (Cluster, Vec<Chunk>) {
+    let (body, parts) = (random_bytes(40 * MIB), plan.scheme.data());
+    let (cluster, peer) = Cluster::start(Plan { replica_lag: Time::secs(1), ..plan }).await;
+    cluster.relays[0].set(State::Slow(8 / parts as u64));
+    peer.put("a", &body).await.unwrap();
+    let (received, share) = (cluster.received_by(0).await, body.len() / parts);
+    assert!(received < share / 4 * 3, "the upload waited for {received} of {share} bytes");
+    cluster.relays[0].set(State::Dead);
+    peer.expect("a", &body).await;
+    let chunks = cluster.chunks("a").await;
+    (cluster, chunks)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_f_a_slow_replica_does_not_set_the_pace() {
+    let (cluster, chunks) = upload_beside_a_slow_node(Plan::default()).await;
+    for chunk in &chunks {
+        assert!(cluster.has(1, chunk).await && cluster.has(2, chunk).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_f_the_slow_node_of_one_piece_does_not_set_the_pace() {
+    let plan = Plan { storage_nodes: 6, scheme: Scheme::Rs4Plus2, ..Plan::default() };
+    let (_, chunks) = upload_beside_a_slow_node(plan).await;
+    assert!(chunks.iter().any(|chunk| chunk.scheme().is_coded()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -103,6 +103,10 @@ impl Entry {
         self.receiver.as_ref().map_or(0, |receiver| receiver.window.wanted())
     }
 
+    pub(crate) fn peer_credit(&self) -> u32 {
+        self.receiver.as_ref().map_or(0, |receiver| receiver.occupancy().credit)
+    }
+
     /// The client's end mark, once every block before it has been taken.
     pub(crate) fn trailer(&self) -> Option<Bytes> {
         self.trailer.as_deref().filter(|_| self.unread() == 0).cloned()

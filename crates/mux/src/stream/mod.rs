@@ -91,6 +91,11 @@ impl Stream {
         self.with(|state| state.entry.peer_wants())
     }
 
+    /// How many blocks the peer has been given credit for, that have yet to arrive.
+    pub fn peer_credit(&self) -> u32 {
+        self.with(|state| state.entry.peer_credit())
+    }
+
     /// Queues a block. It leaves when there is credit for it and the socket has room.
     ///
     /// The queue is bounded by the budget, which every block is charged to. To keep it short,
