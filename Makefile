@@ -10,7 +10,12 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/local/go/bin
 # With one setting everywhere, Go compiles each package once.
 export CGO_ENABLED := 0
 
-.PHONY: bench build checker crates debug demo dist sim sim-shard sim-mutants soak fuzz known-bugs licences lint format setup clean
+# Runs targets side by side. It prints each one's output whole, and then its time.
+SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going --output-sync=recurse
+CORES := $(shell nproc)
+
+.PHONY: advisories bench build checker crates debug demo dist sim sim-shard sim-mutants soak known-bugs licences format setup clean
+.PHONY: ci-programs ci-tools fuzz fuzz-go fuzz-programs lint run-known-bugs
 .PHONY: test test-dist test-packages test-programs test-python test-rustls test-s3 test-units
 
 ## Leaves target/release/keelhaul. It needs no Go.
@@ -50,23 +55,26 @@ bench: build
 
 ## Most tests wait far more than they compute, so their parts run side by side. The fault suite has
 ## the machine to itself afterwards, because it counts the calls that are answered in time.
+## BESIDE names other targets to run with those parts.
 ## One part can be run alone, after `make test-programs`: make test-rust/keeper test-go/sdk/go
 test: test-programs
 	@status=0; \
-	$(MAKE) --no-print-directory --keep-going --output-sync --jobs=$(TEST_JOBS) $(TEST_PARTS) || status=1; \
-	$(MAKE) --no-print-directory test-rust/faults || status=1; \
+	scripts/timed tests $(SIDE_BY_SIDE) --jobs=$(TEST_JOBS) $(addprefix timed/,$(BESIDE) $(TEST_PARTS)) || status=1; \
+	$(SIDE_BY_SIDE) timed/test-rust/faults || status=1; \
 	exit $$status
 
-TEST_JOBS ?= 4
+timed/%:
+	@scripts/timed $* $(OWN_JOBS) $(MAKE) --no-print-directory $*
+
+TEST_JOBS ?= $(shell expr $(CORES) / 2 + 3)
 # Cargo would look for this make's job server, which is closed to it.
 OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
 # Always the same packages, or Cargo would choose other features, and build everything again.
 CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-python --no-fail-fast
 RUST_SUITES := $(sort $(basename $(notdir $(wildcard bench/*/tests/* crates/*/tests/* testing/*/tests/* testing/system/*))))
 # The longest come first, so that none of them is left to run alone at the end.
-LONGEST_PARTS := test-rust/security test-rust/keeper
-TEST_PARTS := $(filter-out test-rust/faults, $(LONGEST_PARTS) $(RUST_SUITES:%=test-rust/%)) \
-	$(GO_MODULES:%=test-go/%) test-packages test-python test-s3 test-units
+TEST_PARTS := test-python test-s3 $(GO_MODULES:%=test-go/%) test-units test-packages \
+	$(addprefix test-rust/,security keeper neighbours $(filter-out faults,$(RUST_SUITES)))
 
 test-programs: setup
 	scripts/setup debian go nspawn observers venv
@@ -106,7 +114,9 @@ test-units:
 	python3 -m unittest bench.compare.test_bench
 
 ## The tests of the bugs that are still open, which are expected to fail; needs root.
-known-bugs: build checker test-programs
+known-bugs: build checker test-programs run-known-bugs
+
+run-known-bugs:
 	testing/known-bugs/run
 
 ## The fault suite's long run; needs root. For example: make soak SEED=7 FAULTS=500 SOAK=--together=3
@@ -135,28 +145,48 @@ sim-mutants: setup
 ## Runs each fuzz target for FUZZ_SECONDS. Stable Rust has no sanitizers.
 ## Go gets a count of runs instead, since it can take its own deadline for a failure.
 FUZZ_SECONDS ?= 10
-fuzz: setup
+FUZZ_TARGETS := $(basename $(notdir $(wildcard testing/fuzz/fuzz_targets/*.rs)))
+FUZZ_OPTIONS := --fuzz-dir testing/fuzz --sanitizer none --debug-assertions
+fuzz: fuzz-programs
+	@$(SIDE_BY_SIDE) --jobs=$(CORES) $(FUZZ_TARGETS:%=fuzz/%) fuzz-go
+
+fuzz-programs: setup
 	scripts/setup go fuzz
-	@set -e; for target in $$($(CARGO) fuzz list --fuzz-dir testing/fuzz); do \
-		$(CARGO) fuzz run --fuzz-dir testing/fuzz --sanitizer none --debug-assertions $$target -- \
-			-max_total_time=$(FUZZ_SECONDS) -len_control=0 -verbosity=0 -print_funcs=0 -print_final_stats=1; done
+	$(OWN_JOBS) $(CARGO) fuzz build $(FUZZ_OPTIONS)
+
+fuzz/%:
+	$(OWN_JOBS) $(CARGO) fuzz run $(FUZZ_OPTIONS) $* -- \
+		-max_total_time=$(FUZZ_SECONDS) -len_control=0 -verbosity=0 -print_funcs=0 -print_final_stats=1
+
+fuzz-go:
 	go -C sdk/go test ./internal/frame -fuzz FuzzFrames -fuzztime $(FUZZ_SECONDS)0000x
 
 licences: setup
 	scripts/setup deny
 	$(CARGO) deny --locked check licenses sources
 
-RUFF := $(TARGET)/ruff/bin/ruff
+## The database of advisories has to be fetched, so this says so and passes where that cannot be done.
+advisories: setup
+	scripts/setup deny
+	if $(CARGO) deny fetch db; then $(CARGO) deny --locked check advisories; \
+	else echo "NOT CHECKED: the advisories, whose database is out of reach"; fi
+
+LINTERS := $(TARGET)/linters/bin
+RUFF := $(LINTERS)/ruff
 export RUFF_NO_CACHE := true
 $(RUFF):
 	scripts/setup venv
-	python3 -m venv $(TARGET)/ruff
-	$(TARGET)/ruff/bin/pip install --quiet ruff==0.17.8
+	python3 -m venv $(TARGET)/linters
+	$(LINTERS)/pip install --quiet ruff==0.17.8 mypy==2.5.0
 
+## It builds in a folder of its own, so that it can run beside other builds.
+lint: export CARGO_TARGET_DIR := $(TARGET)/lint
 lint: setup $(RUFF)
 	scripts/setup go rustfmt clippy
 	scripts/check-layout
+	scripts/journal-index --check
 	testing/known-bugs/run --check-list
+	scripts/check-types $(LINTERS)/mypy --cache-dir $(TARGET)/linters/cache
 	$(RUFF) format --check
 	$(RUFF) check
 	$(CARGO) fmt --all --check
@@ -169,9 +199,19 @@ lint: setup $(RUFF)
 		if gofmt -l $$module | grep .; then exit 1; fi; go -C $$module vet ./...; done
 
 format: $(RUFF)
+	scripts/journal-index
 	$(RUFF) format
 	$(CARGO) fmt --all
 	gofmt -w $(GO_MODULES)
+
+## All that .ci/run installs. Two installers cannot run at once, so this comes before the builds.
+ci-tools:
+	scripts/setup clippy debian deny ffmpeg fuzz go nspawn observers rustfmt venv
+
+## All that .ci/run compiles or lints.
+ci-programs:
+	@$(SIDE_BY_SIDE) --jobs=$(shell expr $(CORES) / 4 + 1) \
+		$(addprefix timed/,test-programs build fuzz-programs lint checker licences advisories)
 
 setup:
 	@scripts/setup
