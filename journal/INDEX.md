@@ -184,6 +184,8 @@
 
 ## Bugs
 
+- [One slow storage node set the speed of large uploads](bugs/slow-storage-node-paces-uploads.md).
+
 ### In gateways and the S3 front
 
 - [A stranger at a metrics port could take all of a node's memory](bugs/abandoned-scrapes-fill-memory.md).
@@ -409,6 +411,16 @@
 - [The simulator crashed in a history with very many restarts](bugs/simulator-runs-out-of-mappings.md).
 - [The test of lists that nobody reads timed out on a busy machine](bugs/test-of-unread-lists-times-out-under-load.md).
 - [The tests passed although a node panicked or aborted](bugs/tests-pass-though-a-node-panics.md).
+
+## Runs
+
+- [The audits of the promises, up to `ef32bf44`](runs/audits.md).
+- [Benchmarks of the catalog](runs/catalog.md).
+- [Benchmarks of erasure coding](runs/coding.md).
+- [Benchmarks of the first version, beside Ceph and SeaweedFS](runs/first-version.md).
+- [Benchmarks of overload](runs/overload.md).
+- [The farm on hundreds of machines](runs/scale.md).
+- [Benchmarks of small operations](runs/small-operations.md).
 
 ## Replaced
 

@@ -64,7 +64,7 @@ than the times.
 
 [The index](INDEX.md) lists every entry. Decisions are in this folder, and those that are no longer in
 force are in `replaced/`. Each file of `bugs/` says how one bug showed, what caused it, how it was fixed,
-which test guards it, and what the fix cost.
+which test guards it, and what the fix cost. `runs/` has the benchmarks and audits of earlier builds.
 
 An entry begins with its title, and may end with a line such as `**Topic:** Storing bytes. Why, in a
 sentence.` `make format` makes the index from those two lines, so nobody edits it.

@@ -99,7 +99,7 @@ binary, one language, one transport and one engine.
 
 ## Results
 
-[The benchmarks](../docs/benchmarks/catalog.md) have every run. These are medians.
+[The benchmarks](runs/catalog.md) have every run. These are medians.
 
 | Figure | etcd | Raft shards |
 |---|---|---|

@@ -39,7 +39,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | [The tests of parked streams](bugs/parked-upload-test-fails-now-and-then.md) measure more streams, with the allocator's caches off | The limit and the measure are the same. With less noise, a stream that is over the limit can no longer pass by luck. The caches hid part of the cost, so the mean is higher without them. |
 | The test of [a `close` that a failing task sends to a thread](bugs/python-close-from-another-job.md) accepts a `RuntimeError`, and its sound job calls `commit` | Such a `close` is now refused whether or not the task has failed. The old object must still be there after both failing jobs. Two further readers agree that it is as strict about what is saved. It no longer promises that a sound job's `close` on a thread saves, which is the fix's cost. |
 | The script of [an exception that a writer cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md) keeps only the case of two wrappers | It was first run unchanged, and listed only that case. The other two are now in the ordinary suite. That case was then mended for a wrapper in Python, which is in the ordinary suite too, so the script's wrapper is now native. It has gained a twin that ends well. A second reader agrees: it still fails if the job that raised is saved, and each case that left it has a test that must keep the old object. |
-| [The check of the promises](../docs/testing/audit.md#the-list-of-promises) does not count a resend that ends as `Superseded` among its three, if it is a copy onto itself | It was wrong: its own other resends had replaced the object during each of the three, so O-44 required that answer. The write must still be settled, and each such answer at rest must now have met another write of its name. A second reader agrees, by reading. |
+| [The check of the promises](runs/audits.md#the-list-of-promises) does not count a resend that ends as `Superseded` among its three, if it is a copy onto itself | It was wrong: its own other resends had replaced the object during each of the three, so O-44 required that answer. The write must still be settled, and each such answer at rest must now have met another write of its name. A second reader agrees, by reading. |
 | That check's judge matches removals to the deletes that were told no version by an exact matching | A second reader agrees, by reading. It was wrong: it gave one removal the only delete that could explain the next, although a conditional delete explained the first (seed 30402). Each removal still needs a delete of its own, under the same tests. That record fails if either is taken out. A further reader compared the matching with a search of every assignment, on 30,000 random cases, and they agreed on all. |
 | That check knows a node that is down by its address | It was wrong: the report calls a member by its shard and address. Exactly that one node must still be down. A second reader agrees. |
 | [The checker's reference](bugs/checker-passes-wrong-conditions.md) is a model of its own | It has the same histories and seeds, and no longer shares the checker's mistakes. |
@@ -60,7 +60,7 @@ Each was made with the fix that it links to, and checked by someone else.
 | Five mutants follow their rewritten source: `evaluates-at-once`, `tick-at-election`, `one-full-disk`, `no-leader-in-full-shard` and `full-disk-is-final` | By reading, each still plants the defect that its `meaning` names, and none has more seeds. The reader did not run them. |
 | The audit's restore scene puts clocks right first (`313c73c`), and afterwards its native client dates keys as the gateways say (`72ebe04`) | Both were only read, and no assertion changed. **The first was too lax.** Only a catalog member whose clock is over a minute ahead stops a restore, but it reset every node but the sleeping gateway. So the restore and the load after it no longer met a wrong keeper, a slow member or another wrong gateway. It now resets only those members, as the review asked. The second follows O-16, and leaves the key from before the restore with its date. It takes the latest time of all gateways, so only the other clients would show one gateway that tells too early a time. |
 | The audit's claim that [a removed log](bugs/removed-log-file-stays-healthy.md) is noticed also accepts a member that has been refilled | The old claim was wrong: the member stopped serving, set its files aside and was ready again in 0.7 s, which a poll of the report can miss. The new one needs both events in the member's output after the removal, and a new log file, so a member that notices nothing still fails. A storage node never prints that line, so its claim is the same. It takes the member's word, and neither claim shows that the report was unhealthy during so short a refill. **As first written it could not run,** since it read `node.log`, which does not exist. The review mended that, and tried the function on the recorded output and five cases that must fail, but not on a cluster. |
-| The harness of the audit's misuse was split into `answers.py` and `runner.py`, and two scenarios of `disks.py` give their dead nodes up with `--give-up` | The split is as strict: the record and its checks moved word for word, the runner's limit is still 165 s, and the other four files changed only their imports. The flag is right where three nodes go, since a change may no longer lose objects without it. **It was too lax where two go,** which loses nothing and so must need no flag. Those two scenarios pass none again. **And no scenario could run,** nor could the recorder: since `12413eea` the Go puppet's reply had two more fields, which `clients.py` refused. The review mended that, and [ran them all](../docs/testing/audit.md#the-latest-runs). A further reader agrees with both mendings. |
+| The harness of the audit's misuse was split into `answers.py` and `runner.py`, and two scenarios of `disks.py` give their dead nodes up with `--give-up` | The split is as strict: the record and its checks moved word for word, the runner's limit is still 165 s, and the other four files changed only their imports. The flag is right where three nodes go, since a change may no longer lose objects without it. **It was too lax where two go,** which loses nothing and so must need no flag. Those two scenarios pass none again. **And no scenario could run,** nor could the recorder: since `12413eea` the Go puppet's reply had two more fields, which `clients.py` refused. The review mended that, and [ran them all](runs/audits.md#the-latest-runs). A further reader agrees with both mendings. |
 | Harnesses fail on a kill that the test did not send, and on a panic of raft-engine that reports neither a failed call nor damage. The audit's scenarios fail on a crash | These only add checks. Two tests say that they kill nodes by a command of their own. A second reader found no check that was removed. |
 | [The wait until a gateway has stopped working on stalled requests](bugs/test-of-unread-lists-times-out-under-load.md) has its two minutes anew whenever a request ends | A second reader agrees. It only sets the scene, and its limit was one on the machine's speed. The load and every check are the same, and a gateway that neither ends a request nor comes to rest still fails. |
 | [An assertion of a certain `PartMismatch` under a chosen key](bugs/late-attempt-commits-after-a-definite-resend.md), in `client/multipart.rs` | It required the bug. It now expects the same certain failure from a key that is known to be new, and the same cause from the chosen key. The simulator's writer of feeds, which tries again while storage is full, now finds that in the error's cause. A second reader found neither laxer. Three assertions of a certain `BucketNotFound` were changed with it, and are back as they were. |
@@ -94,8 +94,8 @@ Each was made with the fix that it links to, and checked by someone else.
 | `p5_l_decoded_blocks_that_wait_for_a_slow_link_stay_within_their_tenants_limit` makes all its connections before it begins a download | It failed in 4 runs of about 165 on a busy machine: the first connections' downloads had filled the tenant's limit, so a later one was [rightly refused as busy](../docs/design/credit.md). The 160 ranges now begin together, which is harsher, and the limit is the same. A second reader agrees. It passed 65 times in 65, 29 of them on two busy cores. |
 | That test, and `p5_g_p5_i_credit_that_is_never_given_back_stops_no_download_that_must_be_decoded`, kill the node that is seen to serve the first block | They killed nodes in turn until a read was decoded. But a slow read is decoded too, so they could settle on a node that had no part of it. The first then printed "gave up waiting until each range has begun". Now the block's own node is always dead, and no check changed. A second reader agrees: both still require that reads are decoded. The second passed 26 times in 26 on two busy cores. |
 | [The lab and the audit wait for a killed node by the kernel's count of its threads](bugs/node-meets-its-killed-predecessor.md) | The lab listed the threads, which can miss one. The audit looked only at the first, and then slept for 0.3 s. No check or limit has changed. A second reader agrees, by reading. |
-| The check of the promises gains [twelve faults that come apart](../docs/testing/audit.md#overrides), and promise 131 (`010a90a6`, `c365d187`, `5a88b004`) | A second reader found no fault, load, limit or claim removed, and the old deck is dealt as before. The feed goes unjudged only in the new record, which has none, and only the new faults count a lack of health under 131 in place of 90. **One check is slightly laxer:** the judge's allowance for a copy, in the row above, does not ask that the copy had begun when the version was seen. The judge from before it gives the same verdicts on the records of seeds 60001, 60021 and 60041. **Two of the new faults show less than their names say.** Keys no longer move while a member is down, so `override-that-loses-a-shard` and `override-that-loses-a-move` lose no move. They, and the override in the middle of a move, would excuse an older object that is not found even if no move was lost. In those three runs no get was answered so. |
-| The check of the promises gains [three more faults that come apart](../docs/testing/audit.md#overrides): a gateway that is cut off with a storage node, a source on old copies, and a long outage of the root | They only add. The older faults have the same scenes and the same writers, though some come later in the row and so get another seed. No claim or limit has changed. A second reader agrees, by reading: the writers' sizes differ only within a new fault, and the older faults ignore what `add_a_shard` now returns. The new fault beside a cut-off storage node excuses an older object that is not found, as the others that lose a move do, but it fails to run unless keys have really moved. |
+| The check of the promises gains [twelve faults that come apart](runs/audits.md#overrides), and promise 131 (`010a90a6`, `c365d187`, `5a88b004`) | A second reader found no fault, load, limit or claim removed, and the old deck is dealt as before. The feed goes unjudged only in the new record, which has none, and only the new faults count a lack of health under 131 in place of 90. **One check is slightly laxer:** the judge's allowance for a copy, in the row above, does not ask that the copy had begun when the version was seen. The judge from before it gives the same verdicts on the records of seeds 60001, 60021 and 60041. **Two of the new faults show less than their names say.** Keys no longer move while a member is down, so `override-that-loses-a-shard` and `override-that-loses-a-move` lose no move. They, and the override in the middle of a move, would excuse an older object that is not found even if no move was lost. In those three runs no get was answered so. |
+| The check of the promises gains [three more faults that come apart](runs/audits.md#overrides): a gateway that is cut off with a storage node, a source on old copies, and a long outage of the root | They only add. The older faults have the same scenes and the same writers, though some come later in the row and so get another seed. No claim or limit has changed. A second reader agrees, by reading: the writers' sizes differ only within a new fault, and the older faults ignore what `add_a_shard` now returns. The new fault beside a cut-off storage node excuses an older object that is not found, as the others that lose a move do, but it fails to run unless keys have really moved. |
 | That check gains a fault with short calls while a gateway lacks a shard, and two of its claims say more | They only add: one now quotes the first error, and the other counts the blocks that came meanwhile. What they require is the same. A second reader agrees, by reading. |
 | `p1_h_a_source_on_a_copy_from_before_a_move_confirms_no_put_that_cannot_be_read` and `p1_h_a_source_on_a_copy_from_before_a_move_serves_again_once_that_is_given_up` read every object from the old source. The gateway that the first and `p1_h_a_source_that_has_forgotten_the_end_of_a_move_serves_only_the_keys_that_it_kept` stand in for is told that storage nodes know of no later move | The first two required that the old source does not serve, which was [the bug](bugs/old-source-does-not-serve-the-keys-that-it-kept.md). Their other checks are as they were. A shard's check now always asks the storage nodes, to which that stand-in has no connection. The root is sound in those tests, and another test has a real gateway and an old root. A second reader agrees that they are as strict, and ran them on the first form of the fix with a check that changes no guard. The first then printed "a confirmed put cannot be read", and the second failed to read an object. With a check that never skips back, the second had not ended after four minutes. The third has lost no assertion, and passes without the check's help. `mistakes.rs` still requires the status that the first no longer waits for. |
 | `test_another_thread_can_still_save` opens its native writer as Arrow does | It opened it from any Python function, and a `close` from another native thread [is now refused for those](bugs/python-close-between-native-threads-saves-half-a-job.md). It still requires the same five objects, and a new test requires the refusal. A second reader agrees: the case that was dropped is the bug itself, and no check changed. The test only imitates Arrow, by a function's name, so real pyarrow was run by hand, and saved every row. |

@@ -47,7 +47,7 @@ after half a second asks the other connections. And a download whose read-ahead 
 large rest of one that resumes, no longer counts as small.
 
 **This is not why `farm-full` [fell behind on one
-gateway](../docs/benchmarks/overload.md#the-whole-farm-on-one-gateway).** A pool with one gateway
+gateway](runs/overload.md#the-whole-farm-on-one-gateway).** A pool with one gateway
 ejects nothing. With 200 of its clients on eight cores, both builds delivered 99.9% or more of every
 class. On three cores both collapsed alike, and ranges most of all, to 1.1% and 1.3%. That is how a
 shortage of CPU looks.

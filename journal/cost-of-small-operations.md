@@ -5,7 +5,7 @@ remains is the cost of waking a process for each *hop*, which is a message or a 
 operation has to wait for. Each hop serves a guarantee, so we removed none.
 
 **Status:** decided in the second version, and still in force. [The
-benchmarks](../docs/benchmarks/small-operations.md) are later than the figures here, and replace
+benchmarks](runs/small-operations.md) are later than the figures here, and replace
 them. At `9f09342` they gave 1.09 times the first version's CPU for a get and 0.90 times for a put,
 where this entry has 5 to 10% less and a quarter less.
 

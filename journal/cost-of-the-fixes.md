@@ -115,7 +115,7 @@ cores back for 11 to 26 s in the runs after, and for 1 to 2 s in those before, w
 
 So small puts are 13 to 25% fewer, and each takes about a millisecond longer. On a disk that syncs slowly,
 a put takes one such sync longer. `farm-full` was not run again, and neither was a catalog that outgrows
-[a member's smaller cache](bugs/members-cache-is-outside-its-budget.md). [The published benchmarks](../docs/benchmarks.md)
+[a member's smaller cache](bugs/members-cache-is-outside-its-budget.md). [The published benchmarks](runs/first-version.md)
 are from before all these fixes.
 
 Since then, a write [is not confirmed at all without its mark](bugs/old-shard-passes-if-no-storage-node-has-its-marks.md), where it

@@ -8,7 +8,7 @@ what only it knows, and the client makes the comparison that only it can make.
 
 ## The problem
 
-In [an audit](../docs/testing/audit.md#a-stall-clients-stay-with-a-gateway-that-is-cut-off), one
+In [an audit](runs/audits.md#a-stall-clients-stay-with-a-gateway-that-is-cut-off), one
 machine lost the other servers for 45 s, but not its clients. Its gateway held each request for 8 s
 and then refused it. [Clients judge gateways by pings](peer-health.md), which it answered promptly.
 Those with one connection got nothing done until the partition ended.

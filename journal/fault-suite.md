@@ -216,7 +216,7 @@ Seventeen minutes with no faults, and so no restarts, looked the same. Only cata
 about 5 MiB of memory a minute. That is the records that are kept for `retention`: with one minute
 in place of a day (`f5cda6e`, on the busy machine), they stayed at 84 to 86 MiB from minute 6 to
 minute 12. But it is no small cost. If it stays linear, a day of this light load takes about 7 GiB
-in each member of two shards, and we have not run for a day. [docs/scale.md](../docs/scale.md) says
+in each member of two shards, and we have not run for a day. [docs/scale.md](runs/scale.md) says
 how to size for it.
 
 **Topic:** Testing and measuring. The worst bugs that it found were in the etcd member.

@@ -60,7 +60,7 @@ any other, but never falls below a floor. A tenant that would be served next may
 permits that are about to be made, which took its median wait for one from 1.1 ms to nothing. With
 that, and a floor that is half as high again, the p99 was 30 to 34 ms in three runs. It was 1,475 to
 2,851 ms in the first version, and is 7 to 10 ms with no greedy tenant.
-[The tables](../docs/benchmarks/overload.md) have each kind of operation.
+[The tables](runs/overload.md) have each kind of operation.
 
 The price is that a greedy tenant with only one kind of operation gets about a quarter less, since
 short queues leave the cores idle at times.

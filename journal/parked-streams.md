@@ -69,7 +69,7 @@ that the holders need.
 A parked stream could have no task at all, and be only a record in its connection. That might halve
 the figure, but every operation would have to be written as a state machine by hand. The farm's
 streams are now charged 1.2 GiB on [one
-gateway](../docs/benchmarks/overload.md#the-whole-farm-on-one-gateway), so there was no need.
+gateway](runs/overload.md#the-whole-farm-on-one-gateway), so there was no need.
 
 ## Limits
 

@@ -80,7 +80,7 @@ The table has the medians of seed 90201, which made 1,056,077 calls, over six mi
 A member's disk use came closest to failing: it rose from 89 MiB to 107 between the two periods that
 are compared, and 119 would have failed.
 
-![Disk use, memory, descriptors and p99, before and after the fixes](../docs/plots/soak.svg)
+![Disk use, memory, descriptors and p99, before and after the fixes](plots/soak.svg)
 
 Each point is a median over two minutes and over the nodes of a role. The other two runs in the plot
 are seed 80100, before and after the fixes. The later one had 398 faults, and answered 994,531 of

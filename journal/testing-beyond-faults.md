@@ -10,7 +10,7 @@ outside the process.
 
 ## Why three audits missed them
 
-In [an audit](../docs/testing/audit.md), someone new lists the promises, records a *history* of
+In [an audit](runs/audits.md), someone new lists the promises, records a *history* of
 every call while nodes fail, and has a checker judge the history. The third checked 9.7 million
 calls under 1,457 faults, and was right about them. The numbers below refer to the table in the next
 section.

@@ -5,7 +5,7 @@ until their network carried it. We did not add gateways to reach 15 GB/s. The ru
 cluster stays correct through faults at the farm's numbers of clients, streams and operations, and
 it leaves the farm's bytes unproven.
 
-**Status:** decided in the second version. [docs/scale.md](../docs/scale.md) has the results.
+**Status:** decided in the second version. [docs/scale.md](runs/scale.md) has the results.
 
 ## The problem
 

@@ -40,7 +40,7 @@ fewer than 8. Sixteen for every gateway would be simpler, but `small-get` then f
 61,900 a second to 52,300 and 54,400.
 
 That did not solve it altogether. In [the three runs of that work's last
-commit](../docs/benchmarks/overload.md#the-whole-farm-on-one-gateway), on a busier host, one kind of
+commit](runs/overload.md#the-whole-farm-on-one-gateway), on a busier host, one kind of
 operation starved in two. Where we looked at each kind, it was the gets of byte ranges. They
 probably wait in the gateway's queue for the CPU behind the first reads of 170,000 downloads, since
 one tenant's bulk is served in order of arrival: several good runs delivered 160% of them, which is

@@ -58,7 +58,7 @@ The transport's own benchmark, on the Xeon at `88283d1`, as the median and range
 | The same, through `AsyncRead` and `AsyncWrite` | 2.71 (2.51 to 2.91) | 0.69 (0.66 to 0.73) |
 
 The last row had cost 1.3 times as much as bare TLS. A 2 KB request on a full link still has a p99
-of 2.8 ms. It follows that "the limit" in [the benchmarks](../docs/benchmarks.md), which is built
+of 2.8 ms. It follows that "the limit" in [the benchmarks](runs/first-version.md), which is built
 from the first row, is no longer a floor: TLS alone can be had for less. [A bare
 relay](bare-relay.md) has replaced it.
 

@@ -19,7 +19,7 @@ which could deadlock as well as run out. The code is in `crates/chunks` and `cra
 
 **About the figures.** They come from a 32-core machine that other work kept at a load average of 45
 to 190, with six storage nodes on tmpfs and shortened workloads. Counts and memory are sound.
-Latencies are only good for comparing runs that alternated. [The benchmarks](../docs/benchmarks.md)
+Latencies are only good for comparing runs that alternated. [The benchmarks](runs/first-version.md)
 have better ones.
 
 ## What was built

@@ -6,7 +6,7 @@ they were. Sixteen break no promise, or cannot be otherwise.
 
 **Status:** in force. It was written by reading the documents and the entries that it links to, by
 someone who wrote none of the fixes. X3, X13 and X14 were also tried by
-[the check](../docs/testing/audit.md#the-list-of-promises).
+[the check](runs/audits.md#the-list-of-promises).
 
 What is left of X1 to X3, X5, X10, X15, X16, X20, X22, X24 and X25 is among [the known issues](../README.md#known-issues), with a test for
 each but X5 and X16.

@@ -1,6 +1,6 @@
 # A change gave up waiting when one request for the status timed out
 
-**How it showed.** [A soak](../../docs/testing/audit.md) on an overloaded machine failed after four minutes, because `cluster add`
+**How it showed.** [A soak](../runs/audits.md) on an overloaded machine failed after four minutes, because `cluster add`
 exited while groups were still moving. The cluster carried the change on.
 
 **Cause.** The loop in which `apply`, `restart` and the `cluster` commands wait passed on the first error from any request for

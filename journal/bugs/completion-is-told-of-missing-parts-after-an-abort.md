@@ -1,6 +1,6 @@
 # A completion that lost to an abort was told that parts were missing
 
-**How it showed.** In seed 70321 of [the audit](../../docs/testing/audit.md#the-list-of-promises), a completion raced an abort, and failed with
+**How it showed.** In seed 70321 of [the audit](../runs/audits.md#the-list-of-promises), a completion raced an abort, and failed with
 `PartMismatch` where it should have had `UploadNotFound`. It had truly failed, and only the cause was wrong.
 
 **Cause.** It saw that the upload was open, and then read its parts, which had been cleared meanwhile.

@@ -1,6 +1,6 @@
 # A copy could fail while one gateway was cut off from one shard
 
-**How it showed.** In seed 30401 of [the audit](../../docs/testing/audit.md#the-list-of-promises), one
+**How it showed.** In seed 30401 of [the audit](../runs/audits.md#the-list-of-promises), one
 gateway of three was cut off from a shard that is not the root, and a `cp` within the cluster ended as
 unknown after 15 s, with a timeout of 10 s. With no other load, 6 and then 4 of 80 copies failed, and none
 of 80 puts. This is against promises 85 and 86.

@@ -2,7 +2,7 @@
 
 **How it showed.** A storage node was cut off from its peers under load. Every chunk became whole,
 but in three of four cases [of the
-scenario](../../docs/testing/audit.md#a-sick-storage-node-under-load) groups were still moving after
+scenario](../runs/audits.md#a-sick-storage-node-under-load) groups were still moving after
 two minutes, and another node's drain had not ended. It has no script.
 
 **Cause.** A write that only that node had sealed left a chunk that nobody could copy, and a move

@@ -1,6 +1,6 @@
 # One failed call on its data folder stopped `keelhaul serve`
 
-**How it showed.** [The search of failed calls](../../docs/testing/audit.md#two-searches) printed `mkdir . #1: stopped: ['keelhaul:
+**How it showed.** [The search of failed calls](../runs/audits.md#two-searches) printed `mkdir . #1: stopped: ['keelhaul:
 Input/output error (os error 5)']`, and `File exists` for a failed `statx`. Nothing was lost, and the next start served.
 
 **Cause.** Each start made the data folder, even if it was there, and gave up at the first error without naming the folder.

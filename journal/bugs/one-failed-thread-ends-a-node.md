@@ -1,6 +1,6 @@
 # One thread that could not start could end a node
 
-**How it showed.** In [the search that fails each system call once](../../docs/testing/audit.md), about one
+**How it showed.** In [the search that fails each system call once](../runs/audits.md), about one
 failure in sixty ended the process, nearly always that of a thread's start. Nothing was lost.
 
 **Cause.** [The fix for a member's log](no-thread-counts-as-damage.md) tried again only what the

@@ -3,7 +3,7 @@
 **How it showed.** `admin resume-collection` was run with nothing wrong, and the keepers were stopped.
 Twenty objects were saved, and a shard was put back on copies from before them. When the keepers
 started, nine objects were gone, and the status was healthy. Seeds 30401 and 30402 of
-[the audit](../../docs/testing/audit.md#the-list-of-promises) found it. It is against promises 90, 94 and 100.
+[the audit](../runs/audits.md#the-list-of-promises) found it. It is against promises 90, 94 and 100.
 
 **Cause.** The command only set a flag on each shard in the cluster map. The keeper that next saw the
 flag [pardoned](old-shard-goes-unnoticed.md) the shard and raised its [watermark](../watermarks.md),

@@ -1,6 +1,6 @@
 # A retry returned to a gateway that lacked a shard, if the others were slow
 
-**How it showed.** In seed 50201 of [the audit](../../docs/testing/audit.md#the-list-of-promises), one gateway
+**How it showed.** In seed 50201 of [the audit](../runs/audits.md#the-list-of-promises), one gateway
 of three was cut off from one shard, on a machine that was several times overloaded. One copy by the Python
 library ended as unknown after 10.2 s, with a timeout of 10 s, just as the cut ended. This is against
 promises 85 and 86. It gave no wrong answer. The record does not say which gateways that copy tried. A script that let

@@ -1,6 +1,6 @@
 # After a restore, clocks decided which writes were refused
 
-**How it showed.** In [a run of the audit](../../docs/testing/audit.md), the first put after a restore,
+**How it showed.** In [a run of the audit](../runs/audits.md), the first put after a restore,
 through a gateway whose clock was wrong, ended as `Superseded`. With a gateway that was 40 s behind, a
 put with a chosen key did the same, and one with a library's key got `KeyExpired`, until 41 s after the
 restore. So it lasted for as long as the clock was behind. The other way round, a key that was dated

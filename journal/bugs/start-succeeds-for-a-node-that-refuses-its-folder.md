@@ -1,6 +1,6 @@
 # `cluster start` succeeded for a node that then refused its data folder
 
-**How it showed.** In `disks.swapped_folders`, of [the scenarios of misuse](../../docs/testing/audit.md#misuse), two members were started
+**How it showed.** In `disks.swapped_folders`, of [the scenarios of misuse](../runs/audits.md#misuse), two members were started
 on each other's folders. Both refused them and stopped, but one `cluster start` exited with 0. No data was touched.
 
 **Cause.** The command waits for a node to serve only if the rest of the cluster allows that. Otherwise it waited for `/healthz`, which

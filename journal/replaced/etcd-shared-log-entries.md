@@ -24,7 +24,7 @@ in order, which was simpler.
 
 As first written (`0f1c900`) that could lose a row. One entry might now remove a key and put it
 back, which etcd's own transactions forbid. A compaction at just that revision then kept the removal
-and dropped the row, on every member. [The audit](../../docs/testing/audit.md) found it by reading, and
+and dropped the row, on every member. [The audit](../runs/audits.md) found it by reading, and
 an entry now writes each key once.
 
 Each gateway with an offer was given a time in which to commit them all, its *turn*, before the next

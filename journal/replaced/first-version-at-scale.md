@@ -228,7 +228,7 @@ memory for each core.
 | Storage | 13 GB/s of copies, and about 1.1 times that in disk writes; up to 11 GB/s of reads; 5.3 CPU-s/GB | 100 disks of 500 MB/s, each with 2 cores and 10 Gbit/s |
 | Their index | 50 bytes for each copy of a chunk | 1.5 GB of memory a disk, and more for objects of several chunks |
 | Their space | Three times what is kept | The farm writes 380 TB a day, so this will usually set the number of disks |
-| Catalog | [250 million objects a shard](../../docs/benchmarks/catalog.md), in 2 GiB of memory and 24 GiB of disk a member; 20,000 overwrites a second, where the farm makes 8,000 in all | 4 shards: 20 members of 4 cores and 4 GiB |
+| Catalog | [250 million objects a shard](../runs/catalog.md), in 2 GiB of memory and 24 GiB of disk a member; 20,000 overwrites a second, where the farm makes 8,000 in all | 4 shards: 20 members of 4 cores and 4 GiB |
 | Keepers | | 2 of 4 cores |
 
 For **ten times the traffic,** multiply gateways and disks by ten: 400 and 1,000. Its 110,000

@@ -7,7 +7,7 @@ recorded it as a limit.
 
 **Status:** decided in the first version. **Replaced** by [the logical clock](../logical-clock.md),
 which mended the fault. [The
-audit](../../docs/testing/audit.md#a-run-that-failed-wrong-clocks-shortened-retention) has the command
+audit](../runs/audits.md#a-run-that-failed-wrong-clocks-shortened-retention) has the command
 that showed it.
 
 ## How we came to know

@@ -58,7 +58,7 @@ own. That left 260 a second.
 
 ## What it gained, and cost
 
-[The tables](../../docs/benchmarks/overload.md) have three alternating runs of each. Beside a greedy
+[The tables](../runs/overload.md) have three alternating runs of each. Beside a greedy
 tenant with any one kind of operation, the modest tenant got all its bytes, and its small gets
 waited 0.2 s at worst in place of 4.3 s. At four times its capacity, the cluster moved a third more
 than before.

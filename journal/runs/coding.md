@@ -3,7 +3,7 @@
 These compare 4+2 (`9f09342`) with the first version's three copies (`01ce931`), on seven storage nodes that share one disk. The two builds ran in turn, three times each,
 in the same rounds and on the same machine as [the small operations](small-operations.md). A cell lists every run, and a ratio is of the medians. No call failed, and no answer was wrong.
 
-`python3 -m bench.compare coded` runs them all. The *relay* is [the floor for CPU](../../journal/bare-relay.md): a program that only encrypts, checks, codes, passes on and syncs the bytes.
+`python3 -m bench.compare coded` runs them all. The *relay* is [the floor for CPU](../bare-relay.md): a program that only encrypts, checks, codes, passes on and syncs the bytes.
 It was measured just before each run, and so was the disk.
 
 ## Bulk
@@ -32,7 +32,7 @@ They were also meant to be faster than SeaweedFS's, which was not run again.
 | `farm-mix` | bytes at rest, for each uploaded | 3.05, 3.06, 3.05 | 1.59, 1.58, 1.58 | 1.6 | met |
 | | bytes written to the disk, for each | 3.29, 3.30, 3.31 | 1.93, 1.93, 1.93 | 1.75 | **missed** |
 | | CPU, s/GB | 12.5, 12.1, 11.7 | 10.4, 10.4, 10.9 | 0.65 | **missed:** 0.86 |
-| | small get p99, ms | 4.4, 5.0, 3.6 | 4.5, 4.5, 6.1 | no worse | 1.02; [a quiet host shows 2 to 11% more](../../journal/tasks-run-where-woken.md#one-task-begins-a-slice) |
+| | small get p99, ms | 4.4, 5.0, 3.6 | 4.5, 4.5, 6.1 | no worse | 1.02; [a quiet host shows 2 to 11% more](../tasks-run-where-woken.md#one-task-begins-a-slice) |
 | | small put p99, ms | 65, 75, 9.3 | 8.6, 9.2, 17.8 | no worse | met |
 | | a plain sync's p99, ms | 20, 25, 1.8 | 2.4, 2.4, 5.4 | | |
 | `farm-peak` | small put p99, ms | not run | 12.5, 11.5, 23.2 | | |

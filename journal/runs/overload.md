@@ -1,13 +1,13 @@
 # Benchmarks of overload
 
 These runs give one gateway more work than it can do, a tenant that takes all it can, and all of the
-farm's streams. [Credit and memory](../design/credit.md#overload) explains the rules that they test.
+farm's streams. [Credit and memory](../../docs/design/credit.md#overload) explains the rules that they test.
 A cell lists every run. *Before* is the first version, and *after* is the present design. No answer
 was wrong.
 
 ## More load than the cluster can carry
 
-Work that does not fit waits in [fair queues](../../journal/one-fair-queue.md), and then at the
+Work that does not fit waits in [fair queues](../one-fair-queue.md), and then at the
 client for a free stream. Once a tenant's requests have waited for three seconds, its new ones are
 refused as `Busy`, and the client libraries retry them.
 
@@ -43,7 +43,7 @@ with one kind of operation gets about a quarter less than it did before.
 
 ## The whole farm on one gateway
 
-A stream that waits for its client [costs 4 KiB](../../journal/parked-streams.md), so one gateway of
+A stream that waits for its client [costs 4 KiB](../parked-streams.md), so one gateway of
 4 GiB has room for every stream of the farm. **It admits them all, but it kept up with them in only
 one of three runs.** The workload, `farm-full`, has the farm's streams at a lower speed. Its
 *control* has only the small operations.
@@ -59,7 +59,7 @@ one of three runs.** The workload, `farm-full`, has the farm's streams at a lowe
 | Small put p99 (the control's), ms | 285 (6.2), 38 (5.5), 12.6 (6.6) |
 
 The host took more than twice as much time from the machine in the first two runs as in the third.
-Of [twelve earlier runs](../../journal/threads-for-a-full-gateway.md) with 8 to 20 threads, eleven
+Of [twelve earlier runs](../threads-for-a-full-gateway.md) with 8 to 20 threads, eleven
 kept up. A gateway that has far too few cores for so many streams keeps them open, but small
 operations then wait for seconds.
 

@@ -50,7 +50,7 @@ and a read of the disk had a p99 of 0.16 to 0.24 ms. The target is 1.5 times the
 | Overwrite (a plain sync: 0.8) | 2.71 | 3.37 | 4.42 | met |
 | List | 2.59 | 6.81 | 4.37 | **missed** |
 
-A cold get may read index and filter blocks as well as its data, and a list seeks in each of 16 partitions. Those seeks [have since been made to overlap](../../journal/catalog-round-trips.md),
+A cold get may read index and filter blocks as well as its data, and a list seeks in each of 16 partitions. Those seeks [have since been made to overlap](../catalog-round-trips.md),
 which shortened a cold list on a smaller shard. This table was not taken again.
 
 | Under 5,000 overwrites a second | 5 million objects | 250 million | Target | |

@@ -4,7 +4,7 @@ These compare `9f09342` with the first version (`01ce931`). The two builds ran i
 one disk. A cell lists every run, and a ratio is of the medians. There were 7 storage nodes, and one gateway unless a row says otherwise. Servers had 24 cores and the load
 generator 8. TLS and syncs were on, no call failed, and no answer was wrong.
 
-**Most targets are missed.** Puts wait less than they did, but no small operation is much cheaper, and gets flat out are dearer. [The journal](../../journal/cost-of-small-operations.md) says why.
+**Most targets are missed.** Puts wait less than they did, but no small operation is much cheaper, and gets flat out are dearer. [The journal](../cost-of-small-operations.md) says why.
 [The last changes to the catalog's batches](#after-the-changes-to-the-catalogs-batches) were measured apart, and win back a part of that.
 
 The machine's host is shared, and took between 0.1 and 0.5 of a core from it in each round. The new build's third round was disturbed most: its plain syncs took up to six
@@ -43,7 +43,7 @@ times as long. Runs were cut to between 3 and 21 s. A *control* is the same run 
 
 ## After the changes to the catalog's batches
 
-[These changes](../../journal/catalog-round-trips.md) came after `9f09342`. They were measured on the same kind of machine, in runs of 3 to 6 s, as one build in which they could be
+[These changes](../catalog-round-trips.md) came after `9f09342`. They were measured on the same kind of machine, in runs of 3 to 6 s, as one build in which they could be
 turned off. The host took up to 0.7 of a core from the rounds of gets, of which only the second was quiet, and 3.7 cores from the second round of the other workloads. No call failed.
 
 | | | `01ce931` | Without them | With them | |
@@ -65,7 +65,7 @@ turned off. The host took up to 0.7 of a core from the rounds of gets, of which 
 | | a plain sync's p99, ms | | 3.7, 8.4, 3.1 | 4.1, 20, 6.8 | |
 
 `farm-names` took the load average to between 34 and 63, and the run with the changes always came second, so its waits decide nothing. Smaller clusters that ran side by side
-[were no slower with the changes](../../journal/catalog-round-trips.md#what-it-does-not-help). A lone get's CPU and latency did not change.
+[were no slower with the changes](../catalog-round-trips.md#what-it-does-not-help). A lone get's CPU and latency did not change.
 
 ## Beside stalled streams
 
@@ -91,5 +91,5 @@ These were not run again. They are rougher, since they come from earlier commits
 |---|---|---|---|---|
 | [Twice the capacity, offered](overload.md): share of the peak's bytes | 83% | 98%, 83%, 89% | 90% | **missed** in two runs |
 | [Beside a greedy tenant](overload.md): small get p99, ms | 2,851, 1,475, 1,819 | 30, 34, 33 (alone: 6.5, 10.0, 6.7) | 5 times alone | met in 14 of 15 cases |
-| [A gateway's link made slow](../../journal/peer-health.md): longest small wait in Rust, s | 3.67, 1.30, 1.41 | 0.52, 0.39, 0.43 | 1.5 | met |
+| [A gateway's link made slow](../peer-health.md): longest small wait in Rust, s | 3.67, 1.30, 1.41 | 0.52, 0.39, 0.43 | 1.5 | met |
 | The same in Go | 1.44, 1.13, 0.03 | 0.20, 0.32, 0.31 | 1.5 | met |
