@@ -10,6 +10,7 @@ mod log;
 mod message;
 mod overlay;
 mod proof;
+mod raft_codec;
 mod rejoin;
 mod sequencer;
 mod types;
