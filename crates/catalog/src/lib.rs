@@ -21,6 +21,7 @@ mod sample;
 mod shard;
 mod timers;
 pub mod transport;
+mod upgrade;
 
 pub use client::backup::BackupError;
 pub use client::buckets::{BucketName, Buckets};
@@ -43,5 +44,6 @@ pub use map::Options;
 pub use moves::Moves;
 pub use moves::mover::Step;
 pub use sample::Sample;
+pub use upgrade::check_upgrade;
 
 type Result<T, E = Error> = std::result::Result<T, E>;

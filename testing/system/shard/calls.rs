@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request, Status};
-use keelhaul_catalog::transport::{AttemptContext, Fault, Query, Remote, ShardClient, ShardSet};
+use keelhaul_catalog::transport::{
+    AttemptContext, Fault, Proof, Query, Remote, ShardClient, ShardSet,
+};
 use keelhaul_mux::{Budget, Connection, Credit, Dialer, Open, tls};
 use keelhaul_node::{Pem, Role};
 use prost::Message;
@@ -82,11 +84,12 @@ impl Swap {
     }
 }
 
+/// It waits for no note, so that a shard needs no witnesses.
 pub(crate) fn soon() -> AttemptContext {
     AttemptContext {
         tenant: Default::default(),
         deadline: Instant::now() + ATTEMPT,
-        proof: Default::default(),
+        proof: Proof::None,
     }
 }
 

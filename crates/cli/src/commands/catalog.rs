@@ -35,6 +35,8 @@ enum Command {
     Backup(BackupArgs),
     /// Fill new, empty shards from a backup, while no other node runs. See docs/operate/runbooks.md first
     Restore(BackupArgs),
+    /// Let a shard that waits for storage nodes' notes open without those whose disks are gone
+    Open(super::catalog_open::Args),
 }
 
 #[derive(clap::Args)]
@@ -54,6 +56,7 @@ impl Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match args.command {
+        Some(Command::Open(args)) => runtime::block_on(Some(1), super::catalog_open::run(args)),
         Some(command) => runtime::block_on(Some(1), back_up_or_restore(command)),
         None => server::catalog(&args.member.context("--config is missing")?, args.create),
     }
@@ -61,7 +64,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
 
 async fn back_up_or_restore(command: Command) -> anyhow::Result<()> {
     let (Command::Backup(BackupArgs { file, keeper_config })
-    | Command::Restore(BackupArgs { file, keeper_config })) = &command;
+    | Command::Restore(BackupArgs { file, keeper_config })) = &command
+    else {
+        return Ok(());
+    };
     let config: Config = config::load(keeper_config, &[])?;
     let catalog = connect(&config)?;
     if let Command::Backup(_) = command {

@@ -4,6 +4,7 @@ mod admin;
 mod bench;
 mod cat;
 mod catalog;
+mod catalog_open;
 mod certificate;
 mod cluster;
 mod completion;

@@ -127,7 +127,8 @@ impl<E: Engine> Run<E> {
     pub(super) async fn order(&self, order: Order) -> Option<Standing> {
         let (caller, standing) = oneshot::channel();
         self.tell(Event::Order(order, caller)).await;
-        super::service::driver_answer(&self.inbox, standing).await?
+        let standing = super::service::driver_answer(&self.inbox, standing).await??;
+        Some(Standing { creation: self.creation.digest(), ..standing })
     }
 
     /// How many of the nodes this member can dial.

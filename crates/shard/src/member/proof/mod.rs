@@ -133,7 +133,7 @@ impl Prover {
     pub(super) fn admits(&self, proof: Proof, has_commands: bool) -> bool {
         match (&self.history.witnesses, proof) {
             // What an older program has left must stay as it is until it has been checked.
-            (None, Proof::None) => !has_commands || self.history.inherited_write == 0,
+            (None, Proof::None) => !(has_commands && self.is_inherited()),
             (None, _) => false,
             (_, Proof::None) => true,
             _ => self.lists().all(|list| list.confirms(|it| self.links.is(it, links::Link::is_up))),
@@ -270,6 +270,12 @@ impl Prover {
     /// For when the term is over.
     pub(super) fn abandon<C>(mut self, now: Instant, actions: &mut Vec<Action<C>>) {
         self.links.follow(std::iter::empty(), now, actions);
+    }
+
+    fn is_inherited(&self) -> bool {
+        let History { reigns, inherited_write, witnesses, .. } = &self.history;
+        witnesses.is_none()
+            && if reigns.is_empty() { self.applied.last_write } else { *inherited_write } > 0
     }
 
     fn needs_entry(&self) -> bool {

@@ -47,6 +47,9 @@ impl Prover {
             witnesses: self.history.witnesses.clone(),
             is_changing: !is_settled || self.lists().count() > 1 || self.next_list().is_some(),
             silent,
+            is_inherited: self.is_inherited(),
+            // Only the driver knows it.
+            creation: 0,
             doubts: self.history.doubts.clone(),
         }
     }
