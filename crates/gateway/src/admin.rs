@@ -1,6 +1,5 @@
 //! Operators' requests. A gateway answers those about itself, and relays the rest to a keeper.
 
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,9 +11,7 @@ use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Credit, Dialer, Open};
 use keelhaul_node::Role;
 use keelhaul_node::document::{self, stream_error};
-use parking_lot::Mutex;
 use prost::Message;
-use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::call::{Answer, Call, gone};
@@ -29,25 +26,6 @@ const VIEW_WORKING_BYTES: u64 = 512 << 10;
 
 const NO_KEEPER: &str =
     r#"{"healthy":false,"under_replicated_chunks":0,"problems":["no keeper answers"]}"#;
-
-/// The report that has not been begun yet. All who ask before it begins can share it, since it is
-/// as new as one of their own would be. A queue of requests thus costs a keeper few reports.
-#[derive(Default)]
-pub(crate) struct NextReport(Mutex<Weak<OnceCell<Vec<u8>>>>);
-
-impl NextReport {
-    fn join(&self) -> Arc<OnceCell<Vec<u8>>> {
-        let mut next = self.0.lock();
-        let report = next.upgrade().unwrap_or_default();
-        *next = Arc::downgrade(&report);
-        report
-    }
-
-    /// Whoever asks from now on waits for another.
-    fn begin(&self) {
-        *self.0.lock() = Weak::new();
-    }
-}
 
 pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;

@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::contact::Moment;
-use crate::revoking;
 use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
@@ -46,7 +45,7 @@ impl Reachability {
                 gateway.contact.renew(asked);
             }
             let reaches_root = has_answered || catalog.reaches_root_leader();
-            gateway.access.set_uninformed(!reaches_root && !revoking::is_told(gateway));
+            gateway.access.set_uninformed(!reaches_root && !is_told(gateway));
             // Links can seem down for a moment when this machine is what stalls.
             let reaches_storage = storage.reaches_most_nodes();
             let has_lost_storage = !reaches_storage && !reached_storage;
@@ -69,4 +68,9 @@ impl Reachability {
         }
         std::mem::replace(&mut state.is_cut_off, is_cut_off)
     }
+}
+
+/// Whether the other gateways would [tell](crate::revoking) this one of a revocation.
+fn is_told(gateway: &Gateway) -> bool {
+    gateway.maps.borrow().gateways.iter().any(|it| it.name == gateway.node.name())
 }

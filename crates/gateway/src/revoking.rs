@@ -29,11 +29,6 @@ use crate::timers::CHECK_EVERY;
 /// later of a gateway that may still be taking the token.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Whether the other gateways would tell this one of a revocation.
-pub(crate) fn is_told(gateway: &Gateway) -> bool {
-    gateway.maps.borrow().gateways.iter().any(|it| it.name == gateway.node.name())
-}
-
 /// Takes this gateway off the map's former ones, whenever it finds itself only there. It then
 /// [serves only while it reaches the root shard](crate::reach), and need not be told. Never returns.
 pub(crate) async fn sign_off(gateway: &Gateway) {

@@ -11,12 +11,12 @@ use keelhaul_queue::FairQueue;
 use tokio::sync::watch;
 
 use crate::access::Access;
-use crate::admin::NextReport;
 use crate::clock::Welcomes;
 use crate::connections::Observer;
 use crate::contact::Contact;
 use crate::cpu_queue::CpuQueue;
 use crate::metrics::Metrics;
+use crate::next_report::NextReport;
 use crate::own_memory::OwnMemory;
 use crate::probe::Prober;
 use crate::reach::Reachability;

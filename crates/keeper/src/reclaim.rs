@@ -72,6 +72,12 @@ impl Drop for Listed<'_> {
 #[derive(Clone, Copy)]
 pub(crate) struct Reclaimer<'a>(pub(crate) &'a Keeper);
 
+impl Keeper {
+    pub(crate) fn reclaimer(&self) -> Reclaimer<'_> {
+        Reclaimer(self)
+    }
+}
+
 impl Reclaimer<'_> {
     /// Removes the garbage notes of some attempts at one name, and gives those of their chunks
     /// that can go.

@@ -16,15 +16,15 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::{self as catalog, AgedPage, BucketName, WriteKey};
-use keelhaul_model::Epoch;
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, IdempotencyKey, List};
+use keelhaul_model::{Epoch, now_ms};
 use tokio::time::Instant;
 
 use super::{Job, pause_point, rest_after_scan, rest_for};
 use crate::timers::{RETRY_AFTER, ROUND};
-use crate::{Error, Keeper, now_ms};
+use crate::{Error, Keeper};
 
 /// More expires objects sooner, and clients' commands wait behind more of them.
 const PARALLEL_DELETES: usize = 64;

@@ -12,11 +12,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::{Fetch, FetchFailure, Holding};
 use keelhaul_model::column::Holder;
+use keelhaul_model::{ErrorKind, now_ms};
 use keelhaul_mux::Code;
 use prost::Message;
 
@@ -25,7 +26,7 @@ use crate::compare::Comparison;
 use crate::survey::{GroupSurvey, agree, ids};
 use crate::timers::SETTLE;
 use crate::walk::{ChunkKey, Copies, Unheard};
-use crate::{Error, Keeper, millis, now_ms};
+use crate::{Error, Keeper};
 
 /// A fetch must fit in a request, and not keep other groups' fetches waiting for long.
 const MAX_FETCH_ENCODED: usize = 7 << 10;
@@ -295,4 +296,8 @@ impl Batch {
         self.holdings.push(Holding { damaged, ..model.clone() });
         self.sources.extend(copies.held.iter().map(|(holder, _)| *holder));
     }
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }

@@ -12,12 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::chunk::{Layout, Status};
+use keelhaul_model::now_ms;
 
 use super::bloom_filter::BloomFilter;
 use super::{Job, Scan, rest_after_scan, rest_for};
 use crate::survey::{GroupSurvey, Survey, ids};
 use crate::walk::{ChunkKey, Copies, Detail, Walk};
-use crate::{Error, Keeper, now_ms};
+use crate::{Error, Keeper};
 
 /// To list a group takes three requests, which cost as much as this many chunks. In a small
 /// cluster that is too little to wait for.

@@ -4,15 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::NodeId;
 use keelhaul_model::chunk::Status;
+use keelhaul_model::{NodeId, now_ms};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::Job;
 use crate::survey::Survey;
 use crate::timers::ROUND;
-use crate::{Error, Keeper, now_ms};
+use crate::{Error, Keeper};
 
 /// Digests leave out the uploads that started this close to now, whose seals may be on their way.
 /// It is a window and not a cut-off, so that chunks dated by a fast clock are not hidden for long.

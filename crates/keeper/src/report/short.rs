@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use keelhaul_model::chunk::GroupDigest;
 use keelhaul_model::column::Holder;
+use keelhaul_model::now_ms;
 use tokio::time::{Instant, timeout_at};
 
 use crate::compare::Comparison;
@@ -19,7 +20,7 @@ use crate::domains::Domains;
 use crate::survey::{GroupSurvey, agree, ids};
 use crate::timers::REQUEST_TIMEOUT;
 use crate::walk::Copies;
-use crate::{Error, Keeper, now_ms};
+use crate::{Error, Keeper};
 
 /// More makes a report on a damaged cluster sooner, and asks more of its nodes at once.
 const PARALLEL_GROUPS: usize = 64;
