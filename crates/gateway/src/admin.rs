@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_catalog::{Catalog, trouble_of};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{Keeper, PolicyChange};
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
+use keelhaul_model::note::{Order, Phase, Standing};
 use keelhaul_model::object::{AdminApply, AdminPolicy, AdminView};
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, ShardId};
 use keelhaul_mux::{Credit, Dialer, Open};
 use keelhaul_node::Role;
 use keelhaul_node::document::{self, stream_error};
@@ -16,6 +18,7 @@ use tokio::time::timeout;
 
 use crate::call::{Answer, Call, gone};
 use crate::timers::PEER_TIMEOUT;
+use crate::without_map::OwnReport;
 use crate::{body, observe, policy, revoking, validate};
 
 /// How long a keeper may take over a report before the next is asked. Shorter would give up on
@@ -24,9 +27,6 @@ const KEEPER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORT_BYTES: usize = 2 << 20;
 const VIEW_WORKING_BYTES: u64 = 512 << 10;
 
-const NO_KEEPER: &str =
-    r#"{"healthy":false,"under_replicated_chunks":0,"problems":["no keeper answers"]}"#;
-
 pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;
     // First, so that a client which gives no credit does not keep a shared report in memory.
@@ -34,7 +34,10 @@ pub(crate) async fn status(call: Call<'_>) -> Answer {
     let shared = call.gateway.next_report.join();
     let make = move || async move {
         call.gateway.next_report.begin();
-        ask_any_keeper(call, &[]).await.unwrap_or_else(|_| NO_KEEPER.into())
+        match ask_any_keeper(call, &[]).await {
+            Ok(report) => report,
+            Err(_) => OwnReport::make(&call.gateway.catalog, "no keeper answers").await.to_json(),
+        }
     };
     body::send_report(call, (&call.gateway.memory.status, MAX_REPORT_BYTES as u64), async move {
         // A keeper makes few reports at a time. If it made those that nobody waits for, callers
@@ -90,6 +93,12 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         if revocation.is_some_and(|entry| author.is_revoked_by(entry)) {
             author.spare_for(2 * revoking::PATIENCE);
         }
+        let doubts = match change {
+            Some(Change::PrepareResumption(_) | Change::ResumeCollection(_)) => {
+                doubts(catalog).await?
+            }
+            _ => Vec::new(),
+        };
         let policy = policy::change(catalog, change.clone(), author).await?;
         is_committed = !matches!(change, None | Some(Change::PrepareResumption(_)));
         if let Some(entry) = revocation {
@@ -97,12 +106,28 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         }
         // This comes last, so that a token is refused everywhere even if no storage node is up.
         if is_committed {
+            for (shard, dismiss_doubts_ms) in doubts {
+                let order = Order { dismiss_doubts_ms, ..Order::default() };
+                catalog.order(shard, order, PEER_TIMEOUT).await?;
+            }
             catalog.confirm_map().await?;
         }
         Ok(policy.encode_to_vec())
     })
     .await;
     answer.map_err(|error| if is_committed { policy::after_commit(error) } else { error })
+}
+
+/// The shards that may have lost writes, each with the time at which that was last found. It fails if
+/// one surely has, since to resume collection would not make that serve.
+async fn doubts(catalog: &Catalog) -> Result<Vec<(ShardId, u64)>, Error> {
+    let standings = catalog.standings(PEER_TIMEOUT).await;
+    let stopped = standings.iter().filter(|(_, it)| it.phase() == Phase::Stopped);
+    if let Some(trouble) = stopped.filter_map(|(_, it)| trouble_of(it)).next() {
+        return Err(Error::new(ErrorKind::Invalid, trouble));
+    }
+    let latest = |it: &Standing| it.doubts.iter().map(|doubt| doubt.found_ms).max();
+    Ok(standings.iter().filter_map(|(shard, it)| Some((*shard, latest(it)?))).collect())
 }
 
 fn check_token(call: Call<'_>) -> Result<(), Error> {

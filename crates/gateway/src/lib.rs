@@ -42,6 +42,7 @@ mod unnamed;
 mod validate;
 pub mod view;
 mod wait;
+mod without_map;
 
 use std::sync::Arc;
 
@@ -97,7 +98,12 @@ pub async fn run(
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
     let verifier = Verifier::load(&config.token_keys)?;
-    let Some(maps) = shutdown.run_until_cancelled(catalog.watch_map()).await else { return Ok(()) };
+    let maps = tokio::select! {
+        biased;
+        () = shutdown.cancelled() => return Ok(()),
+        maps = catalog.watch_map() => maps,
+        error = without_map::explain(&node, verifier.clone(), &catalog) => return Err(error.into()),
+    };
     let theirs = maps.borrow().cluster_id.clone();
     if theirs != node.cluster_id() {
         return Err(Error::WrongCluster { ours: node.cluster_id().to_owned(), theirs });

@@ -19,7 +19,7 @@ use crate::placement::NodeState;
 use crate::storage_admin::StorageAdmin;
 use crate::survey::Survey;
 use crate::timers::{RETRY_AFTER, ROUND};
-use crate::{Config, Error, placement};
+use crate::{Config, Error, placement, witnesses};
 
 /// Why there is no map to work with yet.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +48,11 @@ pub(crate) async fn establish_map(
     let storage = StorageAdmin::new(node, only_first);
     let mut explained = Instant::now();
     loop {
-        match find_or_make(catalog, &storage, &first).await {
+        let found = tokio::select! {
+            found = find_or_make(catalog, &storage, &first) => found,
+            () = witnesses::tell_addresses(catalog, &first) => continue,
+        };
+        match found {
             Ok(map) if map.cluster_id == first.cluster_id => return Ok(catalog.watch_map().await),
             Ok(map) => return Err(Error::WrongCluster(map.cluster_id.clone())),
             Err(Obstacle::Catalog(error @ keelhaul_catalog::Error::Invalid(_))) => {

@@ -11,6 +11,7 @@
 //! |---|---|
 //! | makes the first map | every storage node has said that it never served under another |
 //! | changes the map | the change is a compare-and-swap |
+//! | gives a shard its witnesses | the shard tells the old ones first, and takes no list of an earlier map |
 //! | copies a chunk | chunks never change, and a surplus copy is swept up later |
 //! | deletes a chunk | the catalog has proved that nothing can ever name it again |
 //! | drops a group from a node | the node refuses if it has heard of a later epoch |
@@ -41,6 +42,7 @@ mod storage_admin;
 mod survey;
 mod timers;
 mod walk;
+mod witnesses;
 
 use std::sync::Arc;
 
@@ -88,6 +90,7 @@ pub async fn run(
     tokio::join!(server::serve(&keeper, listener, &shutdown), async {
         tokio::select! {
             () = leading::lead_when_elected(&keeper, &shutdown) => {}
+            () = witnesses::enlist_root(&keeper) => {}
             () = rivals::count_reach(&keeper) => {}
         }
         keeper.node.set_ready(false);

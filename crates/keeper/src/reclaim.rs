@@ -187,6 +187,9 @@ impl Reclaimer<'_> {
                 self.0.metrics.orphan_chunks.inc();
             }
         }
+        if !orders.is_empty() {
+            self.0.catalog.collector().confirm_reads().await?;
+        }
         for (holder, ids) in orders {
             for ids in ids.chunks(IDS_PER_REMOVE) {
                 self.0.storage.remove_damaged(holder, ids.to_vec()).await?;

@@ -210,6 +210,7 @@ impl Roster {
         for node in &mut map.topology.storage_nodes {
             let listed = self.storage.get(&node.name);
             let is_draining = listed.is_none_or(|it| it.drain);
+            map.keeper.given_up_witnesses.retain(|name| is_draining || *name != node.name);
             if is_draining != node.draining {
                 map.keeper.left_out.retain(|name| *name != node.name);
                 map.keeper.left_out.extend(is_draining.then(|| node.name.clone()));
@@ -238,6 +239,12 @@ pub(crate) fn move_to_next_site(node: &mut StorageNode) {
 /// that drains and yet answers is drained as usual.
 pub(crate) fn give_up(map: &mut ClusterMap, names: &[String]) {
     map.keeper.left_out.retain(|name| !names.contains(name));
+    for name in names {
+        let stays = map.storage_nodes.iter().any(|node| node.name == *name && !node.draining);
+        if !stays && !map.keeper.given_up_witnesses.contains(name) {
+            map.keeper.given_up_witnesses.push(name.clone());
+        }
+    }
     for node in map.storage_nodes.iter_mut().filter(|node| names.contains(&node.name)) {
         move_to_next_site(node);
         if node.draining {

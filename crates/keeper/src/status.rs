@@ -84,6 +84,8 @@ pub enum WarningKind {
     NarrowerCoding,
     /// The reporting keeper's config gives clients no time for something.
     ZeroTime,
+    /// A shard lacks writes that a storage node has heard of, and which may have been confirmed.
+    WritesInDoubt,
     /// A kind that a later version has added.
     #[serde(other)]
     Other,

@@ -55,7 +55,7 @@ impl Message for ClusterMap {
     ) -> Result<(), DecodeError> {
         match tag {
             20..=22 => self.policy.merge_field(tag, wire_type, buf, context),
-            11 | 15 | 16 | 18 | 19 | 23..=27 => {
+            11 | 15 | 16 | 18 | 19 | 23..=27 | 32 => {
                 self.keeper.merge_field(tag, wire_type, buf, context)
             }
             _ => self.topology.merge_field(tag, wire_type, buf, context),

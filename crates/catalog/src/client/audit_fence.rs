@@ -21,6 +21,7 @@ use crate::format::commands::{Action, Claim, SetAuditFence};
 use crate::format::guard::{AuditFence, Guard};
 use crate::map::Maps;
 use crate::map::routes::Range;
+use crate::transport::Proof;
 
 /// More lets an audit begin sooner, and loads more shards at once.
 const PARALLEL_RANGES: usize = 16;
@@ -58,7 +59,8 @@ async fn set(
 ) -> Result<()> {
     let fence = AuditFence { epoch: map.epoch.0, roster_revision: map.roster_revision };
     let set = Action::SetAuditFence(SetAuditFence { fence, lost });
-    router.execute_in(range, set).await?.is_done().map(drop)
+    // The audit is needed most while storage nodes are down.
+    router.execute_in(&range.with(Proof::None), set).await?.is_done().map(drop)
 }
 
 /// What one attempt can claim for its chunks.

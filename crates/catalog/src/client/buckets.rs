@@ -19,7 +19,7 @@ use crate::format::records::{Bucket, DELETE_BUCKET};
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
 use crate::timers::SUSPECT_AFTER;
-use crate::transport::Query;
+use crate::transport::{Proof, Query};
 use crate::{Error, Result, WriteKey, format};
 
 /// More spares the root shard reads when many buckets are in use, and costs each process memory.
@@ -43,6 +43,8 @@ impl BucketName<'_> {
 }
 
 /// The buckets that were found, by their names' tuples. An entry may be stale, but never silently.
+///
+/// It has only confirmed records. The root could lose any other, and give its id to another bucket.
 #[derive(Default)]
 pub(super) struct Cache(RwLock<HashMap<Bytes, Cached>>);
 
@@ -70,6 +72,15 @@ pub(super) struct Known {
     pub(super) has_feed: bool,
     /// It had been deleted.
     pub(super) is_gone: bool,
+}
+
+/// What the root has under a bucket's name.
+struct Lookup {
+    /// The root's.
+    clock: Clock,
+    current: Option<Bytes>,
+    former: Option<Bytes>,
+    is_confirmed: bool,
 }
 
 /// The catalog's buckets. Get it from [`Catalog::buckets`](crate::Catalog::buckets).
@@ -122,7 +133,8 @@ impl Buckets<'_> {
             };
         self.cache.0.write().remove(&name);
         let retry = &mut self.router.retry();
-        while let Ok((clock, [record, _])) = self.look_up(&name, retry).await
+        while let Ok(Lookup { clock, current: record, .. }) =
+            self.look_up(&name, Proof::Confirmed, retry).await
             && let Ok(Some(record)) = format::decode_value::<Bucket>(&record)
         {
             // A key that has just been refused must work as soon as the caller hears of the bucket.
@@ -205,32 +217,39 @@ impl Buckets<'_> {
     }
 
     pub(super) async fn resolve(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
-        Some(self.resolve_ever(bucket, retry).await?)
+        Some(self.resolve_ever(bucket, Proof::Usual, retry).await?)
             .filter(|it| !it.is_gone)
             .ok_or(Error::BucketNotFound)
     }
 
     /// The same, but it also finds a bucket that has been deleted.
-    async fn resolve_ever(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
+    async fn resolve_ever(
+        self,
+        bucket: BucketName<'_>,
+        proof: Proof,
+        retry: &mut Retry,
+    ) -> Result<Known> {
         let name = bucket.tuple();
         if let Some(Cached { id, has_feed, .. }) = self.cache.get(&name) {
             return Ok(Known { name: name[..].into(), id, has_feed, is_gone: false });
         }
-        Ok(self.refresh(&name, retry).await?.0)
+        Ok(self.refresh(&name, proof, retry).await?.0)
     }
 
     /// The same, but never from the cache, and with the age of [`Bucket::refused_ms`].
     pub(super) async fn refresh(
         self,
         name: &[u8],
+        proof: Proof,
         retry: &mut Retry,
     ) -> Result<(Known, Option<Age>)> {
-        let (clock, [current, former]) = self.look_up(name, retry).await?;
+        let Lookup { clock, current, former, is_confirmed } =
+            self.look_up(name, proof, retry).await?;
         let is_gone = current.is_none();
         let Bucket { id, has_feed, generation, refused_ms, .. } =
             format::decode_value(&current.or(former))?.ok_or(Error::BucketNotFound)?;
         let since_refusal = refused_ms.map(|it| Age::of(Stamp(it), clock));
-        if !is_gone {
+        if is_confirmed && !is_gone {
             let mut cache = self.cache.0.write();
             if cache.len() >= MAX_CACHED {
                 cache.clear();
@@ -251,7 +270,7 @@ impl Buckets<'_> {
         retry: &mut Retry,
     ) -> Result<(Known, NamePosition)> {
         let known = loop {
-            match self.resolve_ever(bucket, retry).await {
+            match self.resolve_ever(bucket, Proof::Confirmed, retry).await {
                 Err(Error::BucketNotFound) if key.generation.is_some() => {
                     let tuple = bucket.tuple();
                     let noted = Box::pin(self.note_refusal(&tuple, name, key, retry)).await?;
@@ -304,7 +323,7 @@ impl Buckets<'_> {
         position: &NamePosition,
         retry: &Retry,
     ) -> Result<()> {
-        let record = self.current_record(known, &mut Retry::new(retry.attempt())).await;
+        let record = self.record(known, Proof::Confirmed, &mut Retry::new(retry.attempt())).await;
         let record = record.map_err(|error| retry.failure(error))?;
         let helped = match record.deleter {
             Some(_) => self.finish_delete(&Bytes::copy_from_slice(&known.name), record).await,
@@ -318,19 +337,30 @@ impl Buckets<'_> {
 
     /// Fails if the bucket is gone. Otherwise, what a reader found beside a closure stands.
     pub(super) async fn current_record(self, known: &Known, retry: &mut Retry) -> Result<Bucket> {
-        let (_, [record, _]) = self.look_up(&known.name, retry).await?;
+        self.record(known, Proof::Usual, retry).await
+    }
+
+    async fn record(self, known: &Known, proof: Proof, retry: &mut Retry) -> Result<Bucket> {
+        let record = self.look_up(&known.name, proof, retry).await?.current;
         format::decode_value(&record)?.ok_or_else(|| {
             self.cache.0.write().remove(&*known.name);
             Error::BucketNotFound
         })
     }
 
-    /// A name's current and former records, and the root's clock.
-    async fn look_up(self, name: &[u8], retry: &mut Retry) -> Result<(Clock, [Option<Bytes>; 2])> {
+    /// What is to be acted on in other shards needs [`Proof::Confirmed`]. A missing bucket is not waited for.
+    async fn look_up(self, name: &[u8], proof: Proof, retry: &mut Retry) -> Result<Lookup> {
         let query = Query::keys([Space::Bucket.key(name), Space::FormerBucket.key(name)]);
-        let answer = self.router.maps.root.shard.read(query, retry).await?;
+        let root = &self.router.maps.root.shard;
+        let mut answer = root.read(query.clone(), retry).await?;
+        let must_wait =
+            proof == Proof::Confirmed && !answer.is_confirmed && answer.values[0].is_some();
+        if must_wait {
+            answer = root.with(proof).read(query, retry).await?;
+        }
         let (clock, mut values) = (answer.clock, answer.values.into_iter());
-        Ok((clock, std::array::from_fn(|_| values.next().flatten())))
+        let [current, former] = std::array::from_fn(|_| values.next().flatten());
+        Ok(Lookup { clock, current, former, is_confirmed: must_wait || answer.is_confirmed })
     }
 
     /// Decides the delete that marked `marked`. Any number of processes may do so at once.

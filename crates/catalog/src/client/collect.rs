@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use keelhaul_model::Version;
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner, UploadId};
 use prost::Message;
@@ -147,7 +148,7 @@ impl Collector<'_> {
     pub async fn fence(self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
         let position = self.position(owner).await?;
         self.raise_fences(&position, uploads, &[]).await?;
-        self.layouts(&position, uploads, Parts::All, ALL_VERSIONS).await
+        self.prove(&position, uploads, ALL_VERSIONS).await
     }
 
     /// Like [`Self::fence`], for the `uploads` that wrote the chunks of `notes`, and removes the
@@ -159,7 +160,25 @@ impl Collector<'_> {
         };
         let position = self.position(&first.owner).await?;
         self.raise_fences(&position, uploads, notes).await?;
-        self.layouts(&position, uploads, Parts::All, versions_to_read(notes)).await
+        self.prove(&position, uploads, versions_to_read(notes)).await
+    }
+
+    /// Waits until all that has been read of any name is confirmed.
+    pub async fn confirm_reads(self) -> Result<()> {
+        let routes = self.0.maps.routes(&mut self.0.retry()).await?;
+        let ranges = routes.ranges.iter().map(|it| self.0.confirm(Destination::At(&it.start)));
+        try_join_all(Vec::from_iter(ranges)).await.map(drop)
+    }
+
+    /// A write that dropped a chunk may yet be lost, until it is confirmed.
+    async fn prove(
+        self,
+        position: &NamePosition,
+        uploads: &[UploadId],
+        versions: RangeInclusive<Version>,
+    ) -> Result<Vec<Layout>> {
+        let layouts = self.layouts(position, uploads, Parts::All, versions).await?;
+        self.0.confirm(Destination::At(position.as_bytes())).await.map(|()| layouts)
     }
 
     /// Fences `uploads`, and then removes `notes`, in as few commands as will hold them.

@@ -27,9 +27,11 @@ use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use keelhaul_model::ShardId;
+use keelhaul_model::chunk::NodeStatus;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
+use keelhaul_model::note::{Order, Standing};
 use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -43,9 +45,10 @@ use self::router::{Destination, Router};
 use self::scanner::Scanner;
 use crate::map::{self, Options};
 use crate::moves::Moves;
+use crate::shard::Shard;
 use crate::shard::retry::Retry;
 use crate::transport::{self, MemberStatus, Query};
-use crate::{BackupError, Leadership, Purged, Result, Retention};
+use crate::{BackupError, Error, Leadership, Purged, Result, Retention};
 
 impl Catalog {
     /// The catalog of a cluster whose root shard has these members (`host:port`).
@@ -128,7 +131,7 @@ impl Catalog {
 
     /// Waits until this process has won `election`, and then keeps renewing its term.
     pub async fn lead(&self, election: &str, holder: &str, term: Duration) -> Leadership {
-        Leadership::win(self.router.maps.root.shard.clone(), election, holder, term).await
+        Leadership::win(self.router.maps.home(), election, holder, term).await
     }
 
     /// Writes a backup, and says how many objects it holds.
@@ -193,7 +196,7 @@ impl Catalog {
     }
 
     /// Replaces the map that `next` was cloned from, and so still has the epoch of. Fails with
-    /// [`Error::Conflict`](crate::Error::Conflict) if that is no longer the map in force.
+    /// [`Error::Conflict`] if that is no longer the map in force.
     pub async fn update_map(&self, next: ClusterMap) -> Result<Arc<ClusterMap>> {
         map::update(&self.router.maps, next).await
     }
@@ -201,7 +204,7 @@ impl Catalog {
     /// Waits until the root cannot lose the map in force and go on serving. Other writes wait for that
     /// by themselves, and [`Self::update_map`] does not.
     pub async fn confirm_map(&self) -> Result<()> {
-        self.router.maps.confirm().await
+        self.router.maps.confirmed().await.map(drop)
     }
 
     /// Reads from each range that the map gives `shard`, as a request would, for at most `timeout`.
@@ -213,6 +216,41 @@ impl Catalog {
             self.router.read(place, retry, |_| Query::keys([])).await
         };
         try_join_all(map.ranges.iter().filter(|it| it.shard == shard).map(probe)).await.map(drop)
+    }
+
+    /// Gives a shard's leader an order, and says how the shard stands. It answers even if it serves
+    /// nobody, and the root needs no map.
+    pub async fn order(&self, id: ShardId, order: Order, timeout: Duration) -> Result<Standing> {
+        let retry = &mut Retry::until(Instant::now() + timeout);
+        self.shard(id, retry).await?.order(order, retry).await
+    }
+
+    /// Has [`check_upgrade`](crate::check_upgrade) look at one of the map's shards.
+    pub async fn check_upgrade(
+        &self,
+        id: ShardId,
+        nodes: &[&NodeStatus],
+    ) -> Result<Option<String>> {
+        let retry = &mut self.router.retry();
+        crate::check_upgrade(&*self.shard(id, retry).await?.0, id, nodes, retry.attempt()).await
+    }
+
+    async fn shard(&self, id: ShardId, retry: &mut Retry) -> Result<Shard> {
+        match id {
+            ShardId(0) => Ok(self.router.maps.home()),
+            _ => self.router.maps.routes(retry).await?.shard(id).cloned().ok_or(Error::Conflict),
+        }
+    }
+
+    /// How those shards stand whose leaders answer within `timeout`. Without a map, that is only the root.
+    pub async fn standings(&self, timeout: Duration) -> Vec<(ShardId, Standing)> {
+        let map = self.router.maps.known();
+        let ids = Vec::from_iter(
+            [ShardId(0)].into_iter().chain(map.shards.iter().skip(1).map(|it| it.id)),
+        );
+        let ask =
+            |id| async move { Some((id, self.order(id, Order::default(), timeout).await.ok()?)) };
+        join_all(ids.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// How each member of each shard is, by shard id.

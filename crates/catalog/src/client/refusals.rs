@@ -19,7 +19,7 @@ use crate::format::records::Counter;
 use crate::format::replies::Reply;
 use crate::format::{self, clock::Clock};
 use crate::shard::retry::Retry;
-use crate::transport::Query;
+use crate::transport::{Proof, Query};
 use crate::{Error, Result, WriteKey};
 
 /// What the root had of a bucket when it was asked to note a refusal.
@@ -70,7 +70,7 @@ impl Buckets<'_> {
         {
             return Ok(cached.since_refusal.map(Age::now));
         }
-        let (_, Some(of_any_key)) = self.refresh(&known.name, retry).await? else {
+        let (_, Some(of_any_key)) = self.refresh(&known.name, Proof::Usual, retry).await? else {
             return Ok(None);
         };
         let object = keys::owner_at(position.as_bytes())?.name;

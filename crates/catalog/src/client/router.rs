@@ -21,7 +21,7 @@ use crate::map::routes::Range;
 use crate::map::{Maps, Options};
 use crate::moves::mover;
 use crate::shard::retry::Retry;
-use crate::transport::{Answer, AttemptContext, Query, ShardSet, Span, Work};
+use crate::transport::{Answer, AttemptContext, Proof, Query, ShardSet, Span, Work};
 use crate::{Error, Result, format};
 
 /// How long a caller waits for a range's mover, before it takes that one for dead. Shorter stalls
@@ -196,6 +196,14 @@ impl Router {
             }
             self.relocate(&range, &mut wait, retry).await?;
         }
+    }
+
+    /// Waits until all that has been read at `place` is confirmed. If its range has moved since, the
+    /// mover has waited for that.
+    pub(crate) async fn confirm(&self, place: Destination<'_>) -> Result<()> {
+        let retry = &mut self.retry();
+        let shard = self.locate(place, retry).await?.shard.with(Proof::Confirmed);
+        shard.read(Query::keys([]), retry).await.map(drop)
     }
 
     /// Reads from the start of `bounds`, stopping at the end of the range that holds it.

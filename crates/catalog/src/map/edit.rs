@@ -8,7 +8,7 @@ use keelhaul_model::cluster::{ClusterMap, KeyRange, Shard};
 use prost::Message;
 
 use super::delta::Delta;
-use super::{Head, Maps, delta_key};
+use super::{Head, Maps, delta_key, witnesses};
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::Guard;
 use crate::format::keys::{DRAFT_MAP, MAP, MAP_EPOCH, RESTORING};
@@ -18,12 +18,12 @@ use crate::{Error, Result, format};
 /// More partitions spread consecutive names over more shards, and a list must read every one of them.
 const DEFAULT_PARTITIONS: u32 = 16;
 
-/// The first map is stored as a draft, then each of its ranges gets a guard, and then it is
+/// The first map is stored as a draft, then each shard gets its witnesses and its guards, and then it is
 /// published. Whoever finds a draft finishes that one.
 pub(crate) async fn create(maps: &Maps, map: ClusterMap) -> Result<Arc<ClusterMap>> {
     let proposal = complete(map);
     maps.plan(&proposal)?;
-    let (root, retry) = (&maps.root.shard, &mut maps.retry());
+    let (root, retry) = (&maps.home(), &mut maps.retry());
     loop {
         let obstacles = [MAP_EPOCH, RESTORING, DRAFT_MAP];
         let swap = match root.values(obstacles.clone(), retry).await? {
@@ -40,6 +40,7 @@ pub(crate) async fn create(maps: &Maps, map: ClusterMap) -> Result<Arc<ClusterMa
             [_, _, Some(draft)] => {
                 let draft = format::decode(&draft)?;
                 let routes = maps.plan(&draft)?;
+                witnesses::enlist(maps, &draft).await?;
                 try_join_all(routes.ranges.iter().map(|range| create_guard(maps, range))).await?;
                 let writes =
                     entries(&draft).into_iter().chain([Entry::absent(DRAFT_MAP)]).collect();
@@ -61,7 +62,7 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
     let base = head(&next);
     (next.epoch, next.stamp) = (next.epoch.next(), rand::random());
     maps.plan(&next)?;
-    let (root, retry) = (&maps.root.shard, &mut maps.retry());
+    let (root, retry) = (&maps.home(), &mut maps.retry());
     loop {
         let stored = root.get::<ClusterMap>(MAP, retry).await?;
         if stored.as_ref() == Some(&next) {

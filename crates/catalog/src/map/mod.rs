@@ -6,6 +6,7 @@
 pub(crate) mod delta;
 mod edit;
 pub(crate) mod routes;
+pub(crate) mod witnesses;
 
 use std::sync::{Arc, Once, OnceLock, Weak};
 use std::time::Duration;
@@ -21,13 +22,12 @@ use tokio::time::Instant;
 
 use self::delta::Delta;
 pub(crate) use self::edit::{complete, create, entries, update};
-use crate::format::commands::Swap;
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
 use crate::map::routes::{Range, Routes};
 use crate::shard::Shard;
 use crate::shard::retry::Retry;
 use crate::timers::SILENT_AFTER;
-use crate::transport::{AttemptContext, MemberStatus, Query, ShardSet};
+use crate::transport::{MemberStatus, Proof, Query, ShardSet};
 use crate::{Error, Result, format};
 
 /// How many changes are kept. A node that is further behind reads the whole map.
@@ -84,9 +84,15 @@ pub(crate) struct Maps {
 
 impl Maps {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
-        let root = Arc::new(Range::new(Shard(cluster.root()), Bytes::new(), None, Epoch(0)));
+        let root = Arc::new(Range::new(Shard::new(cluster.root()), Bytes::new(), None, Epoch(0)));
         let (gateway, routes, latest, fetching) = Default::default();
         Self { cluster, options, gateway, root, routes, latest, fetching, polling: Once::new() }
+    }
+
+    /// The root shard, for the map and for elections. They wait for no storage node, so that tokens can
+    /// be revoked and storage nodes replaced while all are down.
+    pub(crate) fn home(&self) -> Shard {
+        self.root.shard.with(Proof::None)
     }
 
     /// Starts a call's time.
@@ -122,7 +128,7 @@ impl Maps {
     }
 
     pub(crate) async fn exists(&self) -> Result<bool> {
-        Ok(self.root.shard.get::<Head>(MAP_EPOCH, &mut self.retry()).await?.is_some())
+        Ok(self.home().get::<Head>(MAP_EPOCH, &mut self.retry()).await?.is_some())
     }
 
     pub(crate) async fn probe_members(self: &Arc<Self>) -> Vec<(ShardId, MemberStatus)> {
@@ -148,7 +154,7 @@ impl Maps {
     pub(crate) fn plan(&self, map: &ClusterMap) -> Result<Routes> {
         let shard = |index, listed| match index {
             0 => self.root.shard.clone(),
-            _ => Shard(self.cluster.shard(listed)),
+            _ => Shard::new(self.cluster.shard(listed)),
         };
         let shards = map.shards.iter().enumerate().map(|(index, it)| (it.id, shard(index, it)));
         Routes::new(map, shards.collect())
@@ -164,7 +170,7 @@ impl Maps {
         // A map that was adopted during the read is rightly later than what was read.
         let is_lost = Arc::ptr_eq(&earlier, &known) && self.is_lost(&known, epoch, stamp);
         if known.epoch < epoch || is_lost {
-            let map = match self.catch_up(&known, epoch, retry.attempt()).await {
+            let map = match self.catch_up(&known, epoch, retry).await {
                 Some(map) if map.stamp == stamp => map,
                 _ => self.read(MAP, retry).await?,
             };
@@ -173,10 +179,10 @@ impl Maps {
         Ok(())
     }
 
-    /// The command changes nothing, but its answer waits until every earlier write is confirmed. So it
-    /// also does for a change that another process made, or whose answer was lost.
-    pub(crate) async fn confirm(&self) -> Result<()> {
-        self.root.shard.swap(Swap::default(), &mut self.retry()).await.map(drop)
+    /// The map in force, once the root cannot lose that and go on serving.
+    pub(crate) async fn confirmed(&self) -> Result<ClusterMap> {
+        let retry = &mut self.retry();
+        self.root.shard.with(Proof::Confirmed).get(MAP, retry).await?.ok_or_else(|| no_map(retry))
     }
 
     /// Whether `known` must make way for the stored map, which does not follow from it. That happens
@@ -191,14 +197,15 @@ impl Maps {
         &self,
         known: &ClusterMap,
         epoch: Epoch,
-        attempt: AttemptContext,
+        retry: &Retry,
     ) -> Option<ClusterMap> {
         if known.epoch == Epoch(0) || !(1..=DELTAS).contains(&epoch.0.saturating_sub(known.epoch.0))
         {
             return None;
         }
         let query = Query::keys((known.epoch.0 + 1..=epoch.0).map(Epoch).map(delta_key));
-        let deltas = self.root.shard.0.read(query, attempt).await.ok()?.values;
+        let home = self.home();
+        let deltas = home.0.read(query, home.attempt(retry)).await.ok()?.values;
         let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
             format::decode::<Delta>(&delta?).ok()?.apply(&map)
         })?;
@@ -222,7 +229,7 @@ impl Maps {
     }
 
     async fn read<T: Message + Default>(&self, key: Bytes, retry: &mut Retry) -> Result<T> {
-        self.root.shard.get(key, retry).await?.ok_or_else(|| no_map(retry))
+        self.home().get(key, retry).await?.ok_or_else(|| no_map(retry))
     }
 }
 

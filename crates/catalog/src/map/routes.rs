@@ -9,6 +9,7 @@ use keelhaul_model::{Epoch, ShardId};
 use crate::format::commands::{Action, Command};
 use crate::format::keys;
 use crate::shard::{self, Shard};
+use crate::transport::Proof;
 use crate::{Error, Result};
 
 pub(crate) struct Routes {
@@ -66,6 +67,11 @@ pub(crate) struct Range {
 impl Range {
     pub(crate) fn new(shard: Shard, start: Bytes, end: Option<Vec<u8>>, epoch: Epoch) -> Self {
         Self { guard_key: keys::guard(&start, epoch), shard, start, end, epoch }
+    }
+
+    /// The same range, for calls that need another proof.
+    pub(crate) fn with(&self, proof: Proof) -> Self {
+        Self::new(self.shard.with(proof), self.start.clone(), self.end.clone(), self.epoch)
     }
 
     pub(crate) fn contains(&self, position: &[u8]) -> bool {

@@ -15,7 +15,7 @@ use crate::map::routes::Range;
 use crate::map::{self, Maps};
 use crate::shard::Shard;
 use crate::shard::retry::Retry;
-use crate::transport::Query;
+use crate::transport::{Proof, Query};
 use crate::{Error, Result, format};
 
 /// So few entries of the log are delivered with the range frozen.
@@ -75,6 +75,8 @@ struct State {
 }
 
 /// Its methods fail with [`Error::Conflict`] when what they read has changed.
+///
+/// What it reads in one shard it acts on in another, so it reads only what is confirmed.
 pub(super) struct Mover<'a> {
     pub(super) maps: &'a Maps,
     pub(super) map: &'a ClusterMap,
@@ -92,7 +94,7 @@ impl<'a> Mover<'a> {
         let shard = |id| {
             let unknown =
                 || Error::Invalid(format!("a move names shard {id}, and the map does not"));
-            routes.shard(id).cloned().ok_or_else(unknown)
+            routes.shard(id).map(|it| it.with(Proof::Confirmed)).ok_or_else(unknown)
         };
         let KeyRange { start, shard: source, epoch, .. } = plan.source.clone().unwrap_or_default();
         let end = routes.range_at(&plan.start).end.clone();
@@ -190,8 +192,7 @@ impl<'a> Mover<'a> {
 
     async fn mark(&self) -> Result<Step> {
         // If the root lost the plan, nothing would lead to the keys that had moved.
-        self.maps.confirm().await?;
-        if self.maps.refresh().await?.range_move.as_ref() != Some(self.plan) {
+        if self.maps.confirmed().await?.range_move.as_ref() != Some(self.plan) {
             return Err(Error::Conflict);
         }
         let (epoch, start) = (self.plan.epoch, self.plan.start.clone());

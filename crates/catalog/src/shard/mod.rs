@@ -5,24 +5,49 @@ pub(crate) mod retry;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use keelhaul_model::note::{Order, Standing};
 use keelhaul_model::{Epoch, now_ms};
 use prost::Message;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::format::commands::{Action, Command, Swap};
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
-use crate::transport::{Answer, Fault, Query, ShardClient};
+use crate::transport::{Answer, AttemptContext, Fault, Proof, Query, ShardClient};
 use crate::{Error, Result, format};
 
 /// The methods whose names begin with `try` make one attempt. If that gets no answer they pause,
 /// and give `None`, so that the caller can look at the map before the next.
 #[derive(Clone)]
-pub(crate) struct Shard(pub(crate) Arc<dyn ShardClient>);
+pub(crate) struct Shard(pub(crate) Arc<dyn ShardClient>, Proof);
 
 impl Shard {
+    pub(crate) fn new(client: Arc<dyn ShardClient>) -> Self {
+        Self(client, Proof::Usual)
+    }
+
+    /// The same shard, for calls that need another proof.
+    pub(crate) fn with(&self, proof: Proof) -> Self {
+        Self(self.0.clone(), proof)
+    }
+
+    pub(crate) fn attempt(&self, retry: &Retry) -> AttemptContext {
+        AttemptContext { proof: self.1, ..retry.attempt() }
+    }
+
+    /// Gives its leader an order, and says how it stands.
+    pub(crate) async fn order(&self, order: Order, retry: &mut Retry) -> Result<Standing> {
+        loop {
+            match timeout_at(retry.deadline, self.0.order(order.clone(), retry.attempt())).await {
+                Ok(Ok(standing)) => return Ok(standing),
+                Ok(Err(fault)) => retry.pause(fault).await?,
+                Err(_) => retry.pause("the shard has no leader that answers").await?,
+            }
+        }
+    }
+
     pub(crate) async fn try_read(&self, query: Query, retry: &mut Retry) -> Result<Option<Answer>> {
-        match self.0.read(query, retry.attempt()).await {
+        match self.0.read(query, self.attempt(retry)).await {
             Ok(answer) => Ok(Some(answer)),
             Err(fault) => self.pause(fault, retry).await.map(|()| None),
         }
@@ -64,7 +89,7 @@ impl Shard {
         if Instant::now() >= retry.deadline {
             return Err(retry.failure(Error::Unavailable("no time was left to commit".into())));
         }
-        let answer = match self.0.execute(format::encode(command), retry.attempt()).await {
+        let answer = match self.0.execute(format::encode(command), self.attempt(retry)).await {
             Ok(answer) => answer,
             Err(fault) => {
                 retry.in_doubt |= matches!(fault, Fault::Unknown(_));

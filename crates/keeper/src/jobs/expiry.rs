@@ -157,6 +157,10 @@ async fn apply(
     let objects = entries.filter_map(|(it, age)| Some((it.name, it.object?, age)));
     let (old, young): (Vec<_>, Vec<_>) =
         objects.partition(|(_, object, age)| is_due(rule, *age, object.modified_ms, now_ms()));
+    // The rule is in the root shard, and the deletes may be in others.
+    if !old.is_empty() {
+        keeper.catalog.confirm_map().await?;
+    }
     let deletes =
         futures::stream::iter(old).map(|(name, it, _)| delete(keeper, rule, name, it.version));
     deletes.buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;

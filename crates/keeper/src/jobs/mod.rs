@@ -12,6 +12,7 @@ mod repair;
 mod reshard;
 mod sweep;
 mod watch;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -35,6 +36,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
     let (watch, observations) = watch::Watch::new();
     tokio::join!(
         run(keeper, watch),
+        run(keeper, witnesses::Witnesses(observations.clone())),
         run(keeper, place::Placement::new(observations.clone())),
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),

@@ -8,11 +8,13 @@
 mod agreement;
 mod obstacles;
 mod short;
+mod standing;
 mod warnings;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use keelhaul_catalog::transport::{self, MemberStatus};
 use keelhaul_model::chunk::{Health, NodeStatus, Status};
@@ -21,6 +23,7 @@ use keelhaul_model::{Epoch, ShardId};
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::standing::Standings;
 use crate::domains::Domains;
 use crate::own_status::OwnStatus;
 use crate::placement::{self, NodeState};
@@ -71,17 +74,20 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         let unserved = agreement::probe_ranges(keeper, &mut shards).await;
         (members, shards, unserved)
     };
-    let (survey, reaches, keepers, (members, shards, unserved)) = tokio::join!(
+    let (survey, reaches, keepers, (members, shards, unserved), standings) = tokio::join!(
         Survey::take(&keeper.storage, map.clone(), &digests),
         gateways::ask_all(keeper, &map),
         probe_keepers(keeper, &map),
         probe_shards,
+        keeper.catalog.standings(2 * ROUND).map(Standings),
     );
-    problems.extend(unserved);
-    let collection_held = map.keeper.restored.is_some();
+    problems.extend(standings.problems());
+    problems.extend(unserved.into_iter().filter(|it| !standings.explains(it.0)).map(|it| it.1));
+    let collection_held = map.keeper.restored.is_some() || standings.any_is_stopped();
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards, &members));
-    let warnings = warnings::all(&survey, &members, &keeper.config);
+    let mut warnings = warnings::all(&survey, &members, &keeper.config);
+    warnings.extend(standings.warnings());
     let gateways = map.gateways.iter().zip(reaches);
     let gateways =
         gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards, &members));
@@ -91,6 +97,9 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let short = check_chunks(keeper, &map, &group_surveys, &mut problems).await;
     let mut changes = roster::changes_under_way(&map, groups_are_due(keeper, &survey));
     changes.extend(agreement::refused_move(keeper, &shards).await);
+    changes.extend(standings.changes(&map));
+    let mut obstacles = obstacles::all(keeper, &survey).await;
+    obstacles.extend(standings.obstacles(&map));
     let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
     let report = Report {
         healthy: problems.is_empty(),
@@ -115,7 +124,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         map_epoch: map.epoch,
         roster_revision: map.roster_revision,
         changes,
-        obstacles: obstacles::all(keeper, &survey).await,
+        obstacles,
         left_out: map.keeper.left_out.clone(),
         audit_is_due: !survey.unaudited_events(&map).is_empty(),
         reported_by: keeper.node.name().to_owned(),

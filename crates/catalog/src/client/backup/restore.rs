@@ -58,6 +58,7 @@ pub(crate) async fn restore(
     let map = map_after_restore(old, shards, leap);
     let routes = maps.plan(&map)?;
     let mut past = Dates::up_to(latest_clock_ms(&routes).await?);
+    map::witnesses::enlist(maps, &map).await?;
     reserve(maps, &routes, backup_ms).await?;
 
     // Rows compare this guard, so one that arrives after the restore has ended does nothing.

@@ -92,12 +92,6 @@ impl World {
         Gateway { catalog: Catalog::new(cluster, options), tap }
     }
 
-    /// One that the shards take for a real gateway, and so refuse after a loss. It has no tap.
-    pub(crate) fn gateway_with_marks(&self) -> Catalog {
-        let options = Options { timeout: TIMEOUT, ..Options::default() };
-        Catalog::new(Arc::new(self.shards.connect_with_marks()), options)
-    }
-
     /// All that a shard stores in the spaces with these letters, whether it owns that or not.
     pub(crate) async fn rows(&self, shard: usize, letters: Range<u8>) -> BTreeMap<Bytes, Bytes> {
         let (mut rows, mut start) = (BTreeMap::new(), Bytes::from(vec![letters.start]));

@@ -10,6 +10,7 @@ use keelhaul_catalog::transport::{Remote, Role, ShardSet};
 use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
+use keelhaul_model::note::{Order, WitnessList};
 use keelhaul_model::units::{Size, Time};
 use keelhaul_mux::tls;
 use keelhaul_node::Shutdown;
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use super::relay;
+use super::{attempt, relay};
 
 /// How often a shard's clock ticks.
 const CLOCK_PERIOD: Time = Time::millis(50);
@@ -84,7 +85,7 @@ impl Shards {
             fill(&keelhaul_shard::create(&config).unwrap());
             Member {
                 deaf: deaf[index].clone(),
-                process: Process::start(config.clone()).into(),
+                process: Process::start(config.clone(), &self.tls).into(),
                 config,
             }
         };
@@ -114,10 +115,6 @@ impl Shards {
         self.connect_to(0..self.size)
     }
 
-    pub(crate) fn connect_with_marks(&self) -> Remote {
-        Remote::new(self.map().remove(0).endpoints, &self.tls)
-    }
-
     pub(crate) fn members(&self, shard: usize) -> &[Member] {
         &self.members[shard]
     }
@@ -138,7 +135,7 @@ impl Shards {
         member.kill();
         let mut config = member.config.clone();
         edit(&mut config);
-        *member.process.lock() = Process::start(config);
+        *member.process.lock() = Process::start(config, &self.tls);
     }
 
     /// Restarts the only member of `shard`, after `change` has had its folder.
@@ -207,11 +204,11 @@ struct Process {
 }
 
 impl Process {
-    fn start(config: Config) -> Self {
+    fn start(config: Config, tls: &Arc<rustls::ClientConfig>) -> Self {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let (handle, (alive, killed)) = (runtime.handle().clone(), oneshot::channel());
         let reason = Arc::<OnceLock<_>>::default();
-        let report = reason.clone();
+        let (report, enlist) = (reason.clone(), enlist(config.clone(), tls.clone()));
         let serve = async move {
             // Raft shares this thread, or a pause would not stop it.
             let run =
@@ -225,6 +222,7 @@ impl Process {
             println!("{} has stopped: {result:?}", config.node.name);
             report.get_or_init(|| format!("{result:?}"));
         };
+        handle.spawn(enlist);
         let thread = std::thread::spawn(move || {
             runtime.block_on(async {
                 tokio::select! { () = serve => {}, _ = killed => {} }
@@ -244,5 +242,17 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+/// Does a keeper's part for a catalog that has no storage nodes: the shard needs no witnesses.
+async fn enlist(config: Config, tls: Arc<rustls::ClientConfig>) {
+    let endpoints = vec![config.node.listen.to_string()];
+    let own = Shard { id: config.shard, endpoints: endpoints.clone(), ..Shard::default() };
+    let shard = Remote::new(endpoints, &tls).shard(&own);
+    let witnesses = Some(WitnessList { nodes: Vec::new(), epoch: 1 });
+    let order = Order { witnesses, ..Order::default() };
+    while !shard.order(order.clone(), attempt()).await.is_ok_and(|it| it.witnesses.is_some()) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

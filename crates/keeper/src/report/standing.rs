@@ -1,0 +1,78 @@
+//! What the shards' leaders say of their proofs: who is stopped, who waits, and what may be lost.
+
+use keelhaul_catalog::trouble_of;
+use keelhaul_model::ShardId;
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::note::{Doubt, Phase, Standing, Witness};
+
+use crate::status::{Warning, WarningKind};
+use crate::witnesses::listed;
+
+/// Those of the shards whose leaders have answered.
+pub(super) struct Standings(pub(super) Vec<(ShardId, Standing)>);
+
+impl Standings {
+    pub(super) fn problems(&self) -> impl Iterator<Item = String> {
+        self.0.iter().filter_map(|(_, standing)| trouble_of(standing))
+    }
+
+    /// Whether its problem is why this shard does not serve its keys.
+    pub(super) fn explains(&self, shard: ShardId) -> bool {
+        let is_closed = |it: &Standing| it.phase() != Phase::Open || it.witnesses.is_none();
+        self.0.iter().any(|(id, it)| *id == shard && is_closed(it))
+    }
+
+    pub(super) fn any_is_stopped(&self) -> bool {
+        self.0.iter().any(|(_, standing)| standing.phase() == Phase::Stopped)
+    }
+
+    /// A power cut with one late node can leave a doubt too, so it does not make the cluster unhealthy.
+    pub(super) fn warnings(&self) -> impl Iterator<Item = Warning> {
+        let doubts = self.0.iter().flat_map(|(id, it)| it.doubts.iter().map(move |it| (id, it)));
+        doubts.map(|(shard, Doubt { node, mark, .. })| Warning {
+            kind: WarningKind::WritesInDoubt,
+            node: Some(node.clone()),
+            message: format!(
+                "writes of shard {shard} may have been lost: it opened without this node, which has a \
+                 note of its last writes before that, up to number {}. They were never confirmed to a \
+                 client, unless the shard and another storage node were put on old disks. If they \
+                 were not, clear this with `admin resume-collection`",
+                mark.unwrap_or_default().write
+            ),
+        })
+    }
+
+    /// A storage node must not be switched off while a shard relies on it, or on its old address.
+    pub(super) fn changes(&self, map: &ClusterMap) -> impl Iterator<Item = String> {
+        let stays = |witness: &Witness| {
+            let mut nodes = map.storage_nodes.iter().filter(|node| !node.draining);
+            nodes.any(|it| {
+                (&it.name, &it.address, &it.domain)
+                    == (&witness.name, &witness.address, &witness.domain)
+            })
+        };
+        let changing =
+            self.0.iter().filter(move |(_, it)| it.is_changing || !listed(it).all(stays));
+        changing.map(|(shard, _)| format!("shard {shard} is to get other witnesses"))
+    }
+
+    /// Only an operator can have a shard do without telling its old witnesses.
+    pub(super) fn obstacles(&self, map: &ClusterMap) -> impl Iterator<Item = String> {
+        let has_left = |name: &String| {
+            let node = map.storage_nodes.iter().find(|node| node.name == *name);
+            node.is_none_or(|it| it.silent_since_drain && it.down)
+        };
+        self.0.iter().filter_map(move |(shard, standing)| {
+            let gone = Vec::from_iter(standing.silent.iter().filter(|it| has_left(it)).cloned());
+            let is_stuck = !standing.witnesses.as_ref()?.confirms(|it| !gone.contains(&it.name));
+            let is_given_up = gone.iter().any(|it| map.keeper.given_up_witnesses.contains(it));
+            (is_stuck && !is_given_up).then(|| {
+                format!(
+                    "shard {shard} keeps its notes on {}, and takes no write until they know of their \
+                     successors; bring the nodes back, or do without them with --give-up",
+                    gone.join(", ")
+                )
+            })
+        })
+    }
+}
