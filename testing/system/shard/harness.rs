@@ -1,4 +1,4 @@
-//! One catalog shard of real processes, with no gateway, keeper or storage node.
+//! One catalog shard of real processes, with no gateway or keeper.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -30,13 +30,17 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 /// without the test's [waiting](Member::wait) for that.
 pub(crate) struct Shard {
     pub(crate) members: Vec<Member>,
+    /// Most tests have none.
+    pub(crate) storage: Vec<Member>,
     pub(crate) authority: Authority,
     /// Lines that every member's config begins with.
     pub(crate) settings: String,
     folder: TempDir,
 }
 
+/// A member, or a storage node.
 pub(crate) struct Member {
+    pub(crate) role: Role,
     pub(crate) name: String,
     /// Its metrics are on the next port.
     pub(crate) address: SocketAddr,
@@ -62,7 +66,8 @@ impl Shard {
             Member::new(&name, &folder.path().join(&name))
         };
         let members = (0..size).map(member).collect();
-        let shard = Self { members, authority, settings: settings.to_owned(), folder };
+        let shard =
+            Self { members, storage: Vec::new(), authority, settings: settings.to_owned(), folder };
         shard.write_configs();
         shard
     }
@@ -73,6 +78,7 @@ impl Shard {
         shard.members.iter().for_each(Member::create);
         shard.members.iter_mut().for_each(Member::start);
         shard.wait_until_healthy().await;
+        shard.list_witnesses(&[], 1).await;
         let catalog = shard.catalog();
         catalog.create_map(ClusterMap::default()).await.unwrap();
         catalog.buckets().create(BUCKET, new_key()).await.unwrap();
@@ -141,6 +147,7 @@ impl Member {
         let (name, address, data_dir) = (name.to_owned(), free_address(), data_dir.to_owned());
         let (listed, environment, log_offset) = (address, Vec::new(), 0);
         Self {
+            role: Role::Catalog,
             name,
             address,
             listed,
@@ -156,7 +163,7 @@ impl Member {
     pub(crate) fn command(&self) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
         let log = std::fs::File::options().create(true).append(true).open(&self.log).unwrap();
-        command.args(["catalog", "--config"]).arg(&self.config).stderr(log);
+        command.args([self.role.as_str(), "--config"]).arg(&self.config).stderr(log);
         command.envs(self.environment.iter().cloned());
         command
     }

@@ -156,6 +156,14 @@ impl Member {
         }
     }
 
+    /// Puts it on its old disk, and keeps the present one in that one's place. It must be stopped.
+    pub(crate) fn exchange_disks(&self) {
+        let between = self.data_dir.with_extension("between");
+        fs::rename(&self.data_dir, &between).unwrap();
+        fs::rename(self.old_disk(), &self.data_dir).unwrap();
+        fs::rename(between, self.old_disk()).unwrap();
+    }
+
     /// It must be stopped.
     pub(crate) fn swap_disk(&self, disk: Disk) {
         match disk {

@@ -13,7 +13,7 @@ use crate::harness::{Member, Shard};
 use crate::ledger::Ledger;
 use crate::service::start_relay;
 
-fn freeze(member: &Member) {
+pub(crate) fn freeze(member: &Member) {
     member.signal(Signal::STOP);
     let pid = Pid::from_raw(member.pid() as i32);
     assert!(waitpid(pid, WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());

@@ -68,11 +68,14 @@ impl<E: Engine> Service for Run<E> {
         let certificate = hello.certificate.as_ref().ok_or_else(|| refuse(String::new()))?;
         let peer = Peer::from_certificate(certificate).map_err(|it| refuse(it.to_string()))?;
         let own = self.server.settings.shard;
-        let is_for_own = protocol::Hello::decode(&*hello.payload).is_ok_and(|it| it.shard == own);
+        let introduction =
+            protocol::Hello::decode(&*hello.payload).ok().filter(|it| it.shard == own);
+        let is_operator = introduction.as_ref().is_some_and(|it| it.is_client)
+            && self.server.config.members.iter().any(|member| member.name == peer.name);
         let caller = match peer.role {
-            Role::Catalog if self.is_operator(&peer.name, &hello.payload) => Caller::Operator,
+            Role::Catalog if is_operator => Caller::Operator,
             Role::Catalog => self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?,
-            _ if !is_for_own => {
+            _ if introduction.is_none() => {
                 return Err(refuse(format!("this is a member of shard {own}")));
             }
             Role::Gateway => {
@@ -164,7 +167,7 @@ impl<E: Engine> Run<E> {
     }
 
     fn response(&self, status: &Status) -> Response {
-        let (settings, mark) = (&self.server.settings, status.mark);
+        let settings = &self.server.settings;
         let status = protocol::Status {
             shard: settings.shard,
             member: settings.id.0,
@@ -179,7 +182,7 @@ impl<E: Engine> Run<E> {
             is_slow: status.is_slow,
             wall_ms: keelhaul_model::now_ms(),
         };
-        Response { status, mark, ..Response::default() }
+        Response { status, ..Response::default() }
     }
 
     fn verdict(&self, is_yes: bool) -> Response {
@@ -195,12 +198,6 @@ impl<E: Engine> Run<E> {
                 format!("{reason}; its folder is of another creation of the shard than {names}")
             }
         }
-    }
-
-    /// A member of this shard introduces itself in other words than any other node does.
-    fn is_operator(&self, name: &str, hello: &[u8]) -> bool {
-        hello == protocol::Hello { shard: self.server.settings.shard }.encode_to_vec()
-            && self.server.config.members.iter().any(|member| member.name == name)
     }
 
     async fn carry_out(&self, request: Request, session: &Session) -> Result<Response, Fault> {
@@ -219,7 +216,8 @@ impl<E: Engine> Run<E> {
             Some(Operation::Read(read)) => self.read(read, terms).await?,
             Some(Operation::Execute(execute)) => {
                 let answers = self.execute(execute.commands, terms).await?;
-                Response { answers, ..self.response(&self.status.read()) }
+                let status = *self.status.read();
+                Response { answers, mark: status.mark, ..self.response(&status) }
             }
             Some(Operation::Order(order)) => {
                 let standing = Some(self.order(order).await.ok_or(CallError::NotLeader)?);
@@ -294,7 +292,7 @@ impl<E: Engine> Run<E> {
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
         let found = found.into_iter().map(|it| Found { clock_ms, period_ms, is_confirmed, ..it });
         self.server.metrics.queries.inc_by(found.len() as u64);
-        Ok(Response { found: found.collect(), ..self.response(&status) })
+        Ok(Response { found: found.collect(), mark: status.mark, ..self.response(&status) })
     }
 
     /// Answers `queries` together if they need no disk. Otherwise they are divided among several

@@ -85,8 +85,10 @@ impl Members {
             dial_failure: Mutex::default(),
             is_probing: AtomicBool::default(),
         };
-        let (all, hello) =
-            (addresses.iter().map(member).collect(), Hello { shard }.encode_to_vec());
+        let (all, hello) = (
+            addresses.iter().map(member).collect(),
+            Hello { shard, is_client: true }.encode_to_vec(),
+        );
         Arc::new(Self { dialer, hello: hello.into(), all, route: watch::Sender::default(), memory })
     }
 
@@ -177,7 +179,7 @@ impl Members {
             Some(connection) => request.send(&connection).await,
             None => Err(Fault::Unavailable("there is no connection".into())),
         };
-        result.iter().for_each(|response| self.memory.learn(response));
+        result.iter().for_each(|response| self.memory.learn(request, response));
         self.learn(index, result.as_ref().ok().map(|response| &response.status));
         match result.and_then(|mut it| it.failure.take().map_or(Ok(it), |it| Err(it.into()))) {
             Ok(response) => Ok(response),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
-use super::protocol::{Response, Shown};
+use super::protocol::{Request, Response, Shown};
 
 /// Clones share it.
 #[derive(Clone, Default)]
@@ -22,11 +22,13 @@ impl Memory {
         *self.latest.lock()
     }
 
-    /// Answers may overtake each other.
-    pub(super) fn learn(&self, response: &Response) {
+    /// Answers may overtake each other. An old copy has later reigns too, so only a leader that has
+    /// been shown the latest mark may replace it with one of another.
+    pub(super) fn learn(&self, request: &Request, response: &Response) {
         let (Some(mark), creation) = (response.mark, response.status.creation) else { return };
         let mut latest = self.latest.lock();
-        if latest.is_none_or(|old| old.creation != creation || old.mark < mark) {
+        let follows = |old: Shown| old.mark.reign_id == mark.reign_id || request.shown == Some(old);
+        if latest.is_none_or(|old| old.creation != creation || old.mark < mark && follows(old)) {
             *latest = Some(Shown { creation, mark });
         }
     }

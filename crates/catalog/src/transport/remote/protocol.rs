@@ -45,6 +45,9 @@ pub struct Hello {
     /// The shard that it is looking for. An address may have passed to a member of another.
     #[prost(message, required, tag = "4")]
     pub shard: ShardId,
+    /// Always true. It tells an operator who has a member's certificate from that member.
+    #[prost(bool, tag = "15")]
+    pub is_client: bool,
 }
 
 /// One request to a member.
@@ -256,7 +259,8 @@ pub struct Response {
     /// One for each command.
     #[prost(bytes = "bytes", repeated, tag = "4")]
     pub answers: Vec<Bytes>,
-    /// How far the shard has come, if its leader is open and has witnesses.
+    /// How far the shard has come, if it has witnesses. It comes only with the answers to a read or to
+    /// commands, and so from a leader that does not lack the mark which it was shown.
     #[prost(message, optional, tag = "6")]
     pub mark: Option<Mark>,
     /// For an order.

@@ -37,7 +37,7 @@ pub(super) struct Prover {
     signer: Signer,
     phase: Phase,
     links: Links,
-    /// The latest list that it has been told to have, and the nodes that it is not to wait for.
+    /// The latest list that it has been told to have, and whether to give up the one before.
     order: Order,
     /// How far the store has got.
     applied: Applied,
@@ -169,8 +169,8 @@ impl Prover {
         if let Some(list) = witnesses.filter(|list| list.epoch >= epoch.max(1)) {
             (self.order.witnesses, self.order.give_up) = (Some(list), give_up);
         }
-        if !without.is_empty() && matches!(self.phase, Phase::Asking(_)) {
-            self.order.without = without;
+        if let Phase::Asking(inquiry) = &mut self.phase {
+            inquiry.without.extend(without);
         }
         let doubts = self.history.doubts.extract_if(.., |it| it.found_ms <= dismiss_doubts_ms);
         self.has_changed |= doubts.count() > 0;

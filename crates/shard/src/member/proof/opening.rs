@@ -1,5 +1,6 @@
 //! How a leader opens its shard: it hears the witnesses, and then stops or replays.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use keelhaul_model::defect::Defect;
@@ -27,11 +28,13 @@ pub(super) struct Inquiry {
     is_repeat: bool,
     /// The writes of the last reign that the witnesses have brought.
     tails: Vec<TailWrite>,
+    /// The nodes whose disks are said to be gone.
+    pub(super) without: BTreeSet<String>,
 }
 
 impl Inquiry {
     pub(super) fn new(now: Instant) -> Self {
-        Self { began: now, is_repeat: false, tails: Vec::new() }
+        Self { began: now, is_repeat: false, tails: Vec::new(), without: BTreeSet::new() }
     }
 }
 
@@ -130,7 +133,7 @@ impl Prover {
     /// A node that has no note may have lost it, so it counts as silent.
     pub(super) fn is_heard(&self, node: &Witness) -> bool {
         self.links.is(node, |link| link.had_note == Some(true))
-            || self.order.without.contains(&node.name)
+            || matches!(&self.phase, Phase::Asking(it) if it.without.contains(&node.name))
     }
 
     pub(super) fn may_begin(&self, is_warm: bool, now: Instant) -> bool {
@@ -172,7 +175,7 @@ impl Prover {
         }
         let id = draw(b"reign").as_ref().first_chunk().map_or(0, |it| u64::from_be_bytes(*it));
         self.history.begin_reign(id, last, !(is_warm || is_repeat));
-        (self.has_changed, self.order.without) = (true, Vec::new());
+        self.has_changed = true;
         Ok(payload)
     }
 

@@ -1,0 +1,310 @@
+//! A shard that may have lost writes, and the storage nodes and gateways that saw them confirmed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelhaul_catalog::transport::{AttemptContext, Fault, Proof, Query, ShardClient, ShardSet};
+use keelhaul_lab::one_minute::{eventually, eventually_some};
+use keelhaul_model::note::{HISTORY_KEY, Order, Phase};
+use keelhaul_node::Role;
+use rustix::process::Signal;
+
+use crate::calls::{Swap, get, noise, soon};
+use crate::harness::{Member, Shard};
+use crate::scenes::Disk;
+use crate::snapshots::freeze;
+
+const SAVED: Option<Bytes> = Some(Bytes::from_static(b"v"));
+
+/// The write before the last is beyond the reach of a tail.
+async fn confirm_a_write(shard: &Shard) -> Arc<dyn ShardClient> {
+    let gateway = shard.connect(Role::Gateway).root();
+    for key in ["k", "l"] {
+        let write = Swap::set(key, SAVED);
+        eventually_some("it is saved", async || write.confirm(&gateway).await.ok()).await;
+    }
+    gateway
+}
+
+async fn wait_for_refusal(client: &Arc<dyn ShardClient>, reason: &str) {
+    eventually(&format!("it refuses, saying {reason:?}"), async || {
+        let refusal = get(client, "k").await.expect_err("the shard answers");
+        refusal.to_string().contains(reason)
+    })
+    .await;
+}
+
+async fn read(shard: &Shard, key: &'static str) -> Option<Bytes> {
+    let client = shard.client();
+    eventually_some("it serves", async || get(&client, key).await.ok()).await
+}
+
+/// Leaves the members stopped, on copies from before a confirmed write.
+async fn roll_back(shard: &mut Shard) {
+    let all = shard.running();
+    shard.kill(&all);
+    shard.members.iter().for_each(Member::keep_old_disk);
+    shard.bring_back(&all).await;
+    confirm_a_write(shard).await;
+    shard.kill(&all);
+    shard.members.iter().for_each(Member::exchange_disks);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_an_old_copy_is_refused_however_far_it_has_gone_on() {
+    let mut shard = Shard::start(1, "").await;
+    shard.copy_disk(0).await;
+    let gateway = confirm_a_write(&shard).await;
+    shard.kill(&[0]);
+    shard.members[0].swap_disk(Disk::Old);
+    shard.bring_back(&[0]).await;
+    // It has no witnesses, so it gets to the same term as before, and to a later entry.
+    crate::ledger::Ledger::new(&shard).save(100).await;
+    wait_for_refusal(&gateway, "gone back in time").await;
+}
+
+async fn p1_h_old_copies_serve_nobody_and_the_latest_need_no_command(size: usize) {
+    let mut shard = Shard::with_witnesses(size, "").await;
+    let all = shard.running();
+    roll_back(&mut shard).await;
+    shard.kill_storage(&[0]);
+    shard.launch(&all);
+    wait_for_refusal(&shard.client(), "gone back in time").await;
+
+    // It remembers that without its witnesses.
+    shard.wait_for_phase(Phase::Stopped).await;
+    shard.kill(&all);
+    shard.kill_storage(&[1, 2]);
+    shard.launch(&all);
+    wait_for_refusal(&shard.client(), "gone back in time").await;
+
+    shard.kill(&all);
+    shard.members.iter().for_each(Member::exchange_disks);
+    shard.storage.iter_mut().for_each(Member::start);
+    shard.launch(&all);
+    assert_eq!(read(&shard, "k").await, SAVED);
+}
+
+cases!(p1_h_old_copies_serve_nobody_and_the_latest_need_no_command: alone(1), of_three(3));
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_cold_leader_waits_for_nodes_that_are_down_or_empty_until_an_operator_gives_them_up()
+{
+    let mut shard = Shard::with_witnesses(1, "").await;
+    confirm_a_write(&shard).await;
+    shard.kill(&[0]);
+    shard.kill_storage(&[0, 1]);
+    shard.storage[1].swap_disk(Disk::Empty);
+    shard.storage[1].start();
+    shard.launch(&[0]);
+    let (client, reason) = (shard.client(), "storage nodes storage-0, storage-1");
+    wait_for_refusal(&client, reason).await;
+    // A warm leader would have given up by then.
+    tokio::time::sleep(std::time::Duration::from_millis(3500)).await;
+    wait_for_refusal(&client, reason).await;
+    assert!(shard.members[0].has_said(&["WARN", reason]));
+
+    let open = |without| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+        command.args(["catalog", "open", "--without", without, "--config"]);
+        command.arg(&shard.members[0].config).output().unwrap()
+    };
+    assert!(String::from_utf8_lossy(&open("storage-1,typo").stderr).contains("typo is no storage"));
+    wait_for_refusal(&client, reason).await;
+    assert!(open("storage-1").status.success());
+    assert_eq!(read(&shard, "k").await, SAVED);
+}
+
+/// Has the leader propose a write that only these storage nodes ever get, and stops every member.
+async fn leave_only_a_tail(shard: &mut Shard, holders: &[usize]) -> Bytes {
+    let (gateway, value) = (confirm_a_write(shard).await, noise(32));
+    let order = shard.leader_first().await;
+    shard.order_until(Order::default(), |it| it.silent.is_empty()).await;
+    let others = Vec::from_iter((0..3).filter(|index| !holders.contains(index)));
+    others.iter().for_each(|index| freeze(&shard.storage[*index]));
+    shard.kill(&order[1..]);
+    let write = Swap::set("tail", Some(value.clone()));
+    let has_left = async || holders.iter().all(|index| shard.storage[*index].has_noted(&value));
+    let (answer, ()) = tokio::join!(write.confirm(&gateway), eventually("a note leaves", has_left));
+    assert!(matches!(answer, Err(Fault::Unknown(_))), "{answer:?}");
+    shard.kill(&order[..1]);
+    shard.members[order[0]].swap_disk(Disk::Empty);
+    shard.kill_storage(&[0, 1, 2]);
+    value
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_note_leaves_before_the_commit_and_its_tail_is_replayed() {
+    let mut shard = Shard::with_witnesses(3, "election_timeout = '1s'").await;
+    let value = leave_only_a_tail(&mut shard, &[0, 1]).await;
+    shard.storage[1..].iter_mut().for_each(Member::start);
+    shard.launch(&[0, 1, 2]);
+    assert_eq!(read(&shard, "tail").await, Some(value));
+
+    shard.storage[0].start();
+    let standing = shard.order_until(Order::default(), |it| it.silent.is_empty()).await;
+    assert_eq!(standing.doubts, []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_tail_that_comes_after_a_cold_opening_is_reported_until_it_is_dismissed() {
+    let mut shard = Shard::with_witnesses(3, "election_timeout = '1s'").await;
+    leave_only_a_tail(&mut shard, &[2]).await;
+    shard.storage[..2].iter_mut().for_each(Member::start);
+    shard.launch(&[0, 1, 2]);
+    assert_eq!(read(&shard, "tail").await, None);
+
+    shard.storage[2].start();
+    shard.order_until(Order::default(), |it| it.silent.is_empty()).await;
+    // The node's note has been replaced by now.
+    shard.kill(&[0, 1, 2]);
+    shard.launch(&[0, 1, 2]);
+    let doubts = shard.wait_for_phase(Phase::Open).await.doubts;
+    assert_eq!(Vec::from_iter(doubts.iter().map(|it| &*it.node)), ["storage-2"]);
+    assert_eq!(read(&shard, "tail").await, None, "a write appears after a read has missed it");
+    let dismissal = Order { dismiss_doubts_ms: doubts[0].found_ms, ..Order::default() };
+    shard.order_until(dismissal, |it| it.doubts.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_with_two_domains_down_a_warm_leader_serves_reads_and_the_map_and_confirms_nothing() {
+    let mut shard = Shard::with_witnesses(3, "").await;
+    let gateway = confirm_a_write(&shard).await;
+    shard.storage[..2].iter().for_each(freeze);
+    let write = Swap::set("unconfirmed", SAVED);
+    write.confirm(&gateway).await.expect_err("one note is taken for enough");
+    shard.kill_storage(&[0, 1]);
+    shard.kill(&[shard.wait_until_healthy().await]);
+
+    assert_eq!(read(&shard, "k").await, SAVED);
+    let map = Swap::set("map", SAVED);
+    eventually_some("the map changes", async || map.send(&gateway).await.ok()).await;
+    let refusal = write.confirm(&gateway).await;
+    assert!(matches!(refusal, Err(Fault::Unavailable(_))), "{refusal:?}");
+    let confirmed = || AttemptContext { proof: Proof::Confirmed, ..soon() };
+    gateway.read(Query::default(), confirmed()).await.expect_err("it rests on no note");
+
+    shard.storage[0].start();
+    eventually_some("it is confirmed", async || {
+        gateway.read(Query::default(), confirmed()).await.ok()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_copy_from_before_a_change_of_witnesses_is_stopped_by_the_former_ones() {
+    let mut shard = Shard::with_witnesses(1, "").await;
+    shard.add_storage(3);
+    freeze(&shard.members[0]);
+    shard.members[0].keep_old_disk();
+    shard.members[0].signal(Signal::CONT);
+    shard.list_witnesses(&[3, 4, 5], 2).await;
+    shard.kill_storage(&[0, 1, 2]);
+    confirm_a_write(&shard).await;
+
+    shard.kill(&[0]);
+    shard.members[0].swap_disk(Disk::Old);
+    shard.storage[..2].iter_mut().for_each(Member::start);
+    shard.launch(&[0]);
+    wait_for_refusal(&shard.client(), "gone back in time").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_dead_witnesses_are_replaced_only_when_they_are_given_up() {
+    let mut shard = Shard::with_witnesses(1, "").await;
+    shard.add_storage(2);
+    shard.kill_storage(&[0, 1]);
+    let order = Order { witnesses: Some(shard.list_of(&[2, 3, 4], 2)), ..Order::default() };
+    let standing = shard.order_until(order.clone(), |it| it.witnesses == order.witnesses).await;
+    assert!(standing.is_changing);
+    Swap::set("k", SAVED).confirm(&shard.client()).await.expect_err("an old copy would not notice");
+
+    shard.order_until(Order { give_up: true, ..order }, |it| !it.is_changing).await;
+    confirm_a_write(&shard).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_cold_leader_is_told_where_its_witnesses_have_moved() {
+    let mut shard = Shard::plan(1, "");
+    shard.members[0].create();
+    shard.launch(&[0]);
+    shard.add_storage(1);
+    shard.list_witnesses(&[0], 1).await;
+    shard.kill(&[0]);
+    shard.kill_storage(&[0]);
+    let node = &mut shard.storage[0];
+    node.listed = crate::harness::free_address();
+    let mut command = node.command();
+    command.arg(format!("--set=node.listen={}", node.listed));
+    node.start_as(command);
+    shard.launch(&[0]);
+    let order = Order { witnesses: Some(shard.list_of(&[0], 0)), ..Order::default() };
+    shard.order_until(order, |it| it.phase() == Phase::Open).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_leader_that_comes_back_with_its_memory_does_not_serve_what_it_had() {
+    let mut shard = Shard::with_witnesses(1, "").await;
+    freeze(&shard.members[0]);
+    shard.members[0].keep_old_disk();
+    let life = Member::new("catalog-0", &shard.members[0].data_dir.with_file_name("life"));
+    std::fs::rename(shard.members[0].data_dir.with_extension("old"), &life.data_dir).unwrap();
+    let snapshot = std::mem::replace(&mut shard.members[0], life);
+    shard.write_configs();
+    // No connection outlasts a snapshot.
+    shard.kill_storage(&[0, 1, 2]);
+    shard.storage.iter_mut().for_each(Member::start);
+    shard.bring_back(&[0]).await;
+    confirm_a_write(&shard).await;
+
+    shard.kill(&[0]);
+    shard.members[0] = snapshot;
+    shard.members[0].signal(Signal::CONT);
+    wait_for_refusal(&shard.client(), "gone back in time").await;
+}
+
+/// Only member 0 keeps its disk, and an operator overrides the wait for the others.
+async fn go_on_with_one_disk(shard: &mut Shard) {
+    shard.kill(&shard.running());
+    shard.members[1..].iter().for_each(|member| member.swap_disk(Disk::Empty));
+    shard.launch(&[0, 1, 2]);
+    shard.wait_for_reason(1, "lost their disks").await;
+    shard.members[1].override_wait();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_after_an_override_a_survivor_with_every_write_serves() {
+    let mut shard = Shard::with_witnesses(3, "").await;
+    let gateway = confirm_a_write(&shard).await;
+    shard.wait_until_healthy().await;
+    go_on_with_one_disk(&mut shard).await;
+    assert_eq!(eventually_some("it serves", async || get(&gateway, "k").await.ok()).await, SAVED);
+}
+
+async fn p1_h_an_override_pardons_no_loss(all_restart: bool) {
+    let mut shard = Shard::with_witnesses(3, "").await;
+    shard.wait_until_healthy().await;
+    shard.kill(&[0]);
+    confirm_a_write(&shard).await;
+    shard.kill_storage(if all_restart { &[0, 1, 2] } else { &[] });
+    go_on_with_one_disk(&mut shard).await;
+    if all_restart {
+        shard.wait_until_healthy().await;
+        shard.kill(&[0, 1, 2]);
+        shard.storage.iter_mut().for_each(Member::start);
+        shard.launch(&[0, 1, 2]);
+    }
+    wait_for_refusal(&shard.client(), "gone back in time").await;
+}
+
+cases!(p1_h_an_override_pardons_no_loss: at_once(false), though_all_who_know_of_it_restart(true));
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_storage_node_cannot_read_the_key_of_the_tails_or_give_orders() {
+    let shard = Shard::start(1, "").await;
+    let node = shard.connect(Role::Storage).root();
+    eventually("it reads other keys", async || get(&node, "k").await.is_ok()).await;
+    assert!(get(&node, HISTORY_KEY).await.is_err());
+    assert!(node.order(Order::default(), soon()).await.is_err());
+    assert!(get(&shard.client(), HISTORY_KEY).await.unwrap().is_some());
+}
