@@ -98,6 +98,12 @@ pub fn connect(cluster: &Cluster, tune: impl FnOnce(&mut Config)) -> (Client, Ar
     (Client::builder(config).observer(log.clone()).build().unwrap(), log)
 }
 
+/// A client that uses only this gateway.
+pub fn client_at(cluster: &Cluster, gateway: &str) -> Client {
+    let address = cluster.node(gateway).address;
+    connect(cluster, |it| (it.gateways, it.discover) = (vec![address], false)).0
+}
+
 /// What a client has done.
 #[derive(Default)]
 pub struct Log {

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::StreamExt;
-use keelhaul_client::{Client, Config, PutOptions};
+use keelhaul_client::{Client, Config, ErrorKind, PutOptions};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -57,6 +57,14 @@ impl<C: Borrow<Cluster> + Sync> Harness<C> {
         Self { client, runtime, cluster, saved: Mutex::default(), seeds: AtomicU64::new(1) }
     }
 
+    /// Reads the client's config again, as after a change of the token key.
+    #[must_use]
+    pub fn with_new_client(self) -> Self {
+        let config = Config::load(self.client_config()).expect("client.toml");
+        let client = self.runtime.block_on(async { Client::new(config) }).expect("a client");
+        Self { client, ..self }
+    }
+
     /// Saves so many objects under `prefix`: mostly small, and every sixteenth of 1 MiB.
     pub fn fill(&self, prefix: &str, count: usize) {
         let put = async |n: usize| {
@@ -82,6 +90,15 @@ impl<C: Borrow<Cluster> + Sync> Harness<C> {
         for (name, _) in saved.extract_if(.., |name, _| name.starts_with(prefix)) {
             let delete = self.client.delete(BUCKET, &name, Default::default());
             assert!(self.runtime.block_on(delete).expect("a delete").is_some());
+        }
+    }
+
+    /// The saved objects under `prefix` must have been given up. They count as saved no longer.
+    pub fn expect_lost(&self, prefix: &str) {
+        let mut saved = self.saved.lock().expect("no panic");
+        for (name, _) in saved.extract_if(.., |name, _| name.starts_with(prefix)) {
+            let head = self.runtime.block_on(self.client.head(BUCKET, &name, None));
+            assert_eq!(head.map(drop).map_err(|it| it.kind()), Err(ErrorKind::NotFound), "{name}");
         }
     }
 

@@ -19,6 +19,7 @@ mod crashes;
 mod data;
 pub mod farm;
 pub mod faults;
+pub mod folders;
 mod front;
 pub mod harness;
 mod lab;

@@ -3,14 +3,13 @@
 use std::fs;
 
 use bytes::Bytes;
-use keelhaul_client::{Client, Config, PutOptions};
-use keelhaul_lab::farm::{Gated, connect, keyed};
+use keelhaul_client::{Client, PutOptions};
+use keelhaul_lab::farm::{Gated, client_at, keyed};
+use keelhaul_lab::folders::{copy_disk, put_back};
 use keelhaul_lab::harness::{BUCKET, Harness};
 use keelhaul_lab::{Cluster, Lab, MIB, random_bytes, wait_until};
 use serde_json::Value;
 use tokio::runtime::Runtime;
-
-use crate::losses::{copy_disk, put_back};
 
 const CHUNK: usize = 32 * MIB;
 
@@ -46,11 +45,6 @@ fn p1_h_an_attempt_without_checkpoints_does_not_commit_a_chunk_that_was_lost_bef
     cluster.runtime.block_on(late).unwrap().unwrap();
     cluster.record("late", 1, body.len());
     cluster.verify();
-}
-
-pub(crate) fn client_at(cluster: &Cluster, gateway: &str) -> Client {
-    let address = cluster.node(gateway).address;
-    connect(cluster, |it: &mut Config| (it.gateways, it.discover) = (vec![address], false)).0
 }
 
 /// Gives the cluster its first roster without `gateway`, which is not stopped.

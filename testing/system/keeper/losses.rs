@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::Child;
 use std::time::Duration;
 
 use futures::StreamExt;
+use keelhaul_lab::folders::{copy_disk, put_back};
 use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
 use keelhaul_lab::{Builder, Cluster, MIB, files_under, random_bytes, wait_until};
 use serde_json::Value;
@@ -43,22 +44,6 @@ fn names_in(objects: &Value) -> BTreeSet<String> {
 
 fn numbered(prefix: &str, count: usize) -> impl Iterator<Item = String> {
     (0..count).map(move |n| format!("{prefix}/{n}"))
-}
-
-/// Copies a node's data folder, while the node is stopped.
-pub(crate) fn copy_disk(cluster: &Cluster, node: &str) -> PathBuf {
-    let copy = cluster.dir().join(format!("{node}.copy"));
-    cluster.terminate(node);
-    let status = Command::new("cp").arg("-a").arg(cluster.node(node).data_dir).arg(&copy).status();
-    assert!(status.unwrap().success());
-    cluster.start_node(node);
-    copy
-}
-
-/// Leaves the node stopped.
-pub(crate) fn put_back(cluster: &Cluster, node: &str, copy: PathBuf) {
-    cluster.wipe(node);
-    fs::rename(copy, cluster.node(node).data_dir).unwrap();
 }
 
 #[test]

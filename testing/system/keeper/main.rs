@@ -5,12 +5,9 @@
 mod changes;
 mod collection;
 mod domains;
-// mod eras;
 mod founding;
 mod late_commits;
 mod losses;
-// mod marks;
-// mod mistakes;
-// mod overrides;
+mod mistakes;
 mod repair;
 mod report;

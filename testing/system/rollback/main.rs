@@ -1,0 +1,13 @@
+//! Shards on old or lost disks. Each has every confirmed write or serves nobody, until its latest
+//! folders are back or `keelhaul recover` has run (P1.h).
+
+#![allow(clippy::unwrap_used)]
+
+mod by_hand;
+mod copies;
+mod generations;
+mod islands;
+mod moves;
+mod notes;
+mod overrides;
+mod scene;
