@@ -1,7 +1,6 @@
 //! Changing a running cluster, through a gateway: what `admin` and `cluster` commands share.
 
 use std::collections::HashMap;
-use std::io::{IsTerminal, stderr, stdin};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -11,6 +10,7 @@ use keelhaul_keeper::status::Report;
 use keelhaul_node::{Role, files};
 
 use crate::deploy::{self, Node, Topology};
+use crate::ledger::Ledger;
 use crate::timers::REFRESH;
 
 /// Which missing objects a change may end with.
@@ -45,7 +45,7 @@ pub struct Applied {
     /// So many chunks may be lost or unreachable at the end.
     may_miss: u64,
     gives_up: bool,
-    told: PathBuf,
+    dir: PathBuf,
 }
 
 /// Gives the cluster the roster that was generated into `dir`.
@@ -76,7 +76,7 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
     };
     client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&json)?).await?;
     let gives_up = matches!(losses, Losses::GivenUp(_));
-    Ok(Applied { revision: roster.revision, may_miss, gives_up, told })
+    Ok(Applied { revision: roster.revision, may_miss, gives_up, dir: dir.to_owned() })
 }
 
 fn missing(report: &Report) -> u64 {
@@ -86,15 +86,10 @@ fn missing(report: &Report) -> u64 {
 /// Gives a warning, and at a terminal asks whether to go on. A script goes on.
 fn confirm(warning: &str) -> anyhow::Result<()> {
     eprintln!("warning: {warning}");
-    if stdin().is_terminal() && stderr().is_terminal() {
-        eprint!("Go on? [y/N] ");
-        let mut answer = String::new();
-        stdin().read_line(&mut answer)?;
-        ensure!(
-            matches!(&*answer.trim().to_lowercase(), "y" | "yes"),
-            "the cluster is unchanged, but its topology file has the change: undo it there"
-        );
-    }
+    ensure!(
+        crate::ask("Go on?")? != Some(false),
+        "the cluster is unchanged, but its topology file has the change: undo it there"
+    );
     Ok(())
 }
 
@@ -120,16 +115,22 @@ pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<
         report.changes.iter().cloned().chain(idle).chain(audit).collect()
     };
     let report = await_nothing(client, remaining).await?;
-    let (verdict, missing) = (applied.judge(&report), missing(&report));
+    let (verdict, missing, told) =
+        (applied.judge(&report), missing(&report), applied.dir.join(TOLD));
     if verdict.is_err() && missing > 0 {
-        if let Err(error) = files::write(&applied.told, &missing.to_string()) {
+        if let Err(error) = files::write(&told, &missing.to_string()) {
             eprintln!("warning: {error}");
         }
     } else if missing == 0 || applied.gives_up {
         // If it stays, it costs no more than one needless refusal.
-        let _ = std::fs::remove_file(&applied.told);
+        let _ = std::fs::remove_file(&told);
     }
-    verdict.map(|()| missing == 0)
+    verdict?;
+    if let Some(roster) = deploy::roster(&applied.dir)?.filter(|it| it.revision == applied.revision)
+    {
+        Ledger::edit(&applied.dir, |ledger| ledger.confirm(&roster))?;
+    }
+    Ok(missing == 0)
 }
 
 impl Applied {
@@ -167,6 +168,11 @@ impl Applied {
 /// apart only by the domains that it has been told of, so those must be the same.
 async fn await_healthy(client: &Client, topology: &Topology) -> anyhow::Result<()> {
     let report = await_nothing(client, |report| report.problems.clone()).await?;
+    ensure!(
+        report.protocol == keelhaul_mux::tls::NODE_PROTOCOL,
+        "the cluster runs a version of Keelhaul that cannot work together with this one, so its nodes \
+         cannot be restarted in turn. Stop every node, and then start them all on this version"
+    );
     let known: HashMap<_, _> =
         report.nodes.iter().filter_map(|it| Some((&it.name, it.domain.as_deref()?))).collect();
     for node in topology.of(Role::Storage) {

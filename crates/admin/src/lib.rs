@@ -3,11 +3,25 @@
 
 pub mod change;
 pub mod deploy;
+mod ledger;
 pub mod local;
+pub mod recovery;
 mod timers;
 pub mod watch;
 
 use std::borrow::Cow;
+use std::io::{self, IsTerminal, stderr, stdin};
+
+/// Asks a question whose answer is yes or no. There is no answer without a terminal.
+pub fn ask(question: &str) -> io::Result<Option<bool>> {
+    if !(stdin().is_terminal() && stderr().is_terminal()) {
+        return Ok(None);
+    }
+    eprint!("{question} [y/N] ");
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    Ok(Some(matches!(&*answer.trim().to_lowercase(), "y" | "yes")))
+}
 
 /// `name` with its control characters escaped, so that it takes one line and cannot give orders
 /// to a terminal.

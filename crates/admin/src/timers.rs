@@ -14,6 +14,10 @@ pub(crate) const REFRESH: Duration = Duration::from_secs(1);
 /// a command for less long, and more often gives up on a busy one.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long after the nodes of a generation are retired the next one may serve. It is twice the time
+/// for which a gateway goes on without them, so no clock's drift matters.
+pub(crate) const RETIREMENT: Duration = Duration::from_secs(20);
+
 /// How long a process may take to become ready, or to die, on a loaded machine. Longer only delays
 /// the news that it never will.
 pub(crate) const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);

@@ -76,7 +76,7 @@ pub fn record(input: &[u8]) {
             let mut writer = backup::file::Writer::start(&mut file).expect("a vector");
             let _ =
                 writer.add(backup::file::Row { key: "o".into(), value: bytes.clone(), age_ms: 0 });
-            let _ = backup::inspect(&[&file, &bytes[..]].concat()[..]);
+            let _ = backup::Backup::inspect(&[&file, &bytes[..]].concat()[..]);
         }
         _ => _ = (keys::owner_at(bytes), keys::upload_from(bytes)),
     }

@@ -24,7 +24,7 @@ mod timers;
 pub mod transport;
 mod upgrade;
 
-pub use client::backup::BackupError;
+pub use client::backup::{Backup, BackupError, Progress, Salvage};
 pub use client::buckets::{BucketName, Buckets};
 pub use client::collect::Collector;
 pub use client::feed::{FeedReader, Feeds};

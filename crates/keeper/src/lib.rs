@@ -51,7 +51,7 @@ pub use domains::check_shard_domains;
 pub use error::Error;
 use keelhaul_catalog::Catalog;
 use keelhaul_node::{Node, Shutdown};
-pub use placement::first_map;
+pub use placement::{first_map, recovered_map};
 pub use roster::{Roster, Storage};
 
 use metrics::Metrics;

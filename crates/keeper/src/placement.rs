@@ -3,7 +3,7 @@
 //! The groups of each scheme are spread and evened out by themselves, since a node's part of a coded
 //! group and its part of a group of copies hold very different amounts.
 
-use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet};
 
 use keelhaul_model::chunk::{Health, NodeStatus, Scheme};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode, Topology};
@@ -112,6 +112,38 @@ pub fn first_map(cluster_id: &str, roster: &Roster) -> Result<ClusterMap, Error>
             .push(loads.new_group(copies, |node| staying.contains(&node)).ok_or_else(too_few)?);
     }
     Ok(map)
+}
+
+/// Brings the map of a backup up to `roster`, and adds the groups that it lacks of those in `schemes`.
+/// Their chunks are then found as strays, and repaired.
+pub fn recovered_map(
+    map: &mut ClusterMap,
+    roster: &Roster,
+    schemes: &BTreeMap<GroupId, Scheme>,
+) -> Result<(), Error> {
+    (map.shards, map.roster_revision) = (Vec::new(), 0);
+    roster.enrol(map);
+    // The shards need their witnesses before any keeper can see where those are, or which are down.
+    for node in &mut map.storage_nodes {
+        node.down = false;
+        if let Some(site) = node.next_site.take() {
+            (node.address, node.domain) = (site.address, site.domain);
+        }
+    }
+    let count = schemes.last_key_value().map_or(0, |(last, _)| last.index() + 1);
+    let staying = map.storage_nodes.iter().filter(|node| !node.draining).map(|node| node.id);
+    let (staying, mut loads): (HashSet<_>, _) = (staying.collect(), BTreeMap::new());
+    for number in (map.groups.len() as u32..count as u32).map(GroupId) {
+        // Groups are made in runs of one scheme, so one that has no chunks is like the next.
+        let scheme = schemes.range(number..).next().map_or(Scheme::Copies, |it| *it.1);
+        let width = if scheme.is_coded() { scheme.pieces() } else { roster.copies };
+        let loads = loads.entry(scheme).or_insert_with(|| Loads::of(map, scheme));
+        let too_few =
+            || Error::Roster(format!("it has too few storage nodes for chunks kept as {scheme}"));
+        map.groups
+            .push(loads.new_group(width, |node| staying.contains(&node)).ok_or_else(too_few)?);
+    }
+    Ok(())
 }
 
 fn groups_for(nodes: usize, copies: usize) -> usize {

@@ -43,6 +43,8 @@ pub struct Report {
     pub moving_groups: usize,
     pub map_epoch: Epoch,
     pub roster_revision: u64,
+    /// The number of the protocol between its nodes. Only nodes that have the same work together.
+    pub protocol: u32,
     /// What remains to be done before the cluster is as that roster says, and evenly loaded.
     pub changes: Vec<String>,
     /// Why those changes cannot end without losing data, or without an operator.

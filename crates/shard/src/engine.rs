@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use keelhaul_catalog::transport::recovery::Tenure;
 use keelhaul_catalog::transport::remote::protocol::{Found, Query};
 use keelhaul_mux::{ClientStream, ServerStream};
 
@@ -28,6 +29,12 @@ pub trait Engine: Send + Sync + 'static {
 
     /// Makes `marks` durable.
     fn keep_marks(&self, marks: &Marks) -> io::Result<()>;
+
+    /// The generation that its files belong to. It stays when they are set aside.
+    fn tenure(&self) -> io::Result<Tenure>;
+
+    /// Makes that durable.
+    fn keep_tenure(&self, tenure: Tenure) -> io::Result<()>;
 
     /// Makes a [copy](Database::receive_copy) the store that is opened from now on.
     fn adopt(&self, copy: &Self::Database) -> io::Result<()>;
@@ -123,6 +130,9 @@ pub trait Database: Store + Files {
 
     /// Reads every block that holds a key from `start` up to `end`, which verifies its checksum.
     fn verify(&self, start: &[u8], end: Option<&[u8]>) -> Result<(), DiskError>;
+
+    /// A second store with the keys that this one has now. No start would open it.
+    fn fork(&self) -> Result<Self, DiskError>;
 
     /// Closes the store and deletes its files, once its readers have ended. It blocks until then.
     fn delete(self);

@@ -40,6 +40,9 @@ use self::server::{CLOSED_POLL, Server, Threads, open_folder, start_threads};
 pub fn create(config: &Config) -> Result<RocksStore, Error> {
     config.check()?;
     let folder = open_folder(config)?;
+    if !server::enter(&*folder, config.node.generation).map_err(DiskError::from)? {
+        return Err(Error::NotEmpty);
+    }
     let log = DiskLog::open(&folder)?;
     // A member that was started too early has a log, but it has taken no part in the shard.
     if log.owner().is_some()

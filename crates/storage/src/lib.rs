@@ -10,6 +10,7 @@
 mod chores;
 mod config;
 pub mod disk;
+mod recovery;
 mod service;
 mod store;
 mod timers;
@@ -35,6 +36,7 @@ use tokio::task::spawn_blocking;
 
 pub use crate::config::Config;
 use crate::disk::{Disk, FolderLock, LocalDisk};
+use crate::recovery::Retirement;
 use crate::service::StorageService;
 pub use crate::store::{OpenError, Tuning};
 use crate::store::{Options, Store};
@@ -174,11 +176,24 @@ impl Storage {
             shutdown.cancelled().await;
             node.set_ready(false);
         };
+        let retirement = Retirement::new(&store, config.node.generation);
         tokio::select! {
             // A map that is at hand is learnt before the first request is let in.
             biased;
+            () = retirement.due.cancelled() => {}
             _ = background => {}
-            () = server.serve(listener, Arc::clone(&service), stopping) => {}
+            () = server.serve(listener, retirement.beside(Some(service.clone())), stopping) => {}
+        }
+        // Every connection has just been dropped.
+        if retirement.due.is_cancelled() {
+            node.set_ready(false);
+            store.tenure().explain(config.node.generation);
+            match node.listen() {
+                Ok(listener) => {
+                    server.serve(listener, retirement.beside(None), shutdown.cancelled()).await
+                }
+                Err(error) => tracing::error!(%error, "cannot wait for `keelhaul recover`"),
+            }
         }
         chores::save_damage(&store).await;
         let _ = spawn_blocking(move || {
@@ -230,6 +245,7 @@ fn open_store(
     let options = Options {
         cluster_id: &config.node.cluster_id,
         node_name: &config.node.name,
+        generation: config.node.generation,
         capacity_bytes: config.capacity.map_or(u64::MAX, |capacity| capacity.0),
         budget,
         tuning,

@@ -61,8 +61,8 @@ async fn p3_a_a_machine_whose_clock_is_behind_the_members_restores_nothing() {
     let mut command = member.command();
     keelhaul_lab::skew_program(&mut command, member.log.with_extension("clock"), 300_000);
     member.start_as(command);
-    let endpoints = [vec![member.address.to_string()]];
     shard.wait_until_healthy().await;
-    let restored = shard.catalog().restore(Cursor::new(backup), "", &endpoints).await;
+    let backup = keelhaul_catalog::Backup::inspect(Cursor::new(backup)).unwrap();
+    let restored = shard.catalog().restore(backup, 1 << 50, &Default::default()).await;
     assert!(restored.as_ref().is_err_and(|it| it.to_string().contains("clock")), "{restored:?}");
 }

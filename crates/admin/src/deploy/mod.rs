@@ -6,6 +6,7 @@
 //! DIR/token.pub  token.key    the authority for clients' tokens
 //! DIR/client.toml
 //! DIR/roster.json             which nodes there are, for `keelhaul admin apply`
+//! DIR/ledger.json             the generation, and all nodes that may have data, for `keelhaul recover`
 //! DIR/targets.json            where their metrics are, for Prometheus
 //! DIR/nodes/NAME/             all that one node needs; copy it to that node's machine
 //! ```
@@ -25,6 +26,7 @@ use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Role, files};
 
+use crate::ledger::Ledger;
 pub use bundle::write_bundles;
 pub(crate) use bundle::{ELSEWHERE, MACHINE};
 pub use front::{add_next_pair, keys_path, remove_former_pairs};
@@ -66,7 +68,7 @@ pub fn roster(dir: &Path) -> anyhow::Result<Option<Roster>> {
 pub enum Shards {
     /// The same ones, though some may be added or removed at the end.
     Kept,
-    /// Others, on empty folders: for a restore, or for a cluster that has never run.
+    /// Others, on empty folders: for a recovery, or for a cluster that has never run.
     MadeAnew,
 }
 
@@ -82,15 +84,15 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
     };
     let last = roster(dir)?;
     let roster = render::roster(topology, last.as_ref());
-    if let Some(last) = last.filter(|_| shards == Shards::Kept) {
-        roster.check_follows(&last).map_err(|error| {
+    if let Some(last) = last.as_ref().filter(|_| shards == Shards::Kept) {
+        roster.check_follows(last).map_err(|error| {
             anyhow!(
-                "{error}. To make every shard anew, as for a restore, use `generate --new-catalog`"
+                "{error}. To make every shard anew, as for a recovery, use `generate --new-catalog`"
             )
         })?;
     }
-    let configs =
-        topology.nodes.iter().map(|node| render::config(topology, &cluster_id, &roster, node));
+    let life = (&*cluster_id, Ledger::load(dir)?.generation);
+    let configs = topology.nodes.iter().map(|node| render::config(topology, life, &roster, node));
     let configs = configs.collect::<anyhow::Result<Vec<_>>>()?;
 
     if is_new {
@@ -102,6 +104,7 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
         // Last, so that a folder with an id has its keys too.
         files::write(&id_path, &format!("{cluster_id}\n"))?;
     }
+    Ledger::edit(dir, |ledger| last.iter().chain([&roster]).for_each(|it| ledger.add(it)))?;
     // Before any config has its revision, so that no two rosters share one.
     update(&dir.join(ROSTER), &(serde_json::to_string_pretty(&roster)? + "\n"))?;
     write_client_config(topology, dir)?;
@@ -118,6 +121,22 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
         update(&config_path(dir, &node.name), &config)?;
     }
     update(&dir.join("targets.json"), &format!("{:#}\n", render::scrape_targets(topology)))?;
+    Ok(())
+}
+
+/// Records a new generation, and then puts it in the config of every node that has a folder in `dir`.
+/// One that has left the topology may still hold chunks.
+pub(crate) fn set_generation(dir: &Path, generation: u64) -> anyhow::Result<()> {
+    Ledger::edit(dir, |ledger| ledger.generation = generation)?;
+    for folder in std::fs::read_dir(dir.join("nodes"))? {
+        let path = folder?.path().join("config.toml");
+        if path.exists() {
+            update(
+                &path,
+                &render::with_generation(keelhaul_node::config::load(&path, &[])?, generation)?,
+            )?;
+        }
+    }
     Ok(())
 }
 
@@ -149,7 +168,7 @@ fn update_gateways(
     Ok(())
 }
 
-fn update(path: &Path, text: &str) -> anyhow::Result<()> {
+pub(crate) fn update(path: &Path, text: &str) -> anyhow::Result<()> {
     if !files::read(path).is_ok_and(|old| old == text) {
         files::write(path, text)?;
     }

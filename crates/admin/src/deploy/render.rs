@@ -17,16 +17,17 @@ const HEADER: &str = "# Generated from the cluster's topology file. Make changes
 /// The whole farm fits in a gateway of 4 GiB. It keeps 8 threads all but full, and 16 halve its waits.
 const MEMORY_PER_GATEWAY_THREAD: Size = Size::mib(256);
 
-/// The text of `node`'s config file, which its server is known to accept.
+/// The text of `node`'s config file, which its server is known to accept. `life` is the cluster's id
+/// and its generation.
 pub(super) fn config(
     topology: &Topology,
-    cluster_id: &str,
+    life: (&str, u64),
     roster: &Roster,
     node: &Node,
 ) -> anyhow::Result<String> {
     let mut table = match node.role {
         Role::S3 => front_defaults(topology, node),
-        _ => defaults(topology, cluster_id, roster, node)?,
+        _ => defaults(topology, life, roster, node)?,
     };
     for settings in [topology.settings.get(&node.role), node.settings.as_ref()] {
         merge(&mut table, settings.cloned().unwrap_or_default());
@@ -44,10 +45,18 @@ pub(super) fn config(
     Ok(text)
 }
 
+/// The text of `config` in another generation. A front has none.
+pub(super) fn with_generation(mut config: Table, generation: u64) -> anyhow::Result<String> {
+    if let Some(Value::Table(node)) = config.get_mut("node") {
+        node.insert("generation".into(), Value::try_from(generation)?);
+    }
+    Ok(HEADER.to_owned() + &toml::to_string(&config)?)
+}
+
 /// The fields that follow from the topology, before any settings.
 fn defaults(
     topology: &Topology,
-    cluster_id: &str,
+    (cluster_id, generation): (&str, u64),
     roster: &Roster,
     node: &Node,
 ) -> anyhow::Result<Table> {
@@ -55,7 +64,7 @@ fn defaults(
     let common = Config {
         name: node.name.clone(),
         cluster_id: cluster_id.to_owned(),
-        generation: 0,
+        generation,
         listen: machine.bind(node.port),
         metrics: Some(machine.bind(node.metrics_port())),
         ca: ConfigPath("ca.pem".into()),

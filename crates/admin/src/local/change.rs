@@ -36,17 +36,23 @@ pub enum Part {
 /// The file whose lock a command holds for the whole of its change.
 const TURN: &str = "change.lock";
 
+/// Waits until no other command is changing the cluster in `dir`. None will until the file is dropped.
+pub(crate) fn take_turn(dir: &Path) -> anyhow::Result<File> {
+    let turn = File::create(dir.join(TURN)).context(TURN)?;
+    if turn.try_lock().is_err() {
+        eprintln!("waiting: another command is changing this cluster");
+        turn.lock().context(TURN)?;
+    }
+    Ok(turn)
+}
+
 impl Cluster {
     /// Does `work` to the cluster in `dir`, once no other command is changing it.
     pub async fn change(
         dir: &Path,
         work: impl AsyncFnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let turn = File::create(Self::open(dir)?.dir.join(TURN)).context(TURN)?;
-        if turn.try_lock().is_err() {
-            eprintln!("waiting: another command is changing this cluster");
-            turn.lock().context(TURN)?;
-        }
+        let _turn = take_turn(&Self::open(dir)?.dir)?;
         work(&mut Self::open(dir)?).await
     }
 

@@ -8,6 +8,7 @@ mod change;
 mod plan;
 mod ports;
 mod process;
+mod recovery;
 mod unit;
 
 use std::fs::{self, File};
@@ -21,6 +22,7 @@ use keelhaul_node::{Role, Shutdown, config, files};
 use rustix::process::Signal;
 
 pub use change::Part;
+pub(crate) use change::take_turn;
 pub use plan::Shape;
 use process::{PidFile, State};
 pub use unit::{Status, Unit};

@@ -1,7 +1,7 @@
 //! One process of a local cluster.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -191,7 +191,10 @@ impl Unit {
 
     /// Prepares a catalog member's data folder, unless the member has served from it.
     pub(super) fn create(&self) -> anyhow::Result<()> {
-        let status = self.command()?.arg("--create").status()?;
+        let status = self
+            .with_arguments(&mut Command::new(std::env::current_exe()?))?
+            .arg("--create")
+            .status()?;
         if status.success() { Ok(()) } else { Err(self.failure("could not be formatted")) }
     }
 
@@ -206,18 +209,21 @@ impl Unit {
         if matches!(self.role, Role::Storage | Role::Catalog) && !needed.exists() {
             keelhaul_node::files::write(&needed, self.role.as_str())?;
         }
-        let child = self.command()?.process_group(0).spawn();
-        let mut child = child.with_context(|| format!("cannot start {}", self.name))?;
-        // A process that no file names could never be stopped.
-        self.pid.record(child.id()).inspect_err(|_| drop(child.kill()))
+        // A process that no file names could never be stopped. So it ends at once if this one fails, or
+        // is killed, before it has recorded that.
+        let gate = ["-c", r#"read _ && exec "$0" "$@" </dev/null; kill $$"#];
+        let mut shell = Command::new("/bin/sh");
+        let command = self.with_arguments(shell.args(gate).arg(std::env::current_exe()?))?;
+        let child = command.stdin(Stdio::piped()).process_group(0).spawn();
+        let child = child.with_context(|| format!("cannot start {}", self.name))?;
+        self.pid.record(child.id())?;
+        Ok(child.stdin.context("it has no input")?.write_all(b"\n")?)
     }
 
-    fn command(&self) -> anyhow::Result<Command> {
+    fn with_arguments<'a>(&self, command: &'a mut Command) -> anyhow::Result<&'a mut Command> {
         let log = File::options().create(true).append(true).open(self.log())?;
         self.log_start.store(log.metadata()?.len(), Ordering::Relaxed);
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        Ok(command)
+        Ok(command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log))
     }
 
     /// Waits until a process that was just started has read its config and answers.

@@ -48,7 +48,7 @@ use crate::moves::Moves;
 use crate::shard::Shard;
 use crate::shard::retry::Retry;
 use crate::transport::{self, MemberStatus, Query};
-use crate::{BackupError, Error, Leadership, Purged, Result, Retention};
+use crate::{Backup, BackupError, Error, Leadership, Progress, Purged, Result, Retention};
 
 impl Catalog {
     /// The catalog of a cluster whose root shard has these members (`host:port`).
@@ -139,17 +139,17 @@ impl Catalog {
         backup::back_up(&self.router, out).await
     }
 
-    /// Fills empty shards, which have these members, and says how many objects it restored.
+    /// Fills the empty shards of a new `generation`, which the backup's map must have been given.
     ///
     /// There is no map until the last step, and no keeper can make one meanwhile. So a restore that
-    /// is cut short serves nobody, and can be run again.
+    /// is cut short serves nobody, and can be run again. One that has ended is not repeated.
     pub async fn restore(
         &self,
-        backup: impl Read + Seek,
-        cluster_id: &str,
-        shards: &[Vec<String>],
-    ) -> Result<u64, BackupError> {
-        backup::restore(&self.router.maps, backup, cluster_id, shards).await
+        backup: Backup<impl Read + Seek>,
+        generation: u64,
+        progress: &Progress,
+    ) -> Result<(), BackupError> {
+        backup::restore(&self.router.maps, backup, generation, progress).await
     }
 
     /// The latest cluster map that this process has seen. Waits until there is one.

@@ -2,6 +2,7 @@
 //!
 //! Keys, values, commands and their answers are opaque bytes here.
 
+pub mod recovery;
 pub mod remote;
 
 use std::sync::Arc;

@@ -1,7 +1,6 @@
 //! Every wait is by the shard's own clock. No wall clock can shorten one, or block writes for long.
 
 use std::collections::BTreeMap;
-use std::io::Cursor;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -161,9 +160,8 @@ async fn a_restore_keeps_every_age_and_stops_a_keeper_of_the_old_catalog() {
     (0..2).for_each(|shard| world.shards.wipe(shard));
     let is_late = async || (world.clock(0).await.now_ms >= 2000).then_some(());
     eventually_some("the new shards' clocks have passed the old stamps", is_late).await;
-    let (restorer, began) = (world.gateway(), Instant::now());
-    let shards = Vec::from_iter(world.shards.map().into_iter().map(|shard| shard.endpoints));
-    restorer.restore(Cursor::new(backup), "test", &shards).await.unwrap();
+    let began = Instant::now();
+    let (restorer, _) = world.load(backup, crate::harness::now_ms() * 1000).await;
     // The range's time is reached at its shard's next tick.
     world.pass(Duration::ZERO).await;
     assert!(ages(&restorer).await[0] >= least);

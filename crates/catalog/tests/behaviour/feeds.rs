@@ -219,10 +219,7 @@ async fn o_105_a_restore_voids_every_cursor_and_begins_the_feed_with_each_object
     finish(&keeper).await;
     cursors.push(now(&keeper).await);
 
-    (0..2).for_each(|shard| world.shards.wipe(shard));
-    let restorer = world.gateway();
-    let shards = Vec::from_iter(world.shards.map().into_iter().map(|shard| shard.endpoints));
-    restorer.restore(std::io::Cursor::new(backup), "test", &shards).await.unwrap();
+    let (restorer, _) = world.restore(backup).await;
     let mut done = Changes::new();
     for name in &names {
         let put = |version| (name.clone(), vec![(ChangeKind::Put, version)]);

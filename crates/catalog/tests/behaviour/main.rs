@@ -19,4 +19,5 @@ mod multipart;
 mod overload;
 mod receipts;
 mod restores;
+mod salvage;
 mod uploads;

@@ -1,6 +1,6 @@
 //! What a restore leaves behind it.
 
-use std::io::Cursor;
+use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Error, WriteKey, WriteRequest};
 use keelhaul_model::object::IdempotencyKey;
@@ -17,15 +17,6 @@ async fn put_late(gateway: &Gateway, name: &str) -> Result<(), Error> {
     gateway.objects().begin(request).await?.commit(Default::default()).await.map(drop)
 }
 
-/// Gives a process that has seen nothing of the earlier catalog, and how many objects came back.
-async fn restore(world: &World, backup: Vec<u8>) -> (Gateway, u64) {
-    (0..2).for_each(|shard| world.shards.wipe(shard));
-    let shards = Vec::from_iter(world.shards.map().into_iter().map(|shard| shard.endpoints));
-    let restorer = world.gateway();
-    let objects = restorer.restore(Cursor::new(backup), "test", &shards).await.unwrap();
-    (restorer, objects)
-}
-
 /// Each sleeper meets the restore in the middle of its first call.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it() {
@@ -36,16 +27,15 @@ async fn p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it()
     for sleeper in [&reader, &writer] {
         put_late(sleeper, "lost").await.unwrap();
     }
-    let (fresh, _) = restore(&world, backup).await;
+    let (fresh, _) = world.restore(backup).await;
     fresh.buckets().create(LATE, new_key()).await.unwrap();
     put_late(&fresh, "a").await.unwrap();
 
-    for is_first in [true, false] {
-        let (read, write) = (reader.objects().get(LATE, "a").await, put_late(&writer, "b").await);
-        assert!(matches!(read, Ok(Some(_))) || is_first && read.is_err(), "{read:?}");
-        assert!(write.is_ok() || is_first, "{write:?}");
-        assert_eq!(fresh.objects().get(LATE, "b").await.unwrap().is_some(), write.is_ok());
-    }
+    let [reader, writer] = [reader, writer].map(|it| it.with_time_left(Duration::from_secs(1)));
+    let objects = reader.objects();
+    let (read, write) = tokio::join!(objects.get(LATE, "a"), put_late(&writer, "b"));
+    assert!(read.is_err_and(|it| it.to_string().contains("generation")) && write.is_err());
+    assert!(fresh.objects().get(LATE, "b").await.unwrap().is_none());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -72,20 +62,20 @@ async fn a_bucket_that_came_and_went_during_a_backup_leaves_no_record() {
     after_objects.wake();
 
     let (objects, backup) = backup.await.unwrap();
-    assert_eq!((objects, restore(&world, backup).await.1), (1, 0));
+    assert_eq!((objects, world.restore(backup).await.1), (1, 0));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_delete_of_a_bucket_that_slept_through_a_restore_closes_nothing() {
     let (world, mut backup) = (World::start().await, Vec::new());
-    let sleeper = world.gateway();
+    let sleeper = world.gateway_with_timeout(Duration::from_secs(5));
     sleeper.back_up(&mut backup).await.unwrap();
     // Its commits are two to mark the bucket, and then one to close each range.
     let pauses = [sleeper.tap.pause_after(2), sleeper.tap.pause_after(0)];
     let delete = tokio::spawn(async move { sleeper.buckets().delete(BUCKET, new_key()).await });
     let [mut first, mut second] = pauses;
     tokio::join!(first.reached(), second.reached());
-    let (fresh, _) = restore(&world, backup).await;
+    let (fresh, _) = world.restore(backup).await;
     fresh.put("a", new_key(), "bytes").await.unwrap();
     let before = world.rows(0, STATES..STATES + 1).await;
     first.wake();
@@ -110,7 +100,7 @@ async fn a_bucket_that_a_backup_missed_leaves_no_policy_to_the_next_of_its_name(
     gateway.buckets().replace_settings(LATE, settings).await.unwrap();
     before_settings.wake();
 
-    let (fresh, _) = restore(&world, backup.await.unwrap()).await;
+    let (fresh, _) = world.restore(backup.await.unwrap()).await;
     fresh.buckets().create(LATE, new_key()).await.unwrap();
     assert!(fresh.buckets().settings(LATE).await.unwrap().documents.is_empty());
 }
@@ -127,19 +117,18 @@ fn made(origin: Option<u64>, lead_ms: i64) -> WriteKey {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn o_73_no_clock_lets_a_key_or_an_upload_from_before_a_restore_take_effect() {
     let (world, mut backup) = (World::start().await, Vec::new());
-    let gateway = world.gateway();
+    let gateway = world.gateway_with_timeout(Duration::from_secs(5));
     gateway.back_up(&mut backup).await.unwrap();
     let ahead = made(Some(gateway.map().await.origin), 600_000);
     gateway.put("a", ahead, "lost").await.unwrap();
     gateway.buckets().create(LATE, ahead).await.unwrap();
     let upload = gateway.upload("a", key("chosen"), "unfinished").await;
 
-    let (fresh, _) = restore(&world, backup).await;
+    let (fresh, _) = world.restore(backup).await;
     let later = fresh.put("a", key("later"), "later").await.unwrap();
     assert_eq!(fresh.put("a", ahead, "lost").await, Err(Error::KeyExpired));
     assert_eq!(fresh.buckets().create(LATE, ahead).await, Err(Error::KeyExpired));
     assert_eq!(fresh.put("a", made(None, -60_000), "old").await, Err(Error::KeyExpired));
-    gateway.refresh_map().await.unwrap();
     assert!(upload.finish().await.is_err());
     assert_eq!(fresh.version("a").await, Some(later.version));
 }

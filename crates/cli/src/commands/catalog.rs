@@ -1,18 +1,19 @@
-//! `keelhaul catalog`: runs a member of a shard, or backs up or restores the whole catalog. Backup
-//! and restore reach the shards directly, as a keeper does.
+//! `keelhaul catalog`: runs a member of a shard, or backs up the whole catalog. A backup reaches the
+//! shards directly, as a keeper does.
 
-use std::fs::File;
-use std::io::{BufReader, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use keelhaul_admin::recovery::{Plan, Wishes, recover};
 use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_keeper::Config;
 use keelhaul_mux::tls;
 use keelhaul_node::{Pem, config};
 
+use super::rotate::replace_token_key;
 use super::server;
 use crate::runtime;
 
@@ -33,7 +34,7 @@ pub(crate) struct Args {
 enum Command {
     /// Write the catalog to a file, while the cluster serves. It holds no object's bytes
     Backup(BackupArgs),
-    /// Fill new, empty shards from a backup, while no other node runs. See docs/operate/runbooks.md first
+    /// Fill new, empty shards from a backup, as `keelhaul recover DIR --backup FILE --yes` does
     Restore(BackupArgs),
     /// Let a shard that waits for storage nodes' notes open without those whose disks are gone
     Open(super::catalog_open::Args),
@@ -57,29 +58,31 @@ impl Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match args.command {
         Some(Command::Open(args)) => runtime::block_on(Some(1), super::catalog_open::run(args)),
-        Some(command) => runtime::block_on(Some(1), back_up_or_restore(command)),
+        Some(Command::Backup(BackupArgs { file, keeper_config })) => {
+            runtime::block_on(Some(1), async {
+                let catalog = connect(&config::load(&keeper_config, &[])?)?;
+                println!("saved {} objects' records", back_up(&catalog, &file).await?);
+                Ok(())
+            })
+        }
+        Some(Command::Restore(args)) => runtime::block_on(Some(1), restore(args)),
         None => server::catalog(&args.member.context("--config is missing")?, args.create),
     }
 }
 
-async fn back_up_or_restore(command: Command) -> anyhow::Result<()> {
-    let (Command::Backup(BackupArgs { file, keeper_config })
-    | Command::Restore(BackupArgs { file, keeper_config })) = &command
-    else {
-        return Ok(());
+async fn restore(BackupArgs { file, keeper_config }: BackupArgs) -> anyhow::Result<()> {
+    let keeper_config =
+        keeper_config.canonicalize().with_context(|| keeper_config.display().to_string())?;
+    let dir = keeper_config.ancestors().nth(3).filter(|dir| dir.join("cluster-id").exists());
+    let advice = "run `keelhaul recover DIR --backup FILE`";
+    let dir = dir.with_context(|| {
+        format!("a restore rewrites every config, so {advice} where the cluster's folder is")
+    })?;
+    let agree = &|plan: &Plan| {
+        ensure!(!plan.has_catalog, "the shards are not empty; to replace what they have, {advice}");
+        Ok(())
     };
-    let config: Config = config::load(keeper_config, &[])?;
-    let catalog = connect(&config)?;
-    if let Command::Backup(_) = command {
-        println!("saved {} objects' records", back_up(&catalog, file).await?);
-        return Ok(());
-    }
-    let file = File::open(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let (cluster_id, shards) = (&config.node.cluster_id, &config.roster.shards);
-    let objects = catalog.restore(BufReader::new(file), cluster_id, shards).await?;
-    println!("restored {objects} objects' records, each with a new version");
-    println!("Later uploads stay on the disks, unnamed, until `keelhaul admin resume-collection`.");
-    Ok(())
+    recover(dir, Wishes { abandon: Vec::new(), backup: Some(file), agree, replace_token_key }).await
 }
 
 /// The file appears whole or not at all, and only its owner can read it.

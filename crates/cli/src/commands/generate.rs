@@ -19,7 +19,7 @@ pub(crate) struct Args {
     /// Also write OUT/MACHINE for each machine: all that it needs, for `keelhaul machine up`
     #[arg(long, value_name = "OUT")]
     bundles: Option<PathBuf>,
-    /// Let shards have other members than before. They start empty, so this is only for a restore,
+    /// Let shards have other members than before. They start empty, so this is only for a recovery,
     /// or for a cluster that has never run
     #[arg(long)]
     new_catalog: bool,

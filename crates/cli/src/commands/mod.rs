@@ -19,6 +19,7 @@ mod policy;
 mod presign;
 mod profile;
 mod rb;
+mod recover;
 mod rm;
 mod rotate;
 mod s3;
@@ -94,8 +95,11 @@ pub(crate) enum Command {
     Storage(server::Args),
     /// Run a keeper
     Keeper(server::Args),
-    /// Run a member of a catalog shard, or back up or restore the catalog
+    /// Run a member of a catalog shard, or back the catalog up
     Catalog(catalog::Args),
+    /// Rebuild the catalog from what survives of it, or from a backup. It shows what would be lost,
+    /// and asks. It is safe to interrupt, and to repeat
+    Recover(recover::Args),
     /// Make every node's config and certificates from a topology file
     Generate(generate::Args),
     /// Issue a node's certificate
@@ -135,6 +139,7 @@ impl Command {
             Self::Gateway(args) => server::gateway(&args),
             Self::Storage(args) => server::storage(&args),
             Self::Keeper(args) => server::keeper(&args),
+            Self::Recover(args) => runtime::block_on(Some(CLIENT_THREADS), recover::run(args)),
             Self::Generate(args) => generate::run(&args),
             Self::Certificate(args) => certificate::run(args),
             Self::Token(args) => token::run(args),

@@ -74,18 +74,30 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match &command {
         Command::Certificates { .. } => reissue_certificates(dir)?,
         Command::Authority { step, .. } => AUTHORITY.take(*step, dir)?,
-        Command::TokenKey { step, .. } => {
-            TOKEN_KEY.take(*step, dir)?;
-            if matches!(step, Step::Finish) {
-                node_folders(dir)?
-                    .iter()
-                    .try_for_each(|it| deploy::remove_former_pairs(dir, it))?;
-            }
-        }
+        Command::TokenKey { step, .. } => rotate_token_key(*step, dir)?,
     }
     let nodes = dir.join("nodes");
     println!("Copy the folders in {} to their machines. No node needs a restart.", nodes.display());
     Ok(())
+}
+
+fn rotate_token_key(step: Step, dir: &Path) -> anyhow::Result<()> {
+    TOKEN_KEY.take(step, dir)?;
+    if matches!(step, Step::Finish) {
+        node_folders(dir)?.iter().try_for_each(|it| deploy::remove_former_pairs(dir, it))?;
+    }
+    Ok(())
+}
+
+/// All three steps at once. The key of a rotation that had begun is not used, since gateways that are
+/// left behind may trust it.
+pub(super) fn replace_token_key(dir: &Path) -> anyhow::Result<()> {
+    if dir.join(TOKEN_KEY.folder).exists() {
+        fs::remove_dir_all(dir.join(TOKEN_KEY.folder))?;
+    }
+    [Step::Begin, Step::Switch, Step::Finish]
+        .into_iter()
+        .try_for_each(|step| rotate_token_key(step, dir))
 }
 
 impl Root {

@@ -123,6 +123,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
         map_epoch: map.epoch,
         roster_revision: map.roster_revision,
+        protocol: keelhaul_mux::tls::NODE_PROTOCOL,
         changes,
         obstacles,
         left_out: map.keeper.left_out.clone(),

@@ -4,9 +4,10 @@
 //! log-N/      the Raft log
 //! store-N/    a store; the one in use is the last that holds a file named `complete`
 //! marks/      an empty file for each of its [`Marks`], named for a member and that one's mark
+//! generation-N, retired-N    empty files; the highest number is the folder's generation, or else 0
 //! scratch/    files on their way in or out, which no start needs
 //! damaged/    a log and a store that failed their checksums, until the member has caught up
-//! kept/       a log and a store from another creation of the shard, until an operator removes them
+//! kept/       a log and a store from another creation or generation, until an operator removes them
 //! ```
 //!
 //! Only the names of files matter here, so there is no content that a flipped bit could change. No
@@ -22,7 +23,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 
 use super::{DiskLog, Memory, RocksStore, has_lost_name};
-use crate::engine::{Engine, Files, Log, Marks};
+use crate::engine::{Engine, Files, Log, Marks, Tenure};
 use crate::member::DiskError;
 use crate::{Config, Error};
 
@@ -33,6 +34,8 @@ const SCRATCH: &str = "scratch";
 const DAMAGED: &str = "damaged";
 const MARKS: &str = "marks";
 const KEPT: &str = "kept";
+const GENERATION: &str = "generation";
+const RETIRED: &str = "retired";
 /// An operator creates this file to end a wait that could otherwise last for ever.
 pub(crate) const OVERRIDE: &str = "proceed-without-proof";
 
@@ -73,16 +76,17 @@ impl Folder {
 
     /// The name of a file that shows this to be some other program's folder, if there is one.
     pub(crate) fn foreign_file(&self) -> io::Result<Option<String>> {
-        if !numbered(&self.path, "log")?.is_empty() {
+        let numbered = |kind| numbered(&self.path, kind);
+        if !numbered("log")?.is_empty() {
             return Ok(None);
         }
-        let stores = numbered(&self.path, "store")?;
+        let own = [numbered("store")?, numbered(GENERATION)?, numbered(RETIRED)?].concat();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
             let is_known = [SCRATCH, DAMAGED, KEPT, MARKS, OVERRIDE, "lost+found"]
                 .contains(&&*name)
-                || stores.iter().any(|(_, store)| *store == entry.path());
+                || own.iter().any(|(_, path)| *path == entry.path());
             if !is_known && !name.starts_with('.') {
                 return Ok(Some(name));
             }
@@ -254,6 +258,21 @@ impl Engine for Folder {
         write_marks(&self.path.join(MARKS), marks)
     }
 
+    fn tenure(&self) -> io::Result<Tenure> {
+        let last = |kind| numbered(&self.path, kind).map(|mut all| all.pop().map(|it| it.0));
+        let (entered, retired) = (last(GENERATION)?.unwrap_or(0), last(RETIRED)?);
+        Ok(Tenure {
+            generation: entered.max(retired.unwrap_or(0)),
+            has_ended: retired >= Some(entered),
+        })
+    }
+
+    fn keep_tenure(&self, Tenure { generation, has_ended }: Tenure) -> io::Result<()> {
+        let kind = if has_ended { RETIRED } else { GENERATION };
+        File::create(self.path.join(format!("{kind}-{generation}")))?.sync_all()?;
+        sync(&self.path)
+    }
+
     fn adopt(&self, copy: &RocksStore) -> io::Result<()> {
         // The old store is about to be deleted, whether or not the new one can be marked.
         self.landmarks.lock().remove("store");
@@ -278,17 +297,18 @@ impl Engine for Folder {
 
     fn set_aside_for_good(&self) -> io::Result<()> {
         self.landmarks.lock().clear();
-        let kept = self.path.join(KEPT);
-        create_durably(&kept)?;
-        for kind in ["log", "store"] {
-            for (_, path) in numbered(&self.path, kind)? {
-                fs::rename(path, kept.join(format!("{kind}-{}", self.next_number())))?;
-                sync(&self.path)?;
-            }
+        let (kept, marks) = (self.path.join(KEPT), self.path.join(MARKS));
+        let of = |kind| {
+            Ok::<_, io::Error>(numbered(&self.path, kind)?.into_iter().map(move |it| (kind, it.1)))
+        };
+        // The marks go last, since only they say which creation the rest is from.
+        let marks = marks.try_exists()?.then_some((MARKS, marks));
+        for (kind, path) in of("log")?.chain(of("store")?).chain(marks) {
+            create_durably(&kept)?;
+            fs::rename(path, kept.join(format!("{kind}-{}", self.next_number())))?;
+            sync(&self.path)?;
         }
-        // They go last, since only they say which creation the rest is from.
-        fs::rename(self.path.join(MARKS), kept.join(format!("{MARKS}-{}", self.next_number())))?;
-        sync(&self.path)
+        Ok(())
     }
 
     fn renew_log(self: &Arc<Self>, config: &Config, store: &RocksStore) -> Result<(), DiskError> {

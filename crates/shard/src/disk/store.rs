@@ -321,6 +321,12 @@ impl Database for RocksStore {
         Ok(rows.status()?)
     }
 
+    fn fork(&self) -> Result<Self, DiskError> {
+        let path = self.folder.scratch();
+        self.checkpoint(&path)?;
+        self.open_copy(&path)
+    }
+
     fn delete(self) {
         let (path, mut db) = (self.path(), self.db);
         while let Err(shared) = Arc::try_unwrap(db) {

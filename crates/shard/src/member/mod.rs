@@ -12,6 +12,7 @@ mod overlay;
 mod proof;
 mod raft_codec;
 mod rejoin;
+mod salvage;
 mod sequencer;
 mod types;
 mod writes;
@@ -31,6 +32,7 @@ use self::message::Payload;
 pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest};
 pub use self::overlay::Prefetched;
 use self::proof::Prover;
+pub(crate) use self::salvage::apply_whole_log;
 use self::sequencer::{Inputs, Sequencer};
 pub use self::types::*;
 

@@ -13,6 +13,7 @@ mod metrics;
 mod peers;
 mod pledge;
 mod reads;
+mod recovery;
 mod refill;
 mod service;
 mod subscribers;
@@ -26,6 +27,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::Fault;
+use keelhaul_catalog::transport::recovery::Recoverable;
 use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_env::runtime::start_thread;
 use keelhaul_model::note::{Order, Standing};
@@ -43,6 +45,8 @@ use self::metrics::Metrics;
 use self::peers::Peers;
 pub use self::pledge::Pledge;
 use self::reads::Reads;
+use self::recovery::Holdings;
+pub(crate) use self::recovery::enter;
 use self::subscribers::Subscribers;
 use self::tally::Tallies;
 use crate::disk::{Folder, blocking};
@@ -218,7 +222,17 @@ impl Server {
             None => folder.insert(open(&self.config)?).clone(),
         };
         let (server, opened) = (self.clone(), folder.clone());
-        let (log, store) = blocking(move || Ok(opened.open_files(&server.config))).await??;
+        let open = move || {
+            let may_serve = enter(&*opened, server.config.node.generation)?;
+            Ok((may_serve, opened.open_files(&server.config)))
+        };
+        let (may_serve, files) = blocking(open).await?;
+        // Retiring ends the run too.
+        let ((log, store), stop) = (files?, shutdown.child_token());
+        if !may_serve {
+            let holdings = Holdings { server: self.clone(), folder, log, store, stop };
+            return holdings.serve_retired(shutdown).await;
+        }
 
         let (settings, stored) = (self.config.settings()?, (log.clone(), log.stored()?));
         let has_served = stored.1.state.is_intact && stored.1.last_index > 0;
@@ -258,22 +272,28 @@ impl Server {
         let listener = self.node.listen()?;
         // Each is a task of its own, so that none waits for another. They all end with this run.
         let mut tasks = tokio::task::JoinSet::new();
-        let service = run.clone();
+        let (shown, retire) = (run.clone(), stop.clone());
+        let service =
+            Recoverable::new(Some(run.clone()), move || Holdings::of(&shown, &retire).host());
         tasks.spawn(async move {
             transport.serve(listener, service, std::future::pending::<()>()).await;
         });
         let link = |(peer, outbox)| {
             task::spawn_on(self.threads.raft.clone(), run.clone().keep_link(peer, outbox))
         };
-        let _links = Vec::from_iter(outboxes.into_iter().map(link));
+        let links = Vec::from_iter(outboxes.into_iter().map(link));
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
         tasks.spawn(run.clone().watch_witnesses());
 
-        let driver = Driver::new(run.clone(), member)?.drive(events, shutdown.clone());
+        let driver = Driver::new(run.clone(), member)?.drive(events, stop.clone());
         let result = task::spawn_on(self.threads.raft.clone(), driver).await;
         let result = result.expect("a member cannot go on after its driver has panicked");
         tasks.shutdown().await;
+        if result.is_ok() && !shutdown.is_cancelled() {
+            drop(links);
+            return Holdings::of(&run, &stop).serve_retired(shutdown).await;
+        }
         let has_forgotten_nothing = is_current || run.status.read().waiting.is_none();
         *synced = has_forgotten_nothing.then(|| run.log.count());
         if has_forgotten_nothing && result.is_ok() {

@@ -47,6 +47,7 @@ mod sorted_index;
 mod space;
 mod superblock;
 mod tampering;
+mod tenure;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -107,6 +108,7 @@ const STATUS_THREADS: u32 = 4;
 pub(crate) struct Options<'a> {
     pub(crate) cluster_id: &'a str,
     pub(crate) node_name: &'a str,
+    pub(crate) generation: u64,
     pub(crate) capacity_bytes: u64,
     pub(crate) budget: &'a Budget,
     pub(crate) tuning: Tuning,
@@ -224,14 +226,16 @@ impl Store {
         let timed_disk = Arc::new(TimedDisk::new(disk));
         let disk: Arc<dyn Disk> = timed_disk.clone();
         let files: Vec<_> = disk.names()?.iter().filter_map(|name| FileId::parse(name)).collect();
-        let superblock = Superblock::claim(&*disk, access, options.cluster_id, options.node_name)?;
+        let mut superblock =
+            Superblock::claim(&*disk, access, options.cluster_id, options.node_name)?;
+        superblock.enter(&*disk, options.generation);
         let write_buffers = WriteBuffers::set_aside(options.budget)?;
         let core = Arc::new(Core {
             tuning: options.tuning,
             disk_id: superblock.disk_id,
             access,
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
-            notes: Notes::load(&*disk, superblock.disk_id),
+            notes: Notes::load(&*disk, superblock.seal_of_notes()),
             has_forgotten_damage: superblock.has_unlisted_damage.into(),
             superblock: Mutex::new(superblock),
             superblock_stamp: Mutex::new(Some(disk.stamp(SUPERBLOCK)?)),

@@ -12,6 +12,7 @@ use std::io;
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use bytes::{Buf, BufMut};
+use keelhaul_catalog::transport::recovery::Tenure;
 use keelhaul_model::checksum::crc32c;
 use keelhaul_model::chunk::{Damage, LastMoves};
 use keelhaul_model::{Epoch, GroupId};
@@ -56,6 +57,8 @@ pub(super) struct Superblock {
     /// More chunks may have been known to be damaged than `damage` names.
     #[prost(bool, tag = "9")]
     pub(super) has_unlisted_damage: bool,
+    #[prost(message, optional, tag = "20")]
+    pub(super) tenure: Option<Tenure>,
 }
 
 impl Superblock {

@@ -4,15 +4,19 @@
 
 pub(crate) mod file;
 mod restore;
+mod salvage;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Read, Write};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Restored};
-use keelhaul_model::{BucketId, now_ms};
+use keelhaul_model::{BucketId, GroupId, now_ms};
 
 use self::file::{Reader, Row, Writer};
 pub(super) use self::restore::restore;
+pub use self::salvage::Salvage;
 use super::router::{Bounds, Router};
 use crate::format::keys::{MAP, Space};
 use crate::format::records::{Bucket, Record};
@@ -37,15 +41,12 @@ pub enum BackupError {
     /// It was written by a later version of Keelhaul.
     #[error("the backup has format {0}, which is newer than this program")]
     NewerFormat(u32),
-    /// It is another cluster's.
-    #[error("the backup is of cluster {0}")]
-    OtherCluster(String),
+    /// A member that was being salvaged failed.
+    #[error("{0}")]
+    Member(String),
     /// The shards hold a catalog, or part of another backup.
     #[error("the shards are not empty; a restore needs newly created ones")]
     NotEmpty,
-    /// The leap would not get past the backup's own counters.
-    #[error("this machine's clock is behind the time of the backup")]
-    SlowClock,
     /// One of them is wrong, and a slow one would let a write from before the restore apply again.
     #[error("this machine's clock is {seconds} s behind that of the catalog member at {member}")]
     ClocksDiffer {
@@ -54,6 +55,21 @@ pub enum BackupError {
         /// By how much.
         seconds: u64,
     },
+}
+
+/// Counts the objects that a salvage or a restore has dealt with so far.
+#[derive(Debug, Default)]
+pub struct Progress(AtomicU64);
+
+impl Progress {
+    /// The count.
+    pub fn objects(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    fn add(&self, objects: u64) {
+        self.0.fetch_add(objects, Relaxed);
+    }
 }
 
 pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, BackupError> {
@@ -93,27 +109,40 @@ async fn copy_space(
     Ok(count)
 }
 
-/// What a restore must know before it loads the first row.
-pub(crate) struct Summary {
-    map: ClusterMap,
-    highest_version: u64,
+/// A backup that has been checked from end to end.
+pub struct Backup<R> {
+    /// The map from which a restore makes its own.
+    pub map: ClusterMap,
+    /// Of each group that a record names.
+    pub schemes: BTreeMap<GroupId, Scheme>,
+    /// How many objects it has.
+    pub objects: u64,
+    /// No version or epoch in it is higher.
+    pub highest: u64,
     /// Whether each bucket has a feed.
     buckets: HashMap<BucketId, bool>,
+    file: R,
 }
 
-/// Checks all of a backup before any of it is used.
-pub(crate) fn inspect(backup: impl Read) -> Result<Summary, BackupError> {
-    let mut buckets = HashMap::new();
-    let (mut reader, mut map, mut highest) = (Reader::start(backup)?, None, 0);
-    while let Some(Row { key, value, .. }) = reader.next()? {
-        map = (key == MAP).then(|| format::decode(&value)).transpose()?;
-        if key[0] == Space::Object as u8 {
-            highest = format::decode::<Record>(&value)?.info.version.max(highest);
-        } else if key[0] == Space::Bucket as u8 {
-            // Of a bucket's two rows, the later one is restored.
-            let Bucket { id, has_feed, .. } = format::decode(&value)?;
-            buckets.insert(id, has_feed);
+impl<R: Read> Backup<R> {
+    /// Checks all of `file`, before any of it is used.
+    pub fn inspect(mut file: R) -> Result<Self, BackupError> {
+        let (mut buckets, mut schemes, mut objects) = (HashMap::new(), BTreeMap::new(), 0);
+        let (mut reader, mut map, mut highest) = (Reader::start(&mut file)?, None, 0);
+        while let Some(Row { key, value, .. }) = reader.next()? {
+            map = (key == MAP).then(|| format::decode(&value)).transpose()?;
+            if key[0] == Space::Object as u8 {
+                let Record { info, layout, .. } = format::decode(&value)?;
+                (objects, highest) = (objects + 1, info.version.max(highest));
+                let chunks = layout.extents.iter().filter_map(|extent| extent.chunk.as_ref());
+                schemes.extend(chunks.map(|chunk| (chunk.group, chunk.scheme())));
+            } else if key[0] == Space::Bucket as u8 {
+                // Of a bucket's two rows, the later one is restored.
+                let Bucket { id, has_feed, .. } = format::decode(&value)?;
+                buckets.insert(id, has_feed);
+            }
         }
+        let map: ClusterMap = map.ok_or(BackupError::Damaged)?;
+        Ok(Self { highest: highest.max(map.epoch.0), map, schemes, objects, buckets, file })
     }
-    Ok(Summary { map: map.ok_or(BackupError::Damaged)?, highest_version: highest, buckets })
 }

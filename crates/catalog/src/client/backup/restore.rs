@@ -1,9 +1,8 @@
 //! Fills empty shards from a backup.
 //!
 //! The cluster went on after the backup, and issued versions, epochs and ids that it does not
-//! show. None of them may come round again, so a restore raises every counter to the *leap*: the
-//! present time in microseconds. No counter gains one in each microsecond, so that is beyond them
-//! all, those that followed an earlier restore of the same backup included.
+//! show. None of them may come round again, so a restore raises every counter to the *leap*, which is
+//! the number of the new generation.
 //!
 //! Each object goes on from the age that it had at the backup. The time since then is not counted.
 //!
@@ -12,22 +11,23 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io::{Read, Seek};
-use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::channel::mpsc;
 use futures::future::{join_all, try_join_all};
-use keelhaul_model::cluster::{ClusterMap, Shard};
+use futures::{SinkExt, StreamExt};
+use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::{BucketSettings, ChangeKind, ObjectInfo};
-use keelhaul_model::{BucketId, Epoch, ShardId, Stamp, Version, now_ms};
+use keelhaul_model::{BucketId, Epoch, Stamp, Version, now_ms};
 
 use super::file::{Reader, Row};
-use super::{BATCH_ROWS, BackupError, Summary, inspect};
+use super::{BATCH_ROWS, Backup, BackupError, Progress};
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Dates, Guard, Restored};
 use crate::format::keys::{
-    self, DRAFT_MAP, LAST_BUCKET_ID, MAP, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
+    self, DRAFT_MAP, LAST_BUCKET_ID, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
 };
-use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Record};
+use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Receipt, Record};
 use crate::map::routes::{Range, Routes};
 use crate::map::{self, Maps};
 use crate::transport::{MemberStatus, Query};
@@ -42,30 +42,29 @@ const START_MS: u64 = 100 * 365 * 86_400_000;
 
 pub(crate) async fn restore(
     maps: &Maps,
-    mut backup: impl Read + Seek,
-    cluster_id: &str,
-    shards: &[Vec<String>],
-) -> Result<u64, BackupError> {
-    let Summary { map: old, highest_version, buckets } = inspect(&mut backup)?;
-    let backup_ms = old.keeper.restored.unwrap_or_default().backup_ms;
-    let leap = now_ms() * 1000;
-    if old.cluster_id != cluster_id {
-        return Err(BackupError::OtherCluster(old.topology.cluster_id));
+    Backup { map, buckets, mut file, .. }: Backup<impl Read + Seek>,
+    leap: u64,
+    progress: &Progress,
+) -> Result<(), BackupError> {
+    if maps.exists().await? && maps.refresh().await?.origin == leap {
+        return Ok(());
     }
-    if now_ms() <= backup_ms || leap <= highest_version.max(old.epoch.0) {
-        return Err(BackupError::SlowClock);
-    }
-    let map = map_after_restore(old, shards, leap);
+    let map = map_after_restore(map, leap);
     let routes = maps.plan(&map)?;
     let mut past = Dates::up_to(latest_clock_ms(&routes).await?);
     map::witnesses::enlist(maps, &map).await?;
-    reserve(maps, &routes, backup_ms).await?;
+    reserve(maps, &routes, leap).await?;
 
     // Rows compare this guard, so one that arrives after the restore has ended does nothing.
     let loading = Guard { floor: Version(leap), ..Guard::default() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
-    backup.rewind()?;
-    let objects = load(maps, Reader::start(backup)?, &routes, &buckets, leap, &mut past).await?;
+    file.rewind()?;
+    let (queues, batches): (Vec<_>, Vec<_>) =
+        routes.ranges.iter().map(|_| mpsc::channel(1)).unzip();
+    let loaders = routes.ranges.iter().zip(batches);
+    let loaders = loaders.map(|(range, batches)| load(maps, range, &loading, batches, progress));
+    let dealer = deal(Reader::start(file)?, &routes, queues, &buckets, leap, &mut past);
+    futures::try_join!(try_join_all(loaders), dealer)?;
     let restored = Some(Restored { origin: map.origin, earlier_dates: past });
     let root_guard = Guard { restored, ..Guard::default() };
     let guard =
@@ -78,7 +77,7 @@ pub(crate) async fn restore(
     writes.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: leap })));
     let publish = Swap { checks: vec![Entry::absent(MAP_EPOCH)], writes, ..Swap::default() };
     maps.root.shard.swap(publish, &mut maps.retry()).await?;
-    Ok(objects)
+    Ok(())
 }
 
 /// The present, by the clock that is furthest ahead among this machine's and the members'.
@@ -96,14 +95,14 @@ async fn latest_clock_ms(routes: &Routes) -> Result<u64, BackupError> {
     Ok(latest_ms)
 }
 
-/// Marks the root as being restored from this backup, if it is, or if all shards are empty.
-async fn reserve(maps: &Maps, routes: &Routes, backup_ms: u64) -> Result<(), BackupError> {
+/// Marks the root as being restored with this leap, if it is, or if all shards are empty.
+async fn reserve(maps: &Maps, routes: &Routes, leap: u64) -> Result<(), BackupError> {
     let mut is_used = false;
     for range in &routes.ranges {
         let guards = Query::span(Space::Guard.key(&[]), Space::Guard.end(), Some(1));
         is_used |= !range.shard.read(guards, &mut maps.retry()).await?.rows.is_empty();
     }
-    let (root, mark) = (&maps.root.shard, Counter { value: backup_ms });
+    let (root, mark) = (&maps.root.shard, Counter { value: leap });
     if !is_used {
         let checks = [MAP_EPOCH, DRAFT_MAP, RESTORING].map(Entry::absent).into();
         let writes = vec![Entry::new(RESTORING, Some(&mark))];
@@ -128,28 +127,55 @@ async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Result<(), Erro
     }
 }
 
-/// Adds to `past` the dates of the records, in case every clock here is behind the gateways'.
+/// Rows for one range, which are written together.
+#[derive(Default)]
+struct Batch {
+    writes: Vec<Entry>,
+    bytes: usize,
+    objects: u64,
+}
+
+/// Writes a range's batches in order, while its guard is still the `loading` one.
 async fn load(
     maps: &Maps,
+    range: &Range,
+    loading: &Guard,
+    mut batches: mpsc::Receiver<Batch>,
+    progress: &Progress,
+) -> Result<(), BackupError> {
+    while let Some(Batch { writes, objects, .. }) = batches.next().await {
+        let checks = vec![Entry::new(range.guard_key.clone(), Some(loading))];
+        if !range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await? {
+            return Err(BackupError::NotEmpty);
+        }
+        progress.add(objects);
+    }
+    Ok(())
+}
+
+/// Gives each row to the queue of its range. A queue is closed only if its loader has failed.
+///
+/// Adds to `past` the dates of the records, in case every clock here is behind the gateways'.
+async fn deal(
     mut reader: Reader<impl Read>,
     routes: &Routes,
+    mut queues: Vec<mpsc::Sender<Batch>>,
     buckets: &HashMap<BucketId, bool>,
     leap: u64,
     past: &mut Dates,
-) -> Result<u64, BackupError> {
-    let loading = Guard { floor: Version(leap), ..Guard::default() };
-    let (mut objects, mut bytes, mut writes) = (0, 0, Vec::new());
-    let mut feeds = NewFeeds { buckets, leap, ends: HashMap::new() };
-    let (mut target, mut names) = (&routes.ranges[0], HashSet::new());
-    // The map is the last row, and so ends the last batch.
+) -> Result<(), BackupError> {
+    let mut batches = Vec::from_iter(queues.iter().map(|_| Batch::default()));
+    let (mut feeds, mut names) = (NewFeeds { buckets, leap, ends: HashMap::new() }, HashSet::new());
     while let Some(Row { key, mut value, age_ms }) = reader.next()? {
         let is_object = key[0] == Space::Object as u8;
-        if is_object {
-            // Its bucket was made and deleted while the backup ran, so it was deleted too.
+        // The first range is the root shard's, which has the buckets too.
+        let mut at = 0;
+        if is_object || key[0] == Space::Receipt as u8 {
+            // Its bucket was lost, or was made and deleted while the backup ran.
             if !buckets.contains_key(&keys::owner_at(&key[1..])?.bucket_id) {
                 continue;
             }
-            past.insert(format::decode::<Record>(&value)?.info.modified_ms, leap / 1000);
+            at = routes.ranges.partition_point(|range| *range.start <= key[1..]) - 1;
         } else if key[0] == Space::Bucket as u8 {
             names.insert(key.slice(1..));
         } else if key[0] == Space::Settings as u8 && !names.contains(&key[1..]) {
@@ -158,27 +184,25 @@ async fn load(
             value =
                 format::encode(&BucketSettings { revision, revoked_urls, ..Default::default() });
         }
-        // The first range is the root shard's, which has the buckets too.
-        let range = if is_object { routes.range_at(&key[1..]) } else { &routes.ranges[0] };
-        let is_full = writes.len() >= BATCH_ROWS || bytes >= BATCH_BYTES;
-        if !writes.is_empty() && (is_full || key == MAP || !Arc::ptr_eq(range, target)) {
-            let checks = vec![Entry::new(target.guard_key.clone(), Some(&loading))];
-            let batch = Swap { checks, writes: std::mem::take(&mut writes), ..Swap::default() };
-            if !target.shard.swap(batch, &mut maps.retry()).await? {
-                return Err(BackupError::NotEmpty);
-            }
-            bytes = 0;
+        let Some(value) = after_restore(&key, &value, age_ms, leap)? else { continue };
+        let (batch, mut in_feed) = (&mut batches[at], Vec::new());
+        if is_object {
+            past.insert(format::decode::<Record>(&value)?.info.modified_ms, now_ms());
+            in_feed = feeds.append(&routes.ranges[at], &key, &value)?;
+            batch.objects += 1;
         }
-        (target, objects) = (range, objects + u64::from(is_object));
-        if let Some(value) = after_restore(&key, &value, age_ms, leap)? {
-            let in_feed = if is_object { feeds.append(range, &key, &value)? } else { Vec::new() };
-            for entry in in_feed.into_iter().chain([Entry { key, value: Some(value) }]) {
-                bytes += entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len);
-                writes.push(entry);
-            }
+        for entry in in_feed.into_iter().chain([Entry { key, value: Some(value) }]) {
+            batch.bytes += entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len);
+            batch.writes.push(entry);
+        }
+        if batch.writes.len() >= BATCH_ROWS || batch.bytes >= BATCH_BYTES {
+            let _ = queues[at].feed(std::mem::take(batch)).await;
         }
     }
-    Ok(objects)
+    for (queue, batch) in queues.iter_mut().zip(batches) {
+        let _ = queue.feed(batch).await;
+    }
+    Ok(())
 }
 
 /// The feeds that a restore is writing.
@@ -217,10 +241,17 @@ fn after_restore(
     age_ms: u64,
     leap: u64,
 ) -> Result<Option<Bytes>, Error> {
+    let stamp_ms = Stamp(START_MS.saturating_sub(age_ms));
     if key[0] == Space::Object as u8 {
         let mut record: Record = format::decode(value)?;
-        (record.info.version, record.stamp_ms) = (leap, Stamp(START_MS.saturating_sub(age_ms)));
+        (record.info.version, record.stamp_ms) = (leap, stamp_ms);
         Ok(Some(format::encode(&record)))
+    } else if key[0] == Space::Receipt as u8 || key[0] == Space::BucketReceipt as u8 {
+        // The time of the root's own rows begins anew, so a bucket's receipt is kept for its whole term.
+        let stamp_ms = if key[0] == Space::Receipt as u8 { stamp_ms } else { Stamp(0) };
+        let receipt = Receipt { stamp_ms, ..format::decode(value)? };
+        // A reservation would vouch that its key has no result, and that may have been lost.
+        Ok((!receipt.is_reservation()).then(|| format::encode(&receipt)))
     } else if key[0] == Space::Bucket as u8 {
         // A delete that was under way has failed. The new ranges know of no generation but 0.
         // And the new root has another clock, by which no old stamp can be read.
@@ -234,9 +265,7 @@ fn after_restore(
 }
 
 /// Groups that have moved since the backup are found on their new nodes, as strays, and repaired.
-fn map_after_restore(mut map: ClusterMap, shards: &[Vec<String>], leap: u64) -> ClusterMap {
-    let shard = |(id, endpoints)| Shard { id, endpoints, ..Shard::default() };
-    map.shards = (0..).map(ShardId).zip(shards.iter().cloned()).map(shard).collect();
+fn map_after_restore(mut map: ClusterMap, leap: u64) -> ClusterMap {
     (map.ranges, map.range_move) = (Vec::new(), None);
     let mut map = map::complete(map);
     (map.epoch, map.origin) = (Epoch(leap), leap);

@@ -467,7 +467,7 @@ pub async fn send_body(stream: &Stream, bytes: &[u8]) -> Result<(), keelhaul_mux
     Ok(())
 }
 
-async fn receive_body(stream: &Stream) -> Result<Bytes, keelhaul_mux::Error> {
+pub(crate) async fn receive_body(stream: &Stream) -> Result<Bytes, keelhaul_mux::Error> {
     let mut body = Vec::new();
     while let Some(block) = stream.recv().await? {
         if body.len() > MAX_BODY_BYTES {

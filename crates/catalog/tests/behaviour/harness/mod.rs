@@ -65,6 +65,21 @@ impl World {
         })
     }
 
+    /// Loads `backup` into a new generation. Gives a process of that, and how many objects came back.
+    pub(crate) async fn restore(&self, backup: Vec<u8>) -> (Gateway, u64) {
+        let generation = now_ms() * 1000;
+        self.shards.renew(generation);
+        self.load(backup, generation).await
+    }
+
+    pub(crate) async fn load(&self, backup: Vec<u8>, generation: u64) -> (Gateway, u64) {
+        let mut backup = keelhaul_catalog::Backup::inspect(std::io::Cursor::new(backup)).unwrap();
+        backup.map.shards = self.shards.map();
+        let (restorer, progress) = (self.gateway(), keelhaul_catalog::Progress::default());
+        restorer.restore(backup, generation, &progress).await.unwrap();
+        (restorer, progress.objects())
+    }
+
     /// A new process.
     pub(crate) fn gateway(&self) -> Gateway {
         self.gateway_with_timeout(TIMEOUT)

@@ -6,13 +6,14 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use keelhaul_catalog::transport::recovery::Visit;
 use keelhaul_catalog::transport::{Remote, Role, ShardSet};
 use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::note::{Order, WitnessList};
 use keelhaul_model::units::{Size, Time};
-use keelhaul_mux::tls;
+use keelhaul_mux::{Budget, Dialer, tls};
 use keelhaul_node::Shutdown;
 use keelhaul_node::pki::Authority;
 use keelhaul_shard::{Config, RocksStore};
@@ -35,7 +36,7 @@ pub(crate) struct Shards {
     authority: Authority,
     /// An address of our own, so that no other program's connection takes one of our ports.
     host: String,
-    tls: Arc<rustls::ClientConfig>,
+    tls: Mutex<Arc<rustls::ClientConfig>>,
     folder: tempfile::TempDir,
 }
 
@@ -49,7 +50,8 @@ impl Shards {
         let tls = tls::client_config(&trust, Some(&identity.unwrap())).unwrap();
         let host = format!("127.{}.{}.2", rand::random::<u8>(), rand::random::<u8>());
         let folder = tempfile::tempdir().unwrap();
-        let mut shards = Self { members: Vec::new(), size, authority, host, tls, folder };
+        let mut shards =
+            Self { members: Vec::new(), size, authority, host, tls: tls.into(), folder };
         (0..count).for_each(|_| shards.add(|_| {}));
         shards
     }
@@ -85,7 +87,7 @@ impl Shards {
             fill(&keelhaul_shard::create(&config).unwrap());
             Member {
                 deaf: deaf[index].clone(),
-                process: Process::start(config.clone(), &self.tls).into(),
+                process: Process::start(config.clone(), &self.tls.lock()).into(),
                 config,
             }
         };
@@ -108,7 +110,7 @@ impl Shards {
     }
 
     pub(crate) fn seek_root_at(&self, endpoints: Vec<String>) -> Remote {
-        Remote::new(endpoints, &self.tls)
+        Remote::new(endpoints, &self.tls.lock())
     }
 
     pub(crate) fn connect(&self) -> Remote {
@@ -135,7 +137,7 @@ impl Shards {
         member.kill();
         let mut config = member.config.clone();
         edit(&mut config);
-        *member.process.lock() = Process::start(config, &self.tls);
+        *member.process.lock() = Process::start(config, &self.tls.lock());
     }
 
     /// Restarts the only member of `shard`, after `change` has had its folder.
@@ -144,6 +146,35 @@ impl Shards {
             assert!(keelhaul_shard::wait_until_closed(config, CLOSING));
             change(&config.data_dir);
         });
+    }
+
+    /// Creates every shard anew in `generation`. Only connections that are made from now on reach it.
+    pub(crate) fn renew(&self, generation: u64) {
+        let earlier = self.tls.lock().clone();
+        *self.tls.lock() = tls::Dialect::Node(generation).for_client(earlier);
+        for shard in 0..self.members.len() {
+            self.restart(shard, |config| {
+                assert!(keelhaul_shard::wait_until_closed(config, CLOSING));
+                config.node.generation = generation;
+                keelhaul_shard::create(config).unwrap();
+            });
+        }
+    }
+
+    /// Connects to every member as `keelhaul recover` does.
+    pub(crate) async fn visit_all(&self) -> Vec<Visit> {
+        let pem = self.authority.issue(keelhaul_node::Role::Keeper, "keeper", &[]).unwrap();
+        let tls = pem.client_tls(tls::Dialect::Recovery).unwrap();
+        let dialer = Dialer { tls, budget: Budget::new(1 << 26), config: Default::default() };
+        let visit = async |address: String| {
+            let (role, first) = (keelhaul_node::Role::Catalog, Default::default());
+            eventually_some("it listens", async || {
+                Visit::begin(&dialer, role, &address, &first).await.ok()
+            })
+            .await
+        };
+        futures::future::join_all(self.map().into_iter().flat_map(|it| it.endpoints).map(visit))
+            .await
     }
 
     /// Gives the only member of `shard` an empty folder, as a newly created one has.

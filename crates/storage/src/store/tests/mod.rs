@@ -36,7 +36,14 @@ fn try_open(disk: &SimulatedDisk, capacity_bytes: u64) -> Result<Store, OpenErro
 
 fn options(tuning: Tuning) -> Options<'static> {
     static BUDGET: LazyLock<Budget> = LazyLock::new(|| Budget::new(16 << 30));
-    Options { cluster_id: "c", node_name: "n", capacity_bytes: u64::MAX, budget: &BUDGET, tuning }
+    Options {
+        cluster_id: "c",
+        node_name: "n",
+        generation: 0,
+        capacity_bytes: u64::MAX,
+        budget: &BUDGET,
+        tuning,
+    }
 }
 
 fn open(disk: &SimulatedDisk) -> Store {

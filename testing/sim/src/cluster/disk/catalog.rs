@@ -12,7 +12,7 @@ use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::remote::protocol::{self, Found, Query, Row, Span, Value};
 use keelhaul_mux::{ClientStream, ServerStream};
 use keelhaul_shard::engine::{
-    Database, Engine, Figures, Files, Log, Marks, Pledge, ReadError, Tier,
+    Database, Engine, Figures, Files, Log, Marks, Pledge, ReadError, Tenure, Tier,
 };
 use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, Store, StoredLog};
 use keelhaul_shard::{Config, Error};
@@ -43,6 +43,7 @@ struct State {
     count: u64,
     pledge: Option<Pledge>,
     marks: Marks,
+    tenure: Tenure,
     flushed: Contents,
     /// The store that is in use, of which `flushed` is an earlier state.
     current: Arc<Mutex<Contents>>,
@@ -125,6 +126,15 @@ impl Engine for CatalogDisk {
         Ok(())
     }
 
+    fn tenure(&self) -> io::Result<Tenure> {
+        Ok(lock(&self.state).tenure)
+    }
+
+    fn keep_tenure(&self, tenure: Tenure) -> io::Result<()> {
+        lock(&self.state).tenure = tenure;
+        Ok(())
+    }
+
     fn adopt(&self, store: &MemoryStore) -> io::Result<()> {
         self.device.wait(1.0);
         let mut state = lock(&self.state);
@@ -133,7 +143,8 @@ impl Engine for CatalogDisk {
     }
 
     fn set_aside(&self) -> io::Result<()> {
-        *lock(&self.state) = State::default();
+        let mut state = lock(&self.state);
+        *state = State { tenure: state.tenure, ..State::default() };
         Ok(())
     }
 
@@ -318,6 +329,12 @@ impl Database for MemoryStore {
 
     fn verify(&self, _: &[u8], _: Option<&[u8]>) -> Result<(), DiskError> {
         self.disk.read_from_device()
+    }
+
+    fn fork(&self) -> Result<Self, DiskError> {
+        self.disk.read_from_device()?;
+        let contents = Arc::new(lock(&self.contents).clone().into());
+        Ok(Self { disk: self.disk.clone(), contents })
     }
 
     fn delete(self) {}

@@ -1,0 +1,103 @@
+//! Every member and storage node that a cluster has had, so that a recovery can retire them all.
+//!
+//! The cluster map will not do for that, since it is lost with the root shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::Context;
+use keelhaul_keeper::Roster;
+use keelhaul_node::{Role, files};
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "ledger.json";
+
+/// It is kept in the cluster's folder.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ledger {
+    /// The one that every config is to have.
+    pub generation: u64,
+    /// The nodes that may still take part, by address.
+    pub(crate) posts: BTreeMap<String, Post>,
+    /// The addresses whose nodes the cluster is known to have done without.
+    removed: BTreeSet<String>,
+}
+
+/// A node that keeps data.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct Post {
+    pub(crate) name: String,
+    pub(crate) duty: Duty,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Duty {
+    Member { shard: u32, size: usize },
+    Storage { domain: String },
+}
+
+impl Post {
+    pub(crate) fn role(&self) -> Role {
+        if self.shard().is_some() { Role::Catalog } else { Role::Storage }
+    }
+
+    pub(crate) fn shard(&self) -> Option<u32> {
+        match self.duty {
+            Duty::Member { shard, .. } => Some(shard),
+            Duty::Storage { .. } => None,
+        }
+    }
+}
+
+impl Ledger {
+    /// That of the cluster in `dir`. It is empty if there is none yet.
+    pub fn load(dir: &Path) -> anyhow::Result<Self> {
+        let path = dir.join(FILE);
+        if !path.try_exists()? {
+            return Ok(Self::default());
+        }
+        serde_json::from_str(&files::read(&path)?).with_context(|| path.display().to_string())
+    }
+
+    pub(crate) fn edit(dir: &Path, edit: impl FnOnce(&mut Self)) -> anyhow::Result<Self> {
+        let mut ledger = Self::load(dir)?;
+        edit(&mut ledger);
+        crate::deploy::update(&dir.join(FILE), &(serde_json::to_string_pretty(&ledger)? + "\n"))?;
+        Ok(ledger)
+    }
+
+    /// Enters the nodes of `roster`, before any of them can have been started.
+    pub fn add(&mut self, roster: &Roster) {
+        for (shard, addresses) in (0..).zip(&roster.shards) {
+            for address in addresses {
+                let name = roster.catalog_names.get(address).unwrap_or(address).clone();
+                let duty = Duty::Member { shard, size: addresses.len() };
+                self.posts.insert(address.clone(), Post { name, duty });
+            }
+        }
+        for (name, node) in &roster.storage {
+            let duty = Duty::Storage { domain: node.domain.clone() };
+            self.posts.insert(node.address.clone(), Post { name: name.clone(), duty });
+        }
+        self.removed.retain(|address| !self.posts.contains_key(address));
+    }
+
+    /// Strikes off all other nodes, once the cluster has carried `roster` out.
+    pub fn confirm(&mut self, roster: &Roster) {
+        self.removed.extend(std::mem::take(&mut self.posts).into_keys());
+        self.add(roster);
+    }
+
+    /// Enters a node that an old map or note names, unless it is known.
+    pub(crate) fn hear_of(&mut self, address: &str, name: &str, duty: Duty) {
+        if !self.has_removed(address) {
+            self.posts.entry(address.to_owned()).or_insert(Post { name: name.to_owned(), duty });
+        }
+    }
+
+    pub(crate) fn has_removed(&self, address: &str) -> bool {
+        self.removed.contains(address)
+    }
+}

@@ -1,0 +1,226 @@
+//! Judges a survey: whether a recovery may go ahead, what it would keep, and what it would lose.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use anyhow::{bail, ensure};
+use keelhaul_catalog::Salvage;
+use keelhaul_catalog::transport::recovery::Visit;
+use keelhaul_model::note::{Author, Mark, Note};
+use keelhaul_model::units::Time;
+use keelhaul_node::Role;
+
+use super::Recovery;
+use super::survey::{Copy, Survey};
+use crate::ledger::Post;
+use crate::printable;
+
+/// What a recovery would do. Its [`Display`](fmt::Display) is for the operator who must agree to it.
+#[derive(Debug)]
+pub struct Plan {
+    /// Nodes that may still serve are left behind, so no token may work both there and here.
+    pub replaces_token_key: bool,
+    /// Some member still has a cluster map.
+    pub has_catalog: bool,
+    /// The addresses of the members whose copies it was made from.
+    pub(super) readable: BTreeSet<String>,
+    /// What each shard is known to have lost.
+    pub(super) losses: BTreeMap<u32, Loss>,
+    lines: Vec<String>,
+}
+
+/// The worse ones come later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    /// Writes that were under way, and may have been confirmed.
+    Tail,
+    Writes,
+    /// A key range that was moved to it, or that it had from the start.
+    Range,
+    All,
+}
+
+impl Plan {
+    /// Whether some shard's survivors are known to lack writes that may have been confirmed.
+    pub fn loses_writes(&self) -> bool {
+        !self.losses.is_empty()
+    }
+
+    pub(super) async fn make(
+        recovery: &Recovery,
+        survey: &Survey,
+    ) -> anyhow::Result<(Self, Option<Salvage>)> {
+        let mut lines = Vec::new();
+        for (address, why) in
+            survey.answers.iter().filter_map(|it| Some((it.0, it.1.as_ref().err()?)))
+        {
+            lines.push(format!(
+                "{} does not answer at {address}: {why}",
+                survey.ledger.posts[address].name
+            ));
+        }
+        lines.extend(
+            survey
+                .unreadable
+                .iter()
+                .map(|(name, why)| format!("{name} has nothing to salvage: {why}")),
+        );
+        let replaces_token_key = check_abandoned(recovery, survey, &lines)?;
+
+        let is_used = |address: &String| !recovery.abandons(address, &survey.ledger.posts[address]);
+        let used = survey.answers.iter().filter(|it| is_used(it.0)).flat_map(|it| it.1);
+        let generation =
+            used.map(|it| it.account.tenure.generation).fold(survey.ledger.generation, u64::max);
+        let is_current = |it: &Visit| it.account.tenure.generation == generation;
+        let best = best_copies(
+            survey
+                .copies
+                .iter()
+                .filter(|it| is_used(it.0) && is_current(&it.1.member))
+                .map(|it| it.1),
+        );
+        let salvage = Salvage::of(&Vec::from_iter(best.iter().map(|it| it.member.clone()))).await?;
+
+        let notes = survey
+            .notes(is_current)
+            .filter_map(|it| Some((it.author.as_ref()?, it.note.as_ref()?)));
+        let is_removed = |it: &Author| it.members.values().all(|it| survey.ledger.has_removed(it));
+        let mut losses = losses(&best, &Vec::from_iter(notes.filter(|it| !is_removed(it.0))));
+        for shard in salvage.iter().flat_map(Salvage::shards_that_lack_ranges) {
+            let loss = losses.entry(shard.0).or_insert(Loss::Range);
+            *loss = Loss::Range.max(*loss);
+        }
+        match (&recovery.backup, &salvage) {
+            (Some(backup), _) => {
+                let age = keelhaul_model::now_ms()
+                    .saturating_sub(backup.map.keeper.restored.unwrap_or_default().backup_ms);
+                let (age, objects) = (Time::secs(age / 1000), backup.objects);
+                lines.push(format!("Every shard goes back to the backup, which has {objects} objects and is {age} old. All later writes are lost."));
+            }
+            (None, Some(salvage)) => lines.extend(describe(&best, &losses, salvage).await?),
+            (None, None) => bail!(
+                "{}no member of the root shard has a cluster map, so the buckets are lost. Put a member's \
+                 folder back, or give a backup with --backup",
+                lines.iter().map(|line| format!("{line}\n")).collect::<String>()
+            ),
+        }
+        if replaces_token_key {
+            lines.push("The token key will be replaced, since abandoned members may still serve. Every client needs a new token.".into());
+        }
+        let readable = survey.copies.keys().filter(|it| is_used(it)).cloned().collect();
+        Ok((
+            Self { replaces_token_key, has_catalog: salvage.is_some(), readable, losses, lines },
+            salvage,
+        ))
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.lines.iter().try_for_each(|line| writeln!(f, "{}", printable(line)))?;
+        f.write_str(
+            "The cluster stops meanwhile. Every object gets a new version, and unfinished uploads and feeds' cursors end.",
+        )
+    }
+}
+
+/// Fails unless the operator has given up all that cannot be retired, and could go on without the
+/// rest. Says whether that includes most of a shard.
+fn check_abandoned(
+    recovery: &Recovery,
+    survey: &Survey,
+    silences: &[String],
+) -> anyhow::Result<bool> {
+    let posts = &survey.ledger.posts;
+    for name in &recovery.abandon {
+        let is_known = posts.iter().any(|(address, post)| Recovery::names(name, address, post));
+        ensure!(is_known, "there is no member, shard or storage node {name:?} to abandon");
+    }
+    let is_loose = |address: &str, _: &Post| {
+        survey.answers[address].is_err() && !recovery.stopped.contains(address)
+    };
+    let island = survey.island(is_loose);
+    let replaces_token_key = island.iter().any(|it| it.1.role() == Role::Catalog);
+    // A shard that is merely stopped is no island, but it may have the only copies of its keys.
+    let answers = |shard| survey.reached(Role::Catalog).any(|it| posts[it.0].shard() == shard);
+    let unheard = posts
+        .iter()
+        .filter(|it| recovery.backup.is_none() && it.1.shard().is_some() && !answers(it.1.shard()));
+    let needed = BTreeMap::from_iter(island.into_iter().chain(unheard));
+    let names =
+        Vec::from_iter(BTreeSet::from_iter(needed.values().map(|post| &*post.name))).join(",");
+    ensure!(
+        needed.iter().all(|(address, post)| recovery.abandons(address, post)),
+        "{}\ntoo few nodes answer. Start them, or give them up, with all that only they have: --abandon {names}",
+        silences.join("\n")
+    );
+    Ok(replaces_token_key)
+}
+
+/// The copy with the latest reign and write of each creation of each shard, with the latest last.
+fn best_copies<'a>(copies: impl Iterator<Item = &'a Copy>) -> Vec<&'a Copy> {
+    let (mut copies, mut best) =
+        (Vec::from_iter(copies.filter(|it| it.tip.write > 0)), Vec::<&Copy>::new());
+    copies.sort_by_key(|it| it.tip);
+    for copy in copies.into_iter().rev() {
+        if !best.iter().any(|it| it.author().is_same_creation(copy.author())) {
+            best.insert(0, copy);
+        }
+    }
+    best
+}
+
+fn losses(best: &[&Copy], notes: &[(&Author, &Note)]) -> BTreeMap<u32, Loss> {
+    let copy_of = |author: &Author| best.iter().find(|it| it.author().is_same_creation(author));
+    let loss = |&(author, note): &(&Author, &Note)| {
+        let Some(Copy { history, tip, .. }) = copy_of(author) else {
+            // A shard that was removed, and added again, has notes of both creations.
+            let has_successor =
+                notes.iter().any(|it| it.0.shard == author.shard && copy_of(it.0).is_some());
+            return (!has_successor).then_some((author.shard, Loss::All));
+        };
+        let mark: Mark = note.mark.unwrap_or_default();
+        let has_later_tail =
+            mark.reign_id == tip.reign_id && note.tail.iter().any(|it| it.index > tip.write);
+        let loss = if history.lacks(&mark, tip.write) {
+            Some(Loss::Writes)
+        } else {
+            has_later_tail.then_some(Loss::Tail)
+        };
+        Some((author.shard, loss?))
+    };
+    BTreeMap::from_iter(BTreeSet::from_iter(notes.iter().filter_map(loss)))
+}
+
+async fn describe(
+    best: &[&Copy],
+    losses: &BTreeMap<u32, Loss>,
+    salvage: &Salvage,
+) -> anyhow::Result<Vec<String>> {
+    let mut lines = Vec::new();
+    for shard in
+        BTreeSet::from_iter(best.iter().map(|it| it.author().shard).chain(losses.keys().copied()))
+    {
+        let copy = best.iter().rfind(|it| it.author().shard == shard);
+        let from = copy.map_or("no member", |it| &it.member.account.name);
+        lines.push(match losses.get(&shard).filter(|_| copy.is_some()) {
+            None if copy.is_some() => format!("shard {shard}: kept, as {from} has it"),
+            Some(Loss::Tail) => format!("shard {shard}: its best copy, on {from}, lacks the last few writes, which may have been confirmed"),
+            Some(Loss::Writes) => format!("shard {shard}: its best copy, on {from}, lacks confirmed writes"),
+            Some(Loss::Range) => format!("shard {shard}: its best copy, on {from}, lacks a key range, with its confirmed writes"),
+            None | Some(Loss::All) => format!("shard {shard}: no copy is left, so the cluster lacks all its writes"),
+        });
+    }
+    if let (count, Some(first)) = salvage.orphans().await? {
+        lines.push(format!(
+            "{count} objects are lost with their buckets, among them {:?}",
+            first.name
+        ));
+    }
+    match (losses.is_empty(), losses.contains_key(&0)) {
+        (true, _) => lines.push("No confirmed write is known to be lost.".into()),
+        (_, true) => lines.push("The root's writes include revocations, limits and buckets' settings. Repeat the latest.".into()),
+        _ => {}
+    }
+    Ok(lines)
+}

@@ -1,0 +1,198 @@
+//! Finds every member and storage node, and asks each what it has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, stream};
+use keelhaul_catalog::Salvage;
+use keelhaul_catalog::transport::Query;
+use keelhaul_catalog::transport::recovery::{Account, Request, Visit};
+use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::note::{Author, HISTORY_KEY, History, KeptNote, Mark};
+use keelhaul_mux::Dialer;
+use keelhaul_node::Role;
+use prost::Message;
+use tokio::time::{Instant, sleep};
+
+use crate::ledger::{Duty, Ledger, Post};
+use crate::timers::{ANSWER_TIMEOUT, POLL};
+
+/// So many nodes are dialled at once.
+const PARALLEL: usize = 64;
+
+/// What the nodes of a cluster have said.
+pub(super) struct Survey {
+    /// With the nodes that maps and notes have named.
+    pub(super) ledger: Ledger,
+    /// By address.
+    pub(super) answers: BTreeMap<String, Result<Visit, String>>,
+    /// The members whose stores can be read, by address.
+    pub(super) copies: BTreeMap<String, Copy>,
+    /// What is wrong with those of the others, by name.
+    pub(super) unreadable: BTreeMap<String, String>,
+}
+
+/// One member's copy of its shard.
+pub(super) struct Copy {
+    pub(super) member: Visit,
+    pub(super) history: History,
+    pub(super) tip: Mark,
+    pub(super) map: Option<ClusterMap>,
+}
+
+impl Copy {
+    async fn of(member: Visit) -> anyhow::Result<Self> {
+        let request = Request { query: Some(Query::keys([HISTORY_KEY.into()])), retire: false };
+        let Account { found, last_write, .. } =
+            member.ask(&request).await.map_err(anyhow::Error::msg)?;
+        let history =
+            History::decode(found.and_then(|mut it| it.values.pop()?.bytes).unwrap_or_default())?;
+        Ok(Self {
+            tip: history.tip(last_write),
+            history,
+            map: Salvage::map_of(&member).await?,
+            member,
+        })
+    }
+
+    pub(super) fn author(&self) -> &Author {
+        &self.member.account.author
+    }
+}
+
+impl Survey {
+    /// With `retire`, only a node that has been retired counts as having answered.
+    pub(super) async fn take(dialer: &Dialer, ledger: Ledger, retire: bool) -> Self {
+        let mut survey = Self::empty(ledger);
+        while survey.visit_the_rest(dialer, retire).await {
+            // The notes have been read by now, so a running shard does not seem to lack what they show.
+            let is_known = |address: &String, it: &Visit| {
+                survey.copies.contains_key(address)
+                    || survey.unreadable.contains_key(&it.account.name)
+            };
+            let new = survey.reached(Role::Catalog).filter(|(address, it)| !is_known(address, it));
+            let read = async |(address, it): (&String, &Visit)| {
+                (address.clone(), it.account.name.clone(), Copy::of(it.clone()).await)
+            };
+            for (address, name, copy) in futures::future::join_all(new.map(read)).await {
+                match copy {
+                    Ok(copy) => drop(survey.copies.insert(address, copy)),
+                    Err(error) => drop(survey.unreadable.insert(name, error.to_string())),
+                }
+            }
+            survey.hear_of_others();
+        }
+        survey
+    }
+
+    /// Only asks the nodes of `ledger` who they are.
+    pub(super) async fn roll_call(dialer: &Dialer, ledger: Ledger) -> Self {
+        let mut survey = Self::empty(ledger);
+        survey.visit_the_rest(dialer, false).await;
+        survey
+    }
+
+    fn empty(ledger: Ledger) -> Self {
+        let (answers, copies, unreadable) = Default::default();
+        Self { ledger, answers, copies, unreadable }
+    }
+
+    /// Says whether there were any.
+    async fn visit_the_rest(&mut self, dialer: &Dialer, retire: bool) -> bool {
+        let rest = self.ledger.posts.iter().filter(|it| !self.answers.contains_key(it.0));
+        let visit = async |(address, post): (&String, &Post)| {
+            (address.clone(), visit(dialer, post.role(), address, retire).await)
+        };
+        let answers: Vec<_> =
+            stream::iter(rest).map(visit).buffer_unordered(PARALLEL).collect().await;
+        let is_any = !answers.is_empty();
+        self.answers.extend(answers);
+        is_any
+    }
+
+    fn hear_of_others(&mut self) {
+        let mut ledger = self.ledger.clone();
+        for Author { shard, members, .. } in
+            self.notes(|_| true).filter_map(|it| it.author.as_ref())
+        {
+            for (name, address) in members {
+                ledger.hear_of(address, name, Duty::Member { shard: *shard, size: members.len() });
+            }
+        }
+        self.copies
+            .values()
+            .filter_map(|it| it.map.as_ref())
+            .for_each(|it| hear_of_map(&mut ledger, it));
+        self.ledger = ledger;
+    }
+
+    /// Those of `role` that have answered, by address.
+    pub(super) fn reached(&self, role: Role) -> impl Iterator<Item = (&String, &Visit)> {
+        let answers = self.answers.iter().filter(move |it| self.ledger.posts[it.0].role() == role);
+        answers.filter_map(|(address, answer)| Some((address, answer.as_ref().ok()?)))
+    }
+
+    /// All that the `wanted` storage nodes keep.
+    pub(super) fn notes(&self, wanted: impl Fn(&Visit) -> bool) -> impl Iterator<Item = &KeptNote> {
+        self.reached(Role::Storage)
+            .filter(move |it| wanted(it.1))
+            .flat_map(|it| &it.1.account.notes)
+    }
+
+    /// Of the nodes that are `loose`, those that could go on together as a part of the cluster: a
+    /// majority of some shard, or the storage nodes that a write needs.
+    pub(super) fn island(&self, loose: impl Fn(&str, &Post) -> bool) -> Vec<(&String, &Post)> {
+        let posts = || self.ledger.posts.iter();
+        let loose = Vec::from_iter(posts().filter(|(address, post)| loose(address, post)));
+        let domain = |post: &Post| match &post.duty {
+            Duty::Storage { domain } => Some(domain.clone()),
+            Duty::Member { .. } => None,
+        };
+        // Under three domains, each node counts as one.
+        let has_three = BTreeSet::from_iter(posts().filter_map(|it| domain(it.1))).len() >= 3;
+        let unit = |post: &Post| domain(post).filter(|_| has_three).unwrap_or(post.name.clone());
+        let is_alone = posts().filter(|it| it.1.role() == Role::Storage).count() == 1;
+        let is_enough = |post: &Post| {
+            let peers = loose.iter().filter(|it| it.1.shard() == post.shard());
+            let count = BTreeSet::from_iter(peers.map(|it| unit(it.1))).len();
+            match post.duty {
+                Duty::Member { size, .. } => count > size / 2,
+                Duty::Storage { .. } => count > 1 || is_alone,
+            }
+        };
+        loose.iter().copied().filter(|it| is_enough(it.1)).collect()
+    }
+
+    /// No generation, and no epoch of a map, that any node knows of is higher.
+    pub(super) fn highest(&self) -> u64 {
+        let accounts = self.answers.values().flatten().map(|it| &it.account);
+        let epochs = self.copies.values().filter_map(|it| Some(it.map.as_ref()?.epoch.0));
+        let all = accounts.map(|it| it.tenure.generation.max(it.epoch)).chain(epochs);
+        all.fold(self.ledger.generation, u64::max)
+    }
+}
+
+pub(super) fn hear_of_map(ledger: &mut Ledger, map: &ClusterMap) {
+    for shard in &map.shards {
+        let duty = Duty::Member { shard: shard.id.0, size: shard.endpoints.len() };
+        shard.endpoints.iter().for_each(|address| ledger.hear_of(address, address, duty.clone()));
+    }
+    for node in &map.storage_nodes {
+        ledger.hear_of(&node.address, &node.name, Duty::Storage { domain: node.domain.clone() });
+    }
+}
+
+/// A node drops its connections as it retires, and then takes a moment to listen again.
+async fn visit(dialer: &Dialer, role: Role, address: &str, retire: bool) -> Result<Visit, String> {
+    let (request, give_up) = (Request { retire, query: None }, Instant::now() + ANSWER_TIMEOUT);
+    loop {
+        let visit = Visit::begin(dialer, role, address, &request).await;
+        let visit = visit.and_then(|it| match retire && !it.account.has_stopped {
+            true => Err("it has yet to stop serving".to_owned()),
+            false => Ok(it),
+        });
+        if visit.is_ok() || !retire || Instant::now() > give_up {
+            return visit;
+        }
+        sleep(4 * POLL).await;
+    }
+}

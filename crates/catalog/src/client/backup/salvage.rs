@@ -1,0 +1,244 @@
+//! Makes a backup of what the members of an ended generation still have.
+//!
+//! The root's map may be from any time, so it does not say who has a name. The guards do. Ranges are
+//! only ever split, so a name belongs to the guard with the nearest start at or below it. Of several
+//! with that start, the one with the highest epoch has it. A move gives both its ends one epoch, and
+//! then the end that has not given the range up has it.
+
+use std::collections::{BTreeMap, HashSet};
+use std::io::Write;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use keelhaul_model::chunk::Owner;
+use keelhaul_model::cluster::{ClusterMap, KeyRange, Restored};
+use keelhaul_model::{BucketId, Epoch, ShardId, now_ms};
+use parking_lot::Mutex;
+
+use super::file::{Row, Writer};
+use super::{BATCH_ROWS, BackupError, Progress};
+use crate::evaluate::Clock;
+use crate::format::guard::Guard;
+use crate::format::keys::{self, MAP, MoveKeys, Space};
+use crate::format::records::{Arrival, Bucket, Receipt, Record};
+use crate::format::{self, decode};
+use crate::transport::Query;
+use crate::transport::recovery::Visit;
+use crate::transport::remote::protocol::{self, Found};
+
+/// What survives of a catalog.
+pub struct Salvage {
+    /// The latest that a member of the root has.
+    pub map: ClusterMap,
+    root: Part,
+    ranges: Vec<Part>,
+}
+
+/// The positions that one member has.
+struct Part {
+    member: Visit,
+    start: Bytes,
+    end: Option<Bytes>,
+    guard: Guard,
+    standing: Standing,
+}
+
+/// What became of a range on one shard, as of its guard's epoch. The better ones come later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    /// It had been copied there, and the last writes at its source were still to come.
+    Arriving,
+    GivenUp,
+    Kept,
+}
+
+impl Salvage {
+    /// `members` are the best of each shard, and of each creation of it, with the better ones later.
+    /// There is nothing to salvage unless one of them has a cluster map.
+    pub async fn of(members: &[Visit]) -> Result<Option<Self>, BackupError> {
+        let maps = try_join_all(members.iter().map(Self::map_of)).await?;
+        let roots = maps.into_iter().zip(members).filter_map(|(map, member)| Some((map?, member)));
+        let Some((map, root)) = roots.max_by_key(|(map, _)| map.epoch) else { return Ok(None) };
+
+        let mut claims = try_join_all(members.iter().map(claims))
+            .await?
+            .into_iter()
+            .flatten()
+            .collect::<Vec<_>>();
+        claims.extend(unguarded_arrivals(&map, members).await?);
+        claims.sort_by_key(|it| (it.guard.epoch, it.standing));
+        let winners = BTreeMap::from_iter(claims.into_iter().map(|it| (it.start.clone(), it)));
+        let ends = Vec::from_iter(winners.keys().skip(1).cloned().map(Some).chain([None]));
+        let ranges = winners.into_values().zip(ends).map(|(part, end)| Part { end, ..part });
+        Ok(Some(Self { map, root: Part::whole(root), ranges: ranges.collect() }))
+    }
+
+    /// The cluster map that `member` has, if it is one of the root's.
+    pub async fn map_of(member: &Visit) -> Result<Option<ClusterMap>, BackupError> {
+        Ok(format::decode_value(&value(member, MAP).await?)?)
+    }
+
+    /// Those to which the map gives a range that no guard has as of then.
+    pub fn shards_that_lack_ranges(&self) -> impl Iterator<Item = ShardId> {
+        let covers = |part: &Part, range: &KeyRange| {
+            part.start == range.start && part.guard.epoch >= range.epoch
+        };
+        let ranges = self.map.ranges.iter();
+        ranges
+            .filter(move |range| !self.ranges.iter().any(|part| covers(part, range)))
+            .map(|it| it.shard)
+    }
+
+    /// How many objects are in buckets that the root has lost, and the first of them.
+    pub async fn orphans(&self) -> Result<(u64, Option<Owner>), BackupError> {
+        let mut buckets = HashSet::new();
+        let known = |_: &Found, row: protocol::Row| {
+            buckets.insert(decode::<Bucket>(&row.value)?.id);
+            Ok(())
+        };
+        self.root.each(Space::Bucket, known).await?;
+        let counts = try_join_all(self.ranges.iter().map(|it| it.orphans(&buckets))).await?;
+        Ok(counts.into_iter().fold((0, None), |sum, it| (sum.0 + it.0, sum.1.or(it.1))))
+    }
+
+    /// Writes it all as a backup, which also has the receipts. The ranges are read side by side.
+    pub async fn write(&self, out: impl Write, progress: &Progress) -> Result<(), BackupError> {
+        let writer = Mutex::new(Writer::start(out)?);
+        let copy = async |part: &Part, spaces: &[Space]| {
+            for &space in spaces {
+                let add = |page: &Found, protocol::Row { key, value }| {
+                    let stamp_ms = match space {
+                        Space::Object => Some(decode::<Record>(&value)?.stamp_ms),
+                        Space::Receipt => Some(decode::<Receipt>(&value)?.stamp_ms),
+                        _ => None,
+                    };
+                    let clock = Clock { now_ms: page.clock_ms, period_ms: 0 };
+                    let age_ms =
+                        stamp_ms.map_or(0, |it| part.guard.age(clock, it).as_millis() as u64);
+                    progress.add(u64::from(space == Space::Object));
+                    Ok(writer.lock().add(Row { key, value, age_ms })?)
+                };
+                part.each(space, add).await?;
+            }
+            Ok::<_, BackupError>(())
+        };
+        copy(&self.root, &[Space::Bucket, Space::Settings, Space::BucketReceipt]).await?;
+        try_join_all(self.ranges.iter().map(|it| copy(it, &[Space::Object, Space::Receipt])))
+            .await?;
+        let restored = Some(Restored { backup_ms: now_ms(), audited: false });
+        let mut map = self.map.clone();
+        map.keeper.restored = restored;
+        let mut writer = writer.into_inner();
+        writer.add(Row { key: MAP, value: format::encode(&map), age_ms: 0 })?;
+        Ok(writer.finish()?)
+    }
+}
+
+async fn value(member: &Visit, key: Bytes) -> Result<Option<Bytes>, BackupError> {
+    let mut found = member.read(Query::keys([key])).await.map_err(BackupError::Member)?;
+    Ok(found.values.pop().and_then(|value| value.bytes))
+}
+
+/// The ranges that `member` has guards for.
+async fn claims(member: &Visit) -> Result<Vec<Part>, BackupError> {
+    let mut guards = Vec::new();
+    let add = |_: &Found, row: protocol::Row| {
+        guards.push((row.key.slice(1..), decode::<Guard>(&row.value)?));
+        Ok(())
+    };
+    Part::whole(member).each(Space::Guard, add).await?;
+    let mut claims = Vec::new();
+    for (start, guard) in guards.into_iter().filter(|(_, guard)| guard.epoch != Guard::VACANT) {
+        let standing = if has_leftovers(member, guard.epoch).await? {
+            Standing::GivenUp
+        } else {
+            Standing::Kept
+        };
+        claims.push(Part { start, guard, standing, ..Part::whole(member) });
+    }
+    Ok(claims)
+}
+
+async fn has_leftovers(member: &Visit, epoch: Epoch) -> Result<bool, BackupError> {
+    Ok(value(member, MoveKeys(epoch).leftovers()).await?.is_some())
+}
+
+/// A move's destination may survive only as it was before it got its guard. Once the source has removed
+/// its own rows, those that had arrived are the best that is left.
+async fn unguarded_arrivals(map: &ClusterMap, members: &[Visit]) -> Result<Vec<Part>, BackupError> {
+    let mut claims = Vec::new();
+    for KeyRange { start, shard, epoch, .. } in &map.ranges {
+        for member in members.iter().filter(|it| it.account.author.shard == shard.0) {
+            let arrival = value(member, MoveKeys(*epoch).arrival()).await?;
+            if format::decode_value::<Arrival>(&arrival)?.is_some_and(|it| it.copied && !it.active)
+                && !try_join_all(members.iter().map(|it| has_leftovers(it, *epoch)))
+                    .await?
+                    .contains(&true)
+            {
+                // The range's time is not known, so its rows count as new.
+                let guard = Guard { epoch: *epoch, offset_ms: i64::MIN, ..Guard::default() };
+                let (start, standing) = (start.clone().into(), Standing::Arriving);
+                claims.push(Part { start, guard, standing, ..Part::whole(member) });
+            }
+        }
+    }
+    Ok(claims)
+}
+
+impl Part {
+    fn whole(member: &Visit) -> Self {
+        Self {
+            member: member.clone(),
+            start: Bytes::new(),
+            end: None,
+            guard: Guard::default(),
+            standing: Standing::Kept,
+        }
+    }
+
+    async fn page(&self, space: Space, from: Bytes, rows: usize) -> Result<Found, BackupError> {
+        let end = self.end.as_ref().map_or(space.end(), |end| space.key(end));
+        let mut query = Query::span(from, end, Some(rows as u32));
+        query.span.iter_mut().for_each(|span| span.max_bytes = Some(1 << 20));
+        self.member.read(query).await.map_err(BackupError::Member)
+    }
+
+    async fn each(
+        &self,
+        space: Space,
+        mut take: impl FnMut(&Found, protocol::Row) -> Result<(), BackupError>,
+    ) -> Result<(), BackupError> {
+        let mut next = Some(space.key(&self.start));
+        while let Some(from) = next {
+            let mut page = self.page(space, from, 4 * BATCH_ROWS).await?;
+            std::mem::take(&mut page.rows).into_iter().try_for_each(|row| take(&page, row))?;
+            next = page.next;
+        }
+        Ok(())
+    }
+
+    /// It leaps over the rest of a bucket that is known, so it reads little unless much is lost.
+    async fn orphans(
+        &self,
+        buckets: &HashSet<BucketId>,
+    ) -> Result<(u64, Option<Owner>), BackupError> {
+        let (mut count, mut first, mut next) = (0, None, Some(Space::Object.key(&self.start)));
+        while let Some(from) = next {
+            let page = self.page(Space::Object, from, BATCH_ROWS / 4).await?;
+            for row in &page.rows {
+                let owner = keys::owner_at(&row.key[1..])?;
+                if !buckets.contains(&owner.bucket_id) {
+                    (count, first) = (count + 1, first.or(Some(owner)));
+                }
+            }
+            let Some(key) = page.next else { break };
+            let bucket = keys::owner_at(&key[1..])?.bucket_id;
+            next = match buckets.contains(&bucket) {
+                true => keys::successor(&keys::name_prefix(key[1], bucket, &[]))
+                    .map(|it| Space::Object.key(&it)),
+                false => Some(key),
+            };
+        }
+        Ok((count, first))
+    }
+}

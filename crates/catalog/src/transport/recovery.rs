@@ -1,0 +1,225 @@
+//! What `keelhaul recover` asks of members and storage nodes, whatever their generation or state.
+//!
+//! A request travels in a stream's opening message, and its answer as the stream's body.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Either};
+use keelhaul_model::note::{Author, KeptNote};
+use keelhaul_mux::tls::Dialect;
+use keelhaul_mux::{
+    Admitted, Code, Connection, Credit, Dialer, Hello, Open, ServerStream, Service,
+};
+use keelhaul_node::{Peer, Role};
+use prost::Message;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use super::remote::protocol::{self, Found, Query};
+
+/// A member's first answer waits for it to apply its whole log. Longer only delays the news that a
+/// disk hangs.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The generation that a data folder belongs to.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct Tenure {
+    /// It is 0 in a folder that has never been told of another.
+    #[prost(uint64, tag = "1")]
+    pub generation: u64,
+    /// The node has been retired from it, for good.
+    #[prost(bool, tag = "2")]
+    pub has_ended: bool,
+}
+
+impl Tenure {
+    /// That of a folder which has just joined `generation`.
+    pub fn new(generation: u64) -> Self {
+        Self { generation, has_ended: false }
+    }
+
+    /// Logs why a node whose config has `generation` serves nothing from this folder.
+    pub fn explain(self, generation: u64) {
+        let advice = "it serves only `keelhaul recover`, until it is started with the config that the last recovery wrote";
+        match self.generation {
+            own if own == generation => tracing::warn!("this node has been retired; {advice}"),
+            own => tracing::error!(
+                "this node's config is of generation {generation}, and its data of the later generation {own}; {advice}"
+            ),
+        }
+    }
+}
+
+/// With nothing set, it only asks a node who it is.
+#[derive(Clone, PartialEq, Message)]
+pub struct Request {
+    /// Record that the generation has ended, and stop serving it.
+    #[prost(bool, tag = "1")]
+    pub retire: bool,
+    /// Of a member: read from its store as that would be with its whole log applied. All the queries
+    /// on one connection see the same store.
+    #[prost(message, optional, tag = "2")]
+    pub query: Option<Query>,
+}
+
+/// What a node has.
+#[derive(Clone, PartialEq, Message)]
+pub struct Account {
+    /// Why the request failed. Nothing else is then set.
+    #[prost(string, optional, tag = "1")]
+    pub failure: Option<String>,
+    /// The node's.
+    #[prost(string, tag = "2")]
+    pub name: String,
+    /// Its folder's.
+    #[prost(message, required, tag = "3")]
+    pub tenure: Tenure,
+    /// It had stopped serving when this connection was made.
+    #[prost(bool, tag = "4")]
+    pub has_stopped: bool,
+    /// The answer to the query.
+    #[prost(message, optional, tag = "5")]
+    pub found: Option<Found>,
+    /// Of a member: its shard, and which creation of that it belongs to.
+    #[prost(message, required, tag = "6")]
+    pub author: Author,
+    /// Of a member that was queried: the index of its last entry that changed any key.
+    #[prost(uint64, tag = "7")]
+    pub last_write: u64,
+    /// Of a storage node. Their tails say only how far they go.
+    #[prost(message, repeated, tag = "10")]
+    pub notes: Vec<KeptNote>,
+    /// Of a storage node: the ids of the columns that it has chunks of.
+    #[prost(uint32, repeated, tag = "8")]
+    pub columns: Vec<u32>,
+    /// Of a storage node: the latest epoch of the cluster map that it knows of.
+    #[prost(uint64, tag = "9")]
+    pub epoch: u64,
+}
+
+/// A node's end of one connection from `recover`.
+pub trait Host: Send + Sync + 'static {
+    /// Carries out `request`, or says why it cannot.
+    fn answer(&self, request: Request) -> BoxFuture<'_, Result<Account, String>>;
+}
+
+/// A node's service, which also answers `recover`.
+pub struct Recoverable<S> {
+    own: Option<Arc<S>>,
+    host: Box<dyn Fn() -> Box<dyn Host> + Send + Sync>,
+}
+
+/// Who is at the other end of a connection to a [`Recoverable`].
+pub enum Caller<S> {
+    /// A node, with its session in the node's own service.
+    Node(Arc<S>),
+    /// `keelhaul recover`.
+    Recover(Box<dyn Host>),
+}
+
+impl<S> Recoverable<S> {
+    /// Without its `own` service, the node refuses everyone else.
+    pub fn new<H: Host>(
+        own: Option<Arc<S>>,
+        host: impl Fn() -> H + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self { own, host: Box::new(move || Box::new(host())) })
+    }
+}
+
+impl<S: Service> Service for Recoverable<S> {
+    type Session = Caller<S::Session>;
+
+    fn admit(&self, hello: &Hello) -> Result<Admitted<Self::Session>, (Code, Bytes)> {
+        if hello.protocol != Dialect::Recovery.name() {
+            let retired =
+                (Code::DRAINING, Bytes::from("it has been retired by `keelhaul recover`"));
+            let Admitted { tenant, session, welcome } =
+                self.own.as_ref().ok_or(retired)?.admit(hello)?;
+            return Ok(Admitted { tenant, session: Caller::Node(Arc::new(session)), welcome });
+        }
+        let peer = hello.certificate.as_ref().and_then(|it| Peer::from_certificate(it).ok());
+        if peer.is_none_or(|peer| peer.role != Role::Keeper) {
+            return Err((Code::UNAUTHENTICATED, "recovery needs a keeper's certificate".into()));
+        }
+        let session = Caller::Recover((self.host)());
+        Ok(Admitted { tenant: "recover".into(), session, welcome: Bytes::new() })
+    }
+
+    fn runtime(caller: &Self::Session) -> Option<&Handle> {
+        match caller {
+            Caller::Node(session) => S::runtime(session),
+            Caller::Recover(_) => None,
+        }
+    }
+
+    fn serve(
+        self: Arc<Self>,
+        caller: Arc<Self::Session>,
+        request: Bytes,
+        stream: ServerStream,
+    ) -> impl Future<Output = ()> + Send + 'static {
+        if let (Some(own), Caller::Node(session)) = (&self.own, &*caller) {
+            return Either::Left(own.clone().serve(session.clone(), request, stream));
+        }
+        Either::Right(Box::pin(async move {
+            let (Caller::Recover(host), Ok(request)) = (&*caller, Request::decode(request)) else {
+                return;
+            };
+            let account = match host.answer(request).await {
+                Ok(account) => Account { has_stopped: self.own.is_none(), ..account },
+                Err(reason) => Account { failure: Some(reason), ..Account::default() },
+            };
+            if protocol::send_body(&stream, &account.encode_to_vec()).await.is_ok() {
+                stream.finish(Code::OK, Bytes::new());
+            }
+        }))
+    }
+}
+
+/// `recover`'s end of a connection to a node. Its errors are for people.
+#[derive(Clone)]
+pub struct Visit {
+    connection: Connection,
+    /// The node's answer to the first request.
+    pub account: Account,
+}
+
+impl Visit {
+    /// Connects to whichever node of `role` is at `address`, and makes the `first` request.
+    pub async fn begin(
+        dialer: &Dialer,
+        role: Role,
+        address: &str,
+        first: &Request,
+    ) -> Result<Self, String> {
+        let dialled = dialer.dial(address, &role.dns_name(), Bytes::new()).await;
+        let (connection, _) = dialled.map_err(|error| protocol::explain(&error))?;
+        let visit = Self { connection, account: Account::default() };
+        Ok(Self { account: visit.ask(first).await?, ..visit })
+    }
+
+    /// Reads from a member.
+    pub async fn read(&self, query: Query) -> Result<Found, String> {
+        let answer = self.ask(&Request { query: Some(query), ..Request::default() }).await;
+        let found = answer.map_err(|why| format!("cannot read from {}: {why}", self.account.name));
+        found?.found.ok_or_else(|| format!("{} is no catalog member", self.account.name))
+    }
+
+    /// Makes another request.
+    pub async fn ask(&self, request: &Request) -> Result<Account, String> {
+        let (credit, end) = (Credit::Window, Some(Bytes::new()));
+        let exchange = async {
+            let open = Open { credit, end, ..Open::new(request.encode_to_vec()) };
+            let stream = self.connection.open(open).await?;
+            let body = protocol::receive_body(&stream).await?;
+            stream.answer().await.map(|_| body)
+        };
+        let body = timeout(PATIENCE, exchange).await.map_err(|_| "no answer in time")?;
+        let account = Account::decode(body.map_err(|error| error.to_string())?);
+        let mut account = account.map_err(|error| error.to_string())?;
+        account.failure.take().map_or(Ok(account), Err)
+    }
+}

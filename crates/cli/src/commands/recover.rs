@@ -1,0 +1,33 @@
+//! `keelhaul recover`
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use keelhaul_admin::recovery::{self, Plan, Wishes};
+
+use super::rotate::replace_token_key;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The cluster's folder, with its keys and its nodes' configs
+    dir: PathBuf,
+    /// Do not ask
+    #[arg(long)]
+    yes: bool,
+    /// Do without these members, shards (`shard-1`) or storage nodes, and whatever only they have
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    abandon: Vec<String>,
+    /// Take every shard back to this file of `catalog backup`, in place of what survives
+    #[arg(long, value_name = "FILE")]
+    backup: Option<PathBuf>,
+}
+
+pub(crate) async fn run(Args { dir, yes, abandon, backup }: Args) -> anyhow::Result<()> {
+    let agree = &|plan: &Plan| {
+        println!("{plan}");
+        let is_agreed = yes || keelhaul_admin::ask("Recover?")? == Some(true);
+        ensure!(is_agreed, "nothing has been changed; to go ahead without being asked, add --yes");
+        Ok(())
+    };
+    recovery::recover(&dir, Wishes { abandon, backup, agree, replace_token_key }).await
+}

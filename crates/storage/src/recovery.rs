@@ -1,0 +1,47 @@
+//! A storage node's part in a recovery: it retires, and says what it has.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use keelhaul_catalog::transport::recovery::{Account, Host, Recoverable, Request, Tenure};
+use keelhaul_node::Shutdown;
+
+use crate::service::StorageService;
+use crate::store::Store;
+
+#[derive(Clone)]
+pub(crate) struct Retirement {
+    store: Arc<Store>,
+    /// Cancelled once the node must serve nothing but `recover`.
+    pub(crate) due: Shutdown,
+}
+
+impl Retirement {
+    pub(crate) fn new(store: &Arc<Store>, generation: u64) -> Self {
+        let (tenure, due) = (store.tenure(), Shutdown::new());
+        if tenure != Tenure::new(generation) {
+            due.cancel();
+        }
+        Self { store: store.clone(), due }
+    }
+
+    pub(crate) fn beside(
+        &self,
+        own: Option<Arc<StorageService>>,
+    ) -> Arc<Recoverable<StorageService>> {
+        let host = self.clone();
+        Recoverable::new(own, move || host.clone())
+    }
+}
+
+impl Host for Retirement {
+    fn answer(&self, request: Request) -> BoxFuture<'_, Result<Account, String>> {
+        Box::pin(async move {
+            if request.retire {
+                self.store.retire().await.map_err(|error| error.to_string())?;
+                self.due.cancel();
+            }
+            Ok(self.store.account())
+        })
+    }
+}

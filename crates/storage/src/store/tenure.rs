@@ -1,0 +1,51 @@
+//! The generation that the folder belongs to, and what `keelhaul recover` is told of it.
+
+use keelhaul_catalog::transport::recovery::{Account, Tenure};
+
+use super::{Error, Store, Superblock};
+use crate::disk::Disk;
+
+impl Superblock {
+    /// Takes a folder of an earlier generation into this one, with its chunks. If its disk cannot be
+    /// written, the next start does so again.
+    pub(super) fn enter(&mut self, disk: &dyn Disk, generation: u64) {
+        if self.tenure.unwrap_or_default().generation < generation {
+            self.tenure = Some(Tenure::new(generation));
+            if let Err(error) = self.save(disk) {
+                tracing::warn!(%error, "cannot record this folder's new generation");
+            }
+        }
+    }
+
+    /// Notes that were saved under another are void: they are of another disk, or another generation.
+    pub(super) fn seal_of_notes(&self) -> u64 {
+        self.disk_id ^ self.tenure.unwrap_or_default().generation
+    }
+}
+
+impl Store {
+    pub(crate) fn tenure(&self) -> Tenure {
+        self.core.superblock.lock().tenure.unwrap_or_default()
+    }
+
+    pub(crate) async fn retire(&self) -> Result<(), Error> {
+        let end = |next: &mut Superblock| next.tenure.get_or_insert_default().has_ended = true;
+        self.unless_hung(self.blocking(move |core| core.edit_superblock(end))).await?
+    }
+
+    pub(crate) fn account(&self) -> Account {
+        let core = &self.core;
+        let columns = core.index.read().columns().into_iter().map(|column| column.0).collect();
+        let recorded = core.superblock.lock().min_epochs().into_values().max();
+        let epoch = recorded.max(core.epochs.map_epoch()).unwrap_or_default().0;
+        let name = core.superblock.lock().node_name.clone();
+        Account {
+            name,
+            tenure: self.tenure(),
+            notes: core.notes.without_entries(),
+            columns,
+            epoch,
+            ..Account::default()
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! A cluster that runs from its own folder, which `recover` restarts by itself.
+
+use std::fs;
+
+use keelhaul_client::{Condition, ErrorKind};
+use keelhaul_lab::farm::{BUCKET, Farm, keyed};
+use keelhaul_lab::{Cluster, KIB, MIB, files_under, random_bytes, skew_program};
+
+use crate::{count, members, recover, refusal, run_until, save, snapshot};
+
+async fn farm(storage: usize, shards: usize) -> Farm {
+    Farm::on(Cluster::builder().gateways(1).storage(storage).catalog_shards(shards).start(), |_| {})
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_shows_the_loss_and_asks_and_survives_a_kill_at_every_step() {
+    let mut farm = farm(3, 2).await;
+    save(&farm, 0..100, KIB).await;
+    let first = farm.client.put(BUCKET, "a", random_bytes(1, 10), keyed("first")).await.unwrap();
+    let last = farm.put("a", &random_bytes(2, 10)).await;
+    let put_back = snapshot(&farm.cluster, 1);
+    save(&farm, 100..200, KIB).await;
+    put_back(&farm.cluster);
+
+    let (cluster, dir) = (&farm.cluster, farm.cluster.dir());
+    let plan = refusal(&mut recover(cluster, dir, &[]));
+    assert!(plan.contains("shard 0: kept") && plan.contains("lacks confirmed writes"), "{plan}");
+    assert!(!files_under(dir).iter().any(|it| it.to_string_lossy().contains("retired")));
+    assert!(refusal(&mut recover(cluster, dir, &["--yes", "--abandon=typo"])).contains("typo"));
+
+    for step in ["retiring", "salvaged", "going on", "waiting until", "loaded"] {
+        // A kill that comes too late for one step lands in the next.
+        let is_pending = dir.join("recovery.json").exists();
+        if step == "salvaged" && is_pending || step == "going on" && !is_pending {
+            continue;
+        }
+        let mut child =
+            cluster.allowing_kills(|| run_until(&mut recover(cluster, dir, &["--yes"]), step));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        if step == "waiting until" {
+            cluster.kill_all();
+        }
+    }
+    cluster.recover(&[]);
+
+    assert_eq!(count(&mut farm, 0..100, KIB).await, 100);
+    assert!((25..75).contains(&count(&mut farm, 100..200, KIB).await), "shard 0 has about half");
+    let repeat = farm.client.put(BUCKET, "a", random_bytes(1, 10), keyed("first")).await.unwrap();
+    assert_eq!(repeat.version, first.version);
+    farm.assert_holds("a", &random_bytes(2, 10)).await;
+    let stale = farm.client.head(BUCKET, "a", Some(Condition::Version(last.version))).await;
+    assert_eq!(stale.unwrap_err().kind(), ErrorKind::ConditionFailed);
+    farm.cluster.wait_healthy();
+    farm.admin(&["resume-collection"]);
+    let plan = refusal(&mut recover(&farm.cluster, farm.cluster.dir(), &[]));
+    assert!(plan.contains("No confirmed write is known to be lost"), "{plan}");
+}
+
+/// The survivor has been killed before its store was flushed, so all its keys are in its log.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_member_of_three_is_enough_and_a_repeat_loses_nothing() {
+    let mut farm = farm(3, 1).await;
+    save(&farm, 0..100, KIB).await;
+    farm.cluster.wait_healthy();
+    farm.cluster.kill_all();
+    members(&farm.cluster, 0)[1..].iter().for_each(|name| farm.cluster.wipe(name));
+    for round in 1..=2 {
+        let plan = farm.cluster.recover(&[]);
+        assert!(plan.contains("shard 0: "), "{plan}");
+        assert_eq!(count(&mut farm, 0..100 * round, KIB).await as u64, 100 * round);
+        save(&farm, 100..200, KIB).await;
+    }
+}
+
+/// The second time, not even the cluster's folder remembers the first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_restore_raises_versions_whatever_the_clocks_say() {
+    let mut farm = farm(3, 1).await;
+    save(&farm, 0..1, KIB).await;
+    let (dir, mut versions) = (farm.cluster.dir().to_owned(), Vec::new());
+    let (backup, keeper) =
+        (format!("{}/backup", farm.dir()), dir.join("nodes/keeper-0/config.toml"));
+    farm.cluster.run(&["catalog", "backup", &backup, "--keeper-config", keeper.to_str().unwrap()]);
+    let old_folder = [dir.join("ledger.json"), keeper].map(|path| (fs::read(&path).unwrap(), path));
+    for ahead_ms in [365 * 86_400_000, 0] {
+        farm.cluster.kill_all();
+        members(&farm.cluster, 0).iter().for_each(|name| farm.cluster.wipe(name));
+        old_folder.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        assert!(refusal(&mut recover(&farm.cluster, &dir, &["--yes"])).contains("--backup"));
+        let mut command = recover(&farm.cluster, &dir, &["--yes", "--backup", &backup]);
+        skew_program(&mut command, dir.join(format!("clock-{ahead_ms}")), ahead_ms);
+        assert!(farm.cluster.allowing_kills(|| command.status()).unwrap().success());
+        assert_eq!(count(&mut farm, 0..1, KIB).await, 1);
+        versions.push(farm.client.head(BUCKET, "0", None).await.unwrap().version);
+    }
+    assert!(versions[1] > versions[0] + (1 << 40), "{versions:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coded_groups_and_nodes_that_an_old_root_never_knew_are_found() {
+    let mut farm = farm(4, 2).await;
+    let put_back = snapshot(&farm.cluster, 0);
+    farm.cluster.run(&["cluster", "add", farm.dir(), "storage", "--count=3"]);
+    farm.cluster.wait_status("uploads are coded", |status| status["scheme"] == "4+2");
+    farm.client = keelhaul_lab::farm::connect(&farm.cluster, |_| {}).0;
+    save(&farm, 0..16, 3 * MIB).await;
+    farm.cluster.wait_status("some are", |status| status["coded_bytes"].as_u64() > Some(24 << 20));
+    put_back(&farm.cluster);
+
+    let plan = farm.cluster.recover(&[]);
+    assert!(plan.contains("shard 0: its best copy") && plan.contains("shard 1: kept"), "{plan}");
+    farm.cluster
+        .wait_status("all is in place", |it| it["healthy"] == true && it["coded_bytes"] != 0);
+    assert!((4..=12).contains(&count(&mut farm, 0..16, 3 * MIB).await), "shard 1 has about half");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_single_process_server_is_recovered_too() {
+    let mut farm = Farm::single().await;
+    save(&farm, 0..10, KIB).await;
+    farm.cluster.recover(&[]);
+    farm.cluster.start_server(&[]);
+    assert_eq!(count(&mut farm, 0..10, KIB).await, 10);
+}

@@ -1,0 +1,130 @@
+//! A cluster whose owner has only its keys and configs, and restarts the nodes by hand.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use keelhaul_client::{Client, Config, ErrorKind, PutOptions};
+use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::{Cluster, KIB, random_bytes, wait_until};
+
+use crate::{copy, count, members, recover, refusal, run_until, save};
+
+/// A folder as `keelhaul generate` leaves it, from which no node runs.
+fn owners_folder(cluster: &Cluster) -> PathBuf {
+    let (dir, owners) = (cluster.dir(), cluster.dir().join("owner"));
+    fs::create_dir(&owners).unwrap();
+    for name in [
+        "cluster-id",
+        "ca.pem",
+        "ca.key",
+        "token.pub",
+        "token.key",
+        "client.toml",
+        "roster.json",
+        "ledger.json",
+    ] {
+        fs::copy(dir.join(name), owners.join(name)).unwrap();
+    }
+    let topology = dir.join("topology.toml");
+    cluster.run(&["generate", topology.to_str().unwrap(), owners.to_str().unwrap()]);
+    owners
+}
+
+/// What the command asks the operator to do, for one node.
+fn install(cluster: &Cluster, owners: &Path, name: &str) {
+    cluster.kill(name);
+    let home = cluster.dir().join("nodes").join(name);
+    copy(&owners.join("nodes").join(name), &home);
+    if name.starts_with("catalog") {
+        cluster.run(&[
+            "catalog",
+            "--create",
+            "--config",
+            home.join("config.toml").to_str().unwrap(),
+        ]);
+    }
+    cluster.start_node(name);
+}
+
+fn has_logged(cluster: &Cluster, name: &str, words: &str) -> bool {
+    fs::read_to_string(cluster.node(name).log).unwrap().contains(words)
+}
+
+/// Shard 1, a gateway and a storage node are out of reach, and come back with their memory.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_island_must_be_abandoned_and_then_serves_nobody() {
+    let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(2).start();
+    let mut farm = Farm::on(cluster, |_| {}).await;
+    save(&farm, 0..100, KIB).await;
+    let (cluster, old_config) =
+        (&farm.cluster, Config::load(farm.cluster.client_config()).unwrap());
+    let owners = owners_folder(cluster);
+    let island = [members(cluster, 1), vec!["gateway-1".into(), "storage-2".into()]].concat();
+    island.iter().for_each(|name| cluster.pause(name));
+
+    let said = refusal(&mut recover(cluster, &owners, &["--yes"]));
+    assert!(said.contains("--abandon catalog-1-0,catalog-1-1,catalog-1-2\n"), "{said}");
+    assert!(cluster.node("catalog-0-0").is_ready(), "a refusal changes nothing");
+
+    // The owner has no machines for a second shard any more.
+    let topology = fs::read_to_string(cluster.dir().join("topology.toml")).unwrap();
+    let mut topology: toml::Table = topology.parse().unwrap();
+    let nodes = topology["nodes"].as_array_mut().unwrap();
+    nodes.retain(|node| !node["name"].as_str().unwrap().starts_with("catalog-1"));
+    fs::write(owners.join("next.toml"), topology.to_string()).unwrap();
+    cluster.run(&[
+        "generate",
+        owners.join("next.toml").to_str().unwrap(),
+        owners.to_str().unwrap(),
+        "--new-catalog",
+    ]);
+
+    let mut command = recover(cluster, &owners, &["--yes", "--abandon=shard-1"]);
+    let (began, child) = (Instant::now(), run_until(&mut command, "Install the new configs"));
+    // Retiring outlasts a restart with the old config.
+    for name in ["catalog-0-0", "storage-0"] {
+        cluster.kill(name);
+        fs::write(cluster.node(name).log, "").unwrap();
+        cluster.start_node(name);
+        wait_until("it says why it serves nobody", || {
+            has_logged(cluster, name, "has been retired")
+        });
+    }
+    let within_reach = cluster.nodes().into_iter().filter(|node| !island.contains(&node.name));
+    let within_reach = Vec::from_iter(within_reach.map(|node| node.name));
+    std::thread::scope(|scope| {
+        within_reach.iter().for_each(|name| drop(scope.spawn(|| install(cluster, &owners, name))));
+    });
+    let output = child.wait_with_output().unwrap();
+    let plan = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success() && began.elapsed() > Duration::from_secs(20), "{plan}");
+    assert!(plan.contains("shard 1: no copy is left") && plan.contains("token key"), "{plan}");
+
+    island.iter().for_each(|name| cluster.resume(name));
+    let through = |gateway: &str, config: &Config| {
+        let gateways = vec![cluster.node(gateway).address];
+        Client::new(Config { gateways, timeout: Duration::from_secs(3), ..config.clone() }).unwrap()
+    };
+    let put = async |client: Client| {
+        let saved = client.put(BUCKET, "late", random_bytes(0, KIB), PutOptions::default()).await;
+        saved.map(drop).map_err(|error| error.cause_kind())
+    };
+    let (new_config, stale) =
+        (Config::load(owners.join("client.toml")).unwrap(), through("gateway-1", &old_config));
+    let heads = (0..16).map(async |n| stale.head(BUCKET, &n.to_string(), None).await);
+    for head in futures::future::join_all(heads).await {
+        assert!(head.is_err_and(|error| error.kind() != ErrorKind::NotFound));
+    }
+    assert!(put(stale).await.is_err());
+    wait_until("the new gateway serves", || cluster.node("gateway-0").is_ready());
+    assert!(put(through("gateway-0", &old_config)).await.is_err());
+    assert_eq!(put(through("gateway-0", &new_config)).await, Ok(()));
+    wait_until("the refusal is explained", || has_logged(cluster, "storage-0", "refused a node"));
+
+    // The storage node joins with its chunks once it has the new config.
+    ["storage-2", "gateway-1"].iter().for_each(|name| install(cluster, &owners, name));
+    fs::copy(owners.join("client.toml"), cluster.client_config()).unwrap();
+    cluster.wait_healthy();
+    assert!((25..75).contains(&count(&mut farm, 0..100, KIB).await), "shard 0 has about half");
+}
