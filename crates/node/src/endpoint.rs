@@ -24,6 +24,8 @@ pub(crate) struct EndpointState {
     pub(crate) registry: Mutex<Registry>,
     /// 1 or 0.
     pub(crate) ready: Gauge,
+    /// Its [`signature`](crate::signature).
+    pub(crate) signature: String,
 }
 
 /// Serves until it is dropped.
@@ -32,11 +34,12 @@ pub(crate) async fn serve(listener: TcpListener, endpoint_state: Arc<EndpointSta
     let answer = move |request: http::Request, permit: Arc<keelhaul_mux::Permit>| {
         let (endpoint_state, turn) = (endpoint_state.clone(), turn.clone());
         async move {
+            let signed = |word| format!("{word}\n{}", endpoint_state.signature);
             match request.uri().path() {
                 "/metrics" => permit.protect(endpoint_state.metrics(turn)).await,
-                "/healthz" => response(StatusCode::OK, TEXT, "alive\n"),
+                "/healthz" => response(StatusCode::OK, TEXT, signed("alive")),
                 "/readyz" if endpoint_state.ready.get() == 1 => {
-                    response(StatusCode::OK, TEXT, "ready\n")
+                    response(StatusCode::OK, TEXT, signed("ready"))
                 }
                 "/readyz" => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, "not ready\n"),
                 _ => response(StatusCode::NOT_FOUND, TEXT, "try /metrics, /healthz or /readyz\n"),

@@ -21,7 +21,7 @@ pub mod token;
 pub use config::{CatalogConfig, Config, ConfigPath};
 pub use error::Error;
 pub use link_threads::{LinkThread, LinkThreads};
-pub use monitor::Monitor;
+pub use monitor::{Monitor, signature};
 pub use node::{Node, listen};
 pub use pki::Pem;
 pub use process::Shutdown;

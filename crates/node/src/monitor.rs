@@ -12,6 +12,11 @@ use crate::endpoint::{self, EndpointState};
 use crate::metrics::Basics;
 use crate::{Error, Role, listen};
 
+/// The last line of `/healthz` and `/readyz`, which tells a node from another program on its port.
+pub fn signature(name: &str, pid: u32) -> String {
+    format!("{name}, process {pid}\n")
+}
+
 /// Serves `/metrics`, `/healthz` and `/readyz` until it is dropped.
 pub struct Monitor {
     name: String,
@@ -29,7 +34,8 @@ impl Monitor {
         let version = env!("CARGO_PKG_VERSION");
         let labels = [("role", role.as_str()), ("name", name), ("version", version)];
         let info = Info::new(labels.map(|(label, value)| (label, value.to_owned())));
-        let state = Arc::new(EndpointState::default());
+        let signature = signature(name, std::process::id());
+        let state = Arc::new(EndpointState { signature, ..EndpointState::default() });
         {
             let mut registry = state.registry.lock();
             registry.register("keelhaul_node", "Which node this is", info);

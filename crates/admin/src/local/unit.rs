@@ -27,6 +27,8 @@ const LOG_TAIL_BYTES: u64 = 2000;
 /// One node of a local cluster, whether or not it is running.
 pub struct Unit {
     pub(super) name: String,
+    /// The node that answers at `metrics`.
+    signs_as: String,
     pub(super) role: Role,
     pub(super) shard: Option<ShardId>,
     pub(super) pid: PidFile,
@@ -81,6 +83,7 @@ impl Unit {
         let config = deploy::config_path(dir, &node.name);
         Self {
             name: node.name.clone(),
+            signs_as: node.name.clone(),
             role: node.role,
             shard: is_member.then(|| node.shard.unwrap_or(ShardId(0))),
             pid: PidFile::new(folder.join("pid")),
@@ -123,6 +126,7 @@ impl Unit {
             folder.join(config.get("data_dir").and_then(|it| it.as_str()).unwrap_or("data"));
         Some(Self {
             name: name.to_owned(),
+            signs_as: name.to_owned(),
             role,
             shard: None,
             pid: PidFile::new(folder.join("pid")),
@@ -257,8 +261,9 @@ impl Unit {
 
     /// The answer of another program that has the port does not count.
     fn answers(&self, path: &str) -> bool {
-        keelhaul_node::http::get(&self.metrics, path, REFRESH).is_ok()
-            && self.listens_at(&self.metrics) == Some(true)
+        let page = keelhaul_node::http::get(&self.metrics, path, REFRESH).unwrap_or_default();
+        let signature = |pid: i32| keelhaul_node::signature(&self.signs_as, pid.cast_unsigned());
+        self.pid.pid().is_some_and(|pid| page.ends_with(&signature(pid)))
     }
 
     /// An error that shows the end of the node's log, where the reason is.
@@ -277,5 +282,47 @@ impl Unit {
 
     fn log(&self) -> PathBuf {
         self.folder.join("log")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_strangers_answer_does_not_count_for_a_process_that_cannot_be_looked_into() {
+        let (dir, listener) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let port = listener.local_addr().unwrap().port() - 1;
+        let topology = format!(
+            "machines.m.host = '127.0.0.1'
+             nodes = [{{ name = 'g', role = 'gateway', machine = 'm', port = {port} }}]"
+        );
+        let unit = Unit::all(dir.path(), &toml::from_str(&topology).unwrap()).remove(0);
+        let mut node = Command::new("sleep").arg("60").spawn().unwrap();
+        unit.pid.record(node.id()).unwrap();
+        let signatures = [("g", 1), ("other", node.id()), ("g", node.id())];
+        std::thread::spawn(move || {
+            for ((name, pid), mut peer) in signatures.into_iter().zip(listener.incoming().flatten())
+            {
+                let signature = keelhaul_node::signature(name, pid);
+                _ = peer.read(&mut [0; 4096]);
+                _ = write!(peer, "HTTP/1.0 200 OK\r\n\r\nready\n{signature}");
+            }
+        });
+        let without_capabilities = move || {
+            // Root can then no more see a process's sockets than another user can.
+            let mut sets = rustix::thread::capabilities(None).unwrap();
+            sets.effective = rustix::thread::CapabilitySet::empty();
+            rustix::thread::set_capabilities(None, sets).unwrap();
+            signatures.map(|_| unit.is_ready())
+        };
+        let answers = std::thread::spawn(without_capabilities).join().unwrap();
+        node.kill().unwrap();
+        node.wait().unwrap();
+        assert_eq!(answers, [false, false, true]);
     }
 }
