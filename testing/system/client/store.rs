@@ -1,11 +1,12 @@
 //! The `object_store` adapter, held to that crate's own suite.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use keelhaul_client::store::Store;
-use keelhaul_client::{Attempt, Observer};
+use keelhaul_client::{Attempt, Client, Observer};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::random_bytes;
@@ -13,6 +14,7 @@ use object_store::buffered::BufReader;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, integration};
 use tokio::io::AsyncReadExt;
+use tokio::runtime::Handle;
 
 /// Every function of the suite, with every option on. Each gets a bucket of its own.
 #[tokio::test(flavor = "multi_thread")]
@@ -109,26 +111,57 @@ async fn p4_e_all_the_ranges_of_one_call_are_of_one_version() {
 }
 
 /// It asks for each buffer just as an unrelated `get_range` would, which must be given the newest
-/// version (P4). So no store can pass both halves of this.
+/// version (P4). So only a store that is told the version can keep it to one.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "a known issue: testing/known-bugs runs it, and expects it to fail"]
-async fn p4_e_a_buffered_reader_gives_one_version() {
+async fn p4_e_a_buffered_reader_gives_one_version_only_from_a_pinned_store() {
     let (farm, path) = (Farm::single().await, Path::from("table"));
-    let store = Arc::new(Store::new(farm.client.clone(), BUCKET));
-    let mut found = Vec::new();
-    for is_one_reader in [false, true] {
+    let store = Store::new(farm.client.clone(), BUCKET);
+    for (is_pinned, second) in [(false, b'n'), (true, b'o')] {
         farm.put("table", &"oo".into()).await;
         let meta = store.head(&path).await.unwrap();
+        let store = Arc::new(if is_pinned { store.pinned(&meta).unwrap() } else { store.clone() });
         let mut reader = BufReader::with_capacity(store.clone(), &meta, 1);
         assert_eq!(reader.read_u8().await.unwrap(), b'o');
-        farm.put("table", &"nn".into()).await;
-        found.push(match is_one_reader {
-            true => reader.read_u8().await.ok(),
-            false => Some(store.get_range(&path, 1..2).await.unwrap()[0]),
-        });
+        farm.put("table", &"nnn".into()).await;
+        assert_eq!(reader.read_u8().await.unwrap(), second);
+        assert_eq!(store.get_ranges(&path, &[0..1, 1..2]).await.unwrap().concat(), [second; 2]);
+        assert_eq!(store.head(&path).await.unwrap() == meta, is_pinned);
+        farm.put("other", &"its own".into()).await;
+        assert_eq!(store.head(&"other".into()).await.unwrap().size, 7);
     }
-    assert_eq!(found[0], Some(b'n'));
-    assert_ne!(found[1], Some(b'n'), "one reader gave bytes of two versions");
+}
+
+/// Replaces the object `old` once so many requests have ended.
+struct Overtaker(AtomicUsize, Client, Handle);
+
+impl Observer for Overtaker {
+    fn attempt_ended(&self, _: &Attempt) {
+        if self.0.fetch_sub(1, Ordering::Relaxed) == 1 {
+            let put = self.1.put(BUCKET, "old", Bytes::from("second"), Default::default());
+            tokio::task::block_in_place(|| self.2.block_on(put)).unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rename_fails_if_its_source_changes() {
+    let farm = Farm::single().await;
+    let rename_overtaken_after = async |requests: usize| {
+        farm.put("old", &"first".into()).await;
+        let overtaker = Overtaker(requests.into(), farm.client.clone(), Handle::current());
+        let store = Store::new(farm.client.with_observer(Arc::new(overtaker)), BUCKET);
+        let error = store.rename(&"old".into(), &"new".into()).await.unwrap_err();
+        farm.assert_holds("old", b"second").await;
+        error
+    };
+    let before_its_copy = rename_overtaken_after(1).await;
+    assert!(
+        matches!(before_its_copy, object_store::Error::Precondition { .. }),
+        "{before_its_copy}"
+    );
+    assert!(farm.read("new").await.is_err());
+    assert_is_unknown(&rename_overtaken_after(2).await);
+    farm.assert_holds("new", b"first").await;
 }
 
 /// `WriteMultipart` aborts after a completion that has failed, and reports the abort's error.

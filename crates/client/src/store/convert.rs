@@ -30,7 +30,9 @@ pub(super) fn error(error: crate::Error, path: impl fmt::Display) -> Error {
         ErrorKind::NotFound | ErrorKind::BucketNotFound | ErrorKind::UploadNotFound => {
             Error::NotFound { path, source }
         }
-        ErrorKind::ConditionFailed => Error::Precondition { path, source },
+        ErrorKind::ConditionFailed | ErrorKind::SourceChanged => {
+            Error::Precondition { path, source }
+        }
         ErrorKind::Forbidden => Error::PermissionDenied { path, source },
         ErrorKind::Unauthenticated => Error::Unauthenticated { path, source },
         ErrorKind::Unsupported => Error::NotSupported { source },

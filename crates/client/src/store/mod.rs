@@ -4,7 +4,7 @@
 //! such as `a//b` or `a/`, are left out of lists.
 //!
 //! `object_store`'s own `BufReader` makes an unrelated get for each buffer, so it can mix versions
-//! of an object that is replaced. To keep to one, use `get_ranges`, or `get_opts` with `if_match`.
+//! of an object that is replaced. To keep to one, give it a [pinned](Store::pinned) store.
 
 mod convert;
 mod multipart;
@@ -27,7 +27,7 @@ use object_store::{
 use tokio::sync::OnceCell;
 
 use self::convert::{Payload, error, write_error};
-use crate::{Client, Condition, DeleteOptions, ErrorKind, ListOptions};
+use crate::{Client, Condition, DeleteOptions, ErrorKind, ListOptions, ObjectInfo};
 
 /// Enough to hide a commit's latency, and few enough to leave slots for other work.
 const DELETES_AT_ONCE: usize = 64;
@@ -37,12 +37,47 @@ const DELETES_AT_ONCE: usize = 64;
 pub struct Store {
     client: Client,
     bucket: Arc<str>,
+    /// A path, and the only version of it that is read.
+    pin: Option<(Path, u64)>,
 }
 
 impl Store {
     /// A store on `bucket`, which must exist.
     pub fn new(client: Client, bucket: &str) -> Self {
-        Self { client, bucket: bucket.into() }
+        Self { client, bucket: bucket.into(), pin: None }
+    }
+
+    /// A store whose gets and heads of `object`'s path give the version that it describes, for
+    /// readers that ask range by range. Once that version is replaced or deleted, they go on for the
+    /// cluster's grace time, and then fail. All else, copies and lists too, is as in this store.
+    pub fn pinned(&self, object: &ObjectMeta) -> Result<Self> {
+        let version = object.e_tag.as_ref().and_then(|tag| tag.parse().ok());
+        let version = version.ok_or_else(|| convert::invalid("that object has no ETag of ours"))?;
+        Ok(Self { pin: Some((object.location.clone(), version)), ..self.clone() })
+    }
+
+    fn pinned_version(&self, path: &Path) -> Option<u64> {
+        self.pin.as_ref().filter(|(pinned, _)| pinned == path).map(|(_, version)| *version)
+    }
+
+    async fn describe(&self, path: &Path) -> crate::Result<ObjectInfo> {
+        let Some(version) = self.pinned_version(path) else {
+            return self.client.head(&self.bucket, path.as_ref(), None).await;
+        };
+        // Only a get can name a version.
+        let (range, version) = (Some(crate::Range::Suffix(0)), Some(version));
+        let options = crate::GetOptions { range, version, ..Default::default() };
+        Ok(self.client.get(&self.bucket, path.as_ref(), options).await?.info().clone())
+    }
+
+    async fn copy_of(&self, from: &Path, to: &Path, options: crate::CopyOptions) -> Result<()> {
+        let condition = options.condition;
+        let copy =
+            self.client.copy(&self.bucket, from.as_ref(), &self.bucket, to.as_ref(), options);
+        copy.await.map(drop).map_err(|e| match e.kind() {
+            ErrorKind::NotFound | ErrorKind::SourceChanged => error(e, from),
+            _ => write_error(e, to, condition),
+        })
     }
 
     /// The first of the calls that share `version` chooses it, and the others wait for its head.
@@ -115,12 +150,13 @@ impl ObjectStore for Store {
         }
         let (name, failed) = (path.as_ref(), |e| error(e, path));
         let (object, range, body) = if how.head {
-            let object = self.client.head(&self.bucket, name, None).await.map_err(failed)?;
+            let object = self.describe(path).await.map_err(failed)?;
             let range = 0..object.size;
             (object, range, stream::empty().boxed())
         } else {
             let range = how.range.clone().map(convert::range);
-            let options = crate::GetOptions { range, ..Default::default() };
+            let version = self.pinned_version(path);
+            let options = crate::GetOptions { range, version, ..Default::default() };
             let download = self.client.get(&self.bucket, name, options).await.map_err(failed)?;
             let (object, range, path) = (download.info().clone(), download.range(), path.clone());
             (object, range, download.into_stream().map_err(move |e| error(e, &path)).boxed())
@@ -136,7 +172,7 @@ impl ObjectStore for Store {
 
     /// The trait's own would ask for each range of whatever version is there by then.
     async fn get_ranges(&self, path: &Path, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let version = OnceCell::new();
+        let version = OnceCell::new_with(self.pinned_version(path));
         let fetch = |range| self.get_range_of(path, range, &version);
         let pieces = coalesce_ranges(ranges, fetch, OBJECT_STORE_COALESCE_DEFAULT).await;
         pieces.map_err(|e| error(e, path))
@@ -148,7 +184,7 @@ impl ObjectStore for Store {
     ) -> BoxStream<'static, Result<Path>> {
         let store = self.clone();
         let deletes = paths.map(move |path| {
-            let Self { client, bucket } = store.clone();
+            let Self { client, bucket, .. } = store.clone();
             async move {
                 let path = path?;
                 let deleted = client.delete(&bucket, path.as_ref(), Default::default()).await;
@@ -180,30 +216,25 @@ impl ObjectStore for Store {
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
         let condition = (how.mode == CopyMode::Create).then_some(Condition::Absent);
-        let options = crate::CopyOptions { condition, ..Default::default() };
-        let copy =
-            self.client.copy(&self.bucket, from.as_ref(), &self.bucket, to.as_ref(), options);
-        copy.await.map(drop).map_err(|e| match e.kind() {
-            ErrorKind::NotFound => error(e, from),
-            _ => write_error(e, to, condition),
-        })
+        self.copy_of(from, to, crate::CopyOptions { condition, ..Default::default() }).await
     }
 
-    /// A copy and then a delete. What is written to `from` in between is not deleted. If
-    /// the delete fails, the rename has had some effect all the same.
+    /// A copy of one version, and then a delete of that version. If `from` changes before the copy,
+    /// this is a `Precondition` error. If it changes later it stays, and the copy does too: that
+    /// error, like any of the delete's, says that the rename may have had an effect.
     async fn rename_opts(&self, from: &Path, to: &Path, how: RenameOptions) -> Result<()> {
-        let Self { client, bucket } = self;
-        let mode = match how.target_mode {
-            RenameTargetMode::Overwrite => CopyMode::Overwrite,
-            RenameTargetMode::Create => CopyMode::Create,
-        };
+        let Self { client, bucket, .. } = self;
+        let condition = (how.target_mode == RenameTargetMode::Create).then_some(Condition::Absent);
         let old = client.head(bucket, from.as_ref(), None).await.map_err(|e| error(e, from))?;
-        self.copy_opts(from, to, CopyOptions::new().with_mode(mode)).await?;
-        let condition = Some(Condition::Version(old.version));
-        match client.delete(bucket, from.as_ref(), DeleteOptions { key: None, condition }).await {
-            Err(e) if e.kind() != ErrorKind::ConditionFailed => Err(error(e.in_doubt(), from)),
-            _ => Ok(()),
+        if from == to && condition.is_none() {
+            return Ok(());
         }
+        let based_on = Some(old.version);
+        let options = crate::CopyOptions { condition, based_on, ..Default::default() };
+        self.copy_of(from, to, options).await?;
+        let condition = Some(Condition::Version(old.version));
+        let delete = client.delete(bucket, from.as_ref(), DeleteOptions { key: None, condition });
+        delete.await.map(drop).map_err(|e| error(e.in_doubt(), from))
     }
 }
 
