@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -87,12 +86,19 @@ func readConfig(path string) (Config, error) {
 			return Config{}, err
 		}
 	}
-	ca, err := os.ReadFile(file.CA)
-	return Config{
-		Gateways: file.Gateways, CA: ca, Token: file.Token, TokenFile: file.TokenFile, Label: file.Label,
-		Connections: file.Connections,
-		Memory:      int64(file.Memory), Timeout: time.Duration(file.Timeout), NoDiscovery: !file.Discover,
-	}, err
+	config := Config{
+		Gateways: file.Gateways, Token: file.Token, TokenFile: file.TokenFile, Label: file.Label,
+		Connections: file.Connections, Memory: int64(file.Memory), Timeout: time.Duration(file.Timeout),
+		NoDiscovery: !file.Discover,
+	}
+	// In a file, zero does not stand for the default.
+	written := config
+	written.fillDefaults(meta.IsDefined)
+	if err := written.check(); err != nil {
+		return Config{}, err
+	}
+	config.CA, err = os.ReadFile(file.CA)
+	return config, err
 }
 
 // maxTokenBytes leaves room in HELLO for a label.
@@ -119,52 +125,44 @@ func (c *Config) latestToken() string {
 
 // complete fills in the defaults, checks the result, and parses the CA.
 func (c *Config) complete() (*x509.CertPool, error) {
-	c.Connections = cmp.Or(c.Connections, 4)
-	c.Memory = cmp.Or(c.Memory, 256<<20)
-	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
+	c.fillDefaults(func(...string) bool { return false })
+	if err := c.check(); err != nil {
+		return nil, err
+	}
 	roots := x509.NewCertPool()
-	switch {
-	case len(c.Gateways) == 0:
-		return nil, errors.New("there are no gateways")
-	case !roots.AppendCertsFromPEM(c.CA):
+	if !roots.AppendCertsFromPEM(c.CA) {
 		return nil, errors.New("the CA holds no certificate")
-	case c.Connections < 0 || c.Timeout < 0:
-		return nil, errors.New("connections and timeout must be positive")
-	case c.Memory < minMemory:
-		return nil, fmt.Errorf("memory must be at least %d bytes", minMemory)
 	}
 	return roots, nil
 }
 
-type (
-	size     int64
-	duration time.Duration
-)
-
-var (
-	sizeUnits = map[string]float64{
-		"": 1, "b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12,
-		"k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40,
-		"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
+func (c *Config) fillDefaults(isWritten func(field ...string) bool) {
+	if !isWritten("connections") {
+		c.Connections = cmp.Or(c.Connections, 4)
 	}
-	timeUnits = map[string]float64{"ns": 1, "us": 1e3, "ms": 1e6, "s": 1e9, "m": 60e9, "min": 60e9, "h": 3600e9, "d": 86400e9}
-)
-
-func (s *size) UnmarshalText(text []byte) error {
-	return parseQuantity((*int64)(s), string(text), sizeUnits, `a size, such as "64MiB"`)
+	if !isWritten("memory") {
+		c.Memory = cmp.Or(c.Memory, 256<<20)
+	}
+	if !isWritten("timeout") {
+		c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
+	}
 }
 
-func (d *duration) UnmarshalText(text []byte) error {
-	return parseQuantity((*int64)(d), string(text), timeUnits, `a time, such as "30s"`)
-}
-
-func parseQuantity(into *int64, text string, units map[string]float64, expected string) error {
-	suffix := strings.TrimLeft(text, "0123456789.")
-	number, err := strconv.ParseFloat(strings.TrimSuffix(text, suffix), 64)
-	unit, known := units[strings.ToLower(strings.TrimSpace(suffix))]
-	if err != nil || !known || number*unit >= 1<<63 {
-		return fmt.Errorf("%q is not %s", text, expected)
+func (c *Config) check() error {
+	for _, gateway := range c.Gateways {
+		if err := checkAddress(gateway); err != nil {
+			return fmt.Errorf("in gateways, %w", err)
+		}
 	}
-	*into = int64(number * unit)
+	switch {
+	case len(c.Gateways) == 0:
+		return errors.New("there are no gateways")
+	case c.Connections < 1:
+		return errors.New("connections must be positive")
+	case c.Timeout < time.Millisecond:
+		return fmt.Errorf("timeout is %v, and must be at least 1ms", c.Timeout)
+	case c.Memory < minMemory:
+		return fmt.Errorf("memory must be at least %d bytes", minMemory)
+	}
 	return nil
 }

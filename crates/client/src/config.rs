@@ -4,9 +4,10 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use keelhaul_model::ErrorKind;
 use keelhaul_model::units::{Size, Time};
+use keelhaul_model::{ErrorKind, address};
 use keelhaul_mux::tls::RecordLayer;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 
 use crate::{Error, Result};
@@ -89,9 +90,8 @@ impl Config {
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
         let text = std::fs::read_to_string(path).map_err(|error| invalid_file(path, error))?;
-        // Only the message: the whole error quotes the line, which may hold the token.
-        let mut config: Self =
-            toml::from_str(&text).map_err(|error| invalid_file(path, error.message()))?;
+        let mut config: Self = parse_secret_toml(&text).map_err(|it| invalid_file(path, it))?;
+        config.problem().map_or(Ok(()), |problem| Err(invalid_file(path, problem)))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         config.ca = folder.join(&config.ca);
         if let Some(file) = &mut config.token_file {
@@ -107,20 +107,36 @@ impl Config {
     }
 
     pub(crate) fn check(&self) -> Result<()> {
-        let has_port = |address: &&String| {
-            address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
-        };
-        let problem = if self.gateways.is_empty() {
+        self.problem().map_or(Ok(()), |problem| Err(Error::new(ErrorKind::Invalid, problem)))
+    }
+
+    fn problem(&self) -> Option<String> {
+        Some(if self.gateways.is_empty() {
             "`gateways` is empty".to_owned()
-        } else if let Some(address) = self.gateways.iter().find(|address| !has_port(address)) {
-            format!("the gateway `{address}` is not of the form host:port")
+        } else if let Err(error) = self.gateways.iter().try_for_each(|it| address::check(it)) {
+            format!("in `gateways`, {error}")
         } else if !(1..=MAX_CONNECTIONS).contains(&self.connections) {
             format!("`connections` must be from 1 to {MAX_CONNECTIONS}")
+        } else if self.memory < MIN_MEMORY.0 {
+            format!("`memory` is {} bytes, and must be at least {MIN_MEMORY}", self.memory)
+        } else if self.timeout < Duration::from_millis(1) {
+            "`timeout` must be at least 1ms; to wait without end, give a long one".to_owned()
         } else {
-            return Ok(());
-        };
-        Err(Error::new(ErrorKind::Invalid, problem))
+            return None;
+        })
     }
+}
+
+/// Reads TOML that holds secrets. An error names its line and field, and does not quote the line.
+#[doc(hidden)] // For the S3 front's keys.
+pub fn parse_secret_toml<T: DeserializeOwned>(text: &str) -> std::result::Result<T, String> {
+    toml::from_str(text).map_err(|mut error| {
+        // What a file lacks has an empty place at its start.
+        let before = error.span().filter(|it| it.end > 0).and_then(|it| text.get(..it.start));
+        let line = before.map(|it| format!("line {}: ", it.split('\n').count()));
+        error.set_input(None);
+        line.unwrap_or_default() + &error.to_string().trim().replace('\n', ", ")
+    })
 }
 
 impl fmt::Debug for Config {
@@ -135,6 +151,8 @@ impl fmt::Debug for Config {
 }
 
 const MAX_CONNECTIONS: usize = 1024;
+
+const MIN_MEMORY: Size = Size::kib(256);
 
 /// With a label, it must fit in HELLO.
 const MAX_TOKEN_BYTES: usize = 7 << 10;
@@ -200,6 +218,22 @@ mod tests {
     fn a_mistyped_field_is_named() {
         let error = load("conections = 2").unwrap_err();
         assert!(error.to_string().contains("conections"), "{error}");
+    }
+
+    #[test]
+    fn a_wrong_value_is_refused_with_its_place_and_no_token() {
+        for (line, place) in [
+            ("connections = '2'", &["line 4", "`connections`"][..]),
+            ("memory = 64", &["line 4", "`memory`", "needs a unit"]),
+            ("timeout = '6M'", &["line 4", "`timeout`", "months"]),
+            ("token_file = 'secret", &["line 4"]),
+            ("memory = '64B'", &["`memory`"]),
+            ("timeout = '0s'", &["`timeout`"]),
+        ] {
+            let error = load(line).unwrap_err().to_string();
+            assert!(place.iter().all(|it| error.contains(it)), "{error}");
+            assert!(error.contains("client.toml") && !error.contains("secret"), "{error}");
+        }
     }
 
     #[test]

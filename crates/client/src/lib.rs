@@ -63,7 +63,7 @@ mod upload;
 mod watch;
 
 pub use client::{Builder, Client};
-pub use config::Config;
+pub use config::{Config, parse_secret_toml};
 pub use download::{Chunk, Download};
 pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;

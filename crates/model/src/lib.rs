@@ -1,5 +1,6 @@
 //! Keelhaul's vocabulary: names, requests, errors, checksums and the cluster map.
 
+pub mod address;
 pub mod checksum;
 pub mod column;
 mod dates;

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use keelhaul_model::address;
 use keelhaul_model::units::Size;
 use keelhaul_node::ConfigPath;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 
 use crate::keys::AccessKey;
 use crate::setup_error::Error;
@@ -59,7 +60,7 @@ pub struct ConfigFile {
     keys: ConfigPath,
     tls_certificate: Option<ConfigPath>,
     tls_key: Option<ConfigPath>,
-    #[serde(default = "default_domain")]
+    #[serde(default = "default_domain", deserialize_with = "host")]
     domain: String,
     #[serde(default = "default_max_clients")]
     max_clients: u32,
@@ -86,6 +87,10 @@ impl ConfigFile {
         let keys_file = Some(self.keys.0);
         Ok(Config { name, listen, metrics, client, keys, keys_file, tls, domain, max_clients })
     }
+}
+
+fn host<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    address::host(&String::deserialize(from)?).map_err(de::Error::custom)
 }
 
 fn default_domain() -> String {

@@ -52,8 +52,8 @@ impl AccessKey {
             key: Vec<AccessKey>,
         }
         let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;
-        // Only the message: the whole error quotes the line, which may hold a secret.
-        let file: File = toml::from_str(&text).map_err(|e| Error::in_file(path, e.message()))?;
+        let file: File =
+            keelhaul_client::parse_secret_toml(&text).map_err(|it| Error::in_file(path, it))?;
         Ok(file.key)
     }
 }

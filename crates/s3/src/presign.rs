@@ -80,6 +80,8 @@ pub(crate) fn origin(endpoint: &str) -> Result<(String, String), Error> {
             "https" => ":443",
             _ => return None,
         };
+        let check = keelhaul_model::address::check;
+        check(host).or_else(|_| check(&format!("{host}{usual_port}"))).ok()?;
         Some((scheme.to_owned(), host.strip_suffix(usual_port).unwrap_or(host).to_owned()))
     };
     parse().ok_or_else(|| Error::Config(format!("`{endpoint}` is not like http://HOST:PORT")))

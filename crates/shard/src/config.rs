@@ -110,10 +110,8 @@ impl Config {
             if members[..index].iter().any(|it| it.name == *name || it.address == *address) {
                 return invalid(format!("member {name} shares its name or address with another"));
             }
-            if address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
-                return invalid(format!(
-                    "the address of member {name} is not of the form host:port"
-                ));
+            if let Err(error) = keelhaul_model::address::check(address) {
+                return invalid(format!("the address of member {name}: {error}"));
             }
         }
         let Some(own) = members.iter().position(|member| member.name == self.node.name) else {

@@ -1,5 +1,6 @@
 //! The pool of connections, and the operations on it.
 
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use keelhaul_client::{
     self as client, BucketOptions, Config, CopyOptions, DeleteOptions, FileSource, GetOptions,
     ListOptions, PutOptions, Range, Source, WatchFrom,
 };
+use keelhaul_model::units::{Size, Time};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
@@ -28,8 +30,15 @@ struct Settings {
     profile: Option<String>,
     label: Option<String>,
     connections: Option<usize>,
-    memory: Option<u64>,
-    timeout: Option<f64>,
+    memory: Option<Written<u64>>,
+    timeout: Option<Written<f64>>,
+}
+
+/// A number, or text as in `client.toml`.
+#[derive(FromPyObject)]
+enum Written<T> {
+    Number(T),
+    Text(String),
 }
 
 /// A bucket, and a name in it.
@@ -58,10 +67,19 @@ impl Client {
         let mut config = found.map_err(bad_config)?;
         config.label = settings.label.unwrap_or(config.label);
         config.connections = settings.connections.unwrap_or(config.connections);
-        config.memory = settings.memory.unwrap_or(config.memory);
-        if let Some(seconds) = settings.timeout {
-            config.timeout = Duration::try_from_secs_f64(seconds).map_err(bad_config)?;
-        }
+        let bad = |field, error: &dyn Display| bad_config(format!("`{field}`: {error}"));
+        config.memory = match settings.memory {
+            None => config.memory,
+            Some(Written::Number(bytes)) => bytes,
+            Some(Written::Text(text)) => text.parse::<Size>().map_err(|it| bad("memory", &it))?.0,
+        };
+        config.timeout = match settings.timeout {
+            None => config.timeout,
+            Some(Written::Number(seconds)) => {
+                Duration::try_from_secs_f64(seconds).map_err(|it| bad("timeout", &it))?
+            }
+            Some(Written::Text(text)) => text.parse::<Time>().map_err(|it| bad("timeout", &it))?.0,
+        };
         // A child may connect again from another working directory.
         config.ca = std::path::absolute(&config.ca)?;
         Ok(Self { pool: Mutex::new(connect(py, &config)?), config })

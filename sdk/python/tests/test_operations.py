@@ -257,3 +257,10 @@ def test_a_decoder_is_not_taken_for_its_file(client, bucket, tmp_path):
     with codecs.EncodedFile(path.open("rb"), "utf-8", "latin-1") as file:
         client.put(bucket, "a", file)
     assert client.get(bucket, "a") == "é".encode()
+
+
+def test_a_size_and_a_time_can_be_written_as_in_the_config(cluster):
+    keelhaul.Client(memory="512Mi", timeout="1m30s").list_buckets()
+    for field, value in [("memory", 64), ("memory", "64"), ("timeout", "6M"), ("timeout", 0)]:
+        with pytest.raises(ValueError, match=field):
+            keelhaul.Client(**{field: value})

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use keelhaul_model::limits::MAX_OBJECT_BYTES;
-use keelhaul_model::units::{Size, Time, UnitError};
+use keelhaul_model::units::{Length, Time, UnitError};
 use rand::Rng;
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
@@ -44,9 +44,9 @@ pub(crate) enum Popularity {
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub(crate) enum Sizes {
-    Fixed(Size),
-    Uniform([Size; 2]),
-    Lognormal { median: Size, sigma: f64, min: Option<Size>, max: Option<Size> },
+    Fixed(Length),
+    Uniform([Length; 2]),
+    Lognormal { median: Length, sigma: f64, min: Option<Length>, max: Option<Length> },
 }
 
 impl Sizes {
@@ -82,7 +82,7 @@ impl Sizes {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Stall {
     pub chance: f64,
-    pub after: Size,
+    pub after: Length,
     #[serde(rename = "for")]
     pub time: StallTime,
 }
@@ -171,8 +171,8 @@ mod tests {
 
     #[test]
     fn lognormal_sizes_have_their_median_and_keep_their_bounds() {
-        let (min, max) = (Some(Size(5_000)), Some(Size(30_000)));
-        let sizes = Sizes::Lognormal { median: Size(10_000), sigma: 0.9, min, max };
+        let (min, max) = (Some(Length(5_000)), Some(Length(30_000)));
+        let sizes = Sizes::Lognormal { median: Length(10_000), sigma: 0.9, min, max };
         let mut rng = SplitMix::new(1);
         let mut drawn: Vec<_> = (0..10_001).map(|_| sizes.draw(&mut rng)).collect();
         drawn.sort_unstable();

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use keelhaul_model::limits::SMALL_BYTES;
-use keelhaul_model::units::{Rate, Size, Time};
+use keelhaul_model::units::{Length, Rate, Time};
 use serde::Deserialize;
 
 pub use self::check::WorkloadError;
@@ -65,7 +65,7 @@ pub(crate) struct Class {
     pub streams: u32,
     pub rate: Option<f64>,
     pub pace: Option<Rate>,
-    pub range: Option<Size>,
+    pub range: Option<Length>,
     #[serde(default)]
     pub unknown_length: bool,
     pub stall: Option<Stall>,

@@ -58,7 +58,8 @@ fn expand<T: DeserializeOwned>(name: &str, entry: &Table) -> Result<Vec<(String,
                 *text = fill(text, step);
             }
         }
-        let entry = entry.try_into().map_err(|error| format!("{name}: {}", error.message()))?;
+        let named = |error| format!("{name}: {error}").trim().replace('\n', ", ");
+        let entry = entry.try_into().map_err(named)?;
         Ok((fill(name, step), entry))
     };
     (0..length).map(instance).collect()

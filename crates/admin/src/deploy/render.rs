@@ -32,16 +32,24 @@ pub(super) fn config(
         merge(&mut table, settings.cloned().unwrap_or_default());
     }
     let text = HEADER.to_owned() + &toml::to_string(&table)?;
+    check(node, &text).with_context(|| format!("bad settings for {}", node.name))?;
+    Ok(text)
+}
+
+/// What `node` would refuse at its start, as far as its config alone shows.
+fn check(node: &Node, text: &str) -> anyhow::Result<()> {
     let name = Path::new(&node.name);
     match node.role {
-        Role::Gateway => config::parse::<keelhaul_gateway::Config>(&text, name, &[]).map(drop),
-        Role::Storage => config::parse::<keelhaul_storage::Config>(&text, name, &[]).map(drop),
-        Role::Keeper => config::parse::<keelhaul_keeper::Config>(&text, name, &[]).map(drop),
-        Role::Catalog => config::parse::<keelhaul_shard::Config>(&text, name, &[]).map(drop),
-        Role::S3 => config::parse::<keelhaul_s3::ConfigFile>(&text, name, &[]).map(drop),
+        Role::Gateway => {
+            let config: keelhaul_gateway::Config = config::parse(text, name, &[])?;
+            config.check().map_err(anyhow::Error::msg)?;
+        }
+        Role::Storage => config::parse::<keelhaul_storage::Config>(text, name, &[])?.check()?,
+        Role::Keeper => drop(config::parse::<keelhaul_keeper::Config>(text, name, &[])?),
+        Role::Catalog => config::parse::<keelhaul_shard::Config>(text, name, &[])?.check()?,
+        Role::S3 => drop(config::parse::<keelhaul_s3::ConfigFile>(text, name, &[])?),
     }
-    .context("bad settings")?;
-    Ok(text)
+    Ok(())
 }
 
 /// The fields that follow from the topology, before any settings.

@@ -5,10 +5,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_keeper::check_shard_domains;
-use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
+use keelhaul_model::{ShardId, address};
 use keelhaul_node::Role;
 use keelhaul_node::config::Override;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,9 @@ pub const PORTS_PER_NODE: u16 = 2;
 
 /// The copies of a chunk, in a cluster.
 const COPIES: usize = 3;
+
+/// Less than this could hold no node beside its page cache, so it is a slip for a larger unit.
+const LEAST_MACHINE_MEMORY: Size = Size::mib(128);
 
 /// The machines of a cluster, and the nodes that run on each.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -111,6 +114,27 @@ impl Machine {
             Err(_) => format!("{}:{port}", self.host),
         }
     }
+
+    /// Its address, if that is known without asking DNS.
+    fn ip(&self) -> Option<IpAddr> {
+        let own = (self.host == "localhost").then_some(Ipv4Addr::LOCALHOST.into());
+        self.host.parse().ok().or(own)
+    }
+
+    /// The same for all the ways to write its host.
+    fn plain_host(&self) -> String {
+        let name = || self.host.trim_end_matches('.').to_lowercase();
+        self.ip().map_or_else(name, |ip| ip.to_canonical().to_string())
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        address::host(&self.host)?;
+        ensure!(self.cores != Some(0), "`cores` is 0");
+        if let Some(memory) = self.memory.filter(|it| *it < LEAST_MACHINE_MEMORY) {
+            bail!("`memory` is {memory}, and must be at least {LEAST_MACHINE_MEMORY}");
+        }
+        Ok(())
+    }
 }
 
 impl Node {
@@ -173,6 +197,8 @@ impl Topology {
     /// Checks that this is a cluster which can keep its promises.
     pub fn check(&self) -> anyhow::Result<()> {
         self.check_nodes()?;
+        self.check_reach()?;
+        self.check_domain_names()?;
         for role in [Role::Gateway, Role::Keeper] {
             ensure!(self.staying(role).next().is_some(), "a cluster needs a {role}");
         }
@@ -202,6 +228,9 @@ impl Topology {
     }
 
     pub(crate) fn check_nodes(&self) -> anyhow::Result<()> {
+        for (name, machine) in &self.machines {
+            machine.check().with_context(|| format!("machine {name}"))?;
+        }
         let mut names = HashSet::new();
         let mut ports = BTreeMap::new();
         let mut folders = BTreeMap::new();
@@ -217,11 +246,44 @@ impl Topology {
             {
                 bail!("{other} and {name} both keep their data in {}", folder.display());
             }
+            let host = self.machines[machine].plain_host();
             for port in *port..port + PORTS_PER_NODE {
-                if let Some(other) = ports.insert((machine, port), name) {
-                    bail!("{other} and {name} both use port {port}; each takes {PORTS_PER_NODE}");
+                if let Some(other) = ports.insert((host.clone(), port), name) {
+                    bail!(
+                        "{other} and {name} both use port {port} of {host}; each takes {PORTS_PER_NODE}"
+                    );
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Every machine takes a loopback address, or 0.0.0.0, for itself.
+    fn check_reach(&self) -> anyhow::Result<()> {
+        // No node dials a front, and one process has no other machine.
+        let dialled = self.nodes.iter().filter(|it| it.role != Role::S3 && !self.single_process);
+        let (inward, outward): (Vec<_>, Vec<_>) = dialled
+            .filter_map(|node| Some((&node.machine, self.machine(node).ip()?)))
+            .partition(|(_, ip)| ip.is_loopback() || ip.is_unspecified());
+        if let (Some((name, ip)), Some((other, _))) = (inward.first(), outward.first()) {
+            bail!("machine {name}: machine {other} cannot reach it at {ip}");
+        }
+        Ok(())
+    }
+
+    /// One rack under two spellings would be given two copies of a chunk.
+    fn check_domain_names(&self) -> anyhow::Result<()> {
+        let mut spellings = BTreeMap::new();
+        for node in &self.nodes {
+            let (name, domain) = (&node.name, self.domain(node));
+            let plain = domain.trim().to_lowercase().replace([' ', '_'], "-");
+            ensure!(!plain.is_empty(), "{name}: its domain is empty");
+            let (first, spelling) = *spellings.entry(plain).or_insert((name, domain));
+            ensure!(
+                spelling == domain,
+                "{first} is in the domain {spelling:?}, and {name} in {domain:?}: spell them \
+                 alike if they are one, and further apart if they are two"
+            );
         }
         Ok(())
     }
@@ -280,6 +342,36 @@ mod tests {
         let shared =
             problem(|t| t.nodes.iter_mut().for_each(|n| n.data_dir = Some("/disk".into())));
         assert!(shared.contains("both keep their data in /disk"), "{shared}");
+    }
+
+    #[test]
+    fn a_slip_is_refused_with_its_place_and_nothing_is_written() {
+        let two = r#"host = "10.0.0.2""#;
+        for (right, wrong, complaint) in [
+            ("10.0.0.1", "10.0.0.1:7400", "machine one: \"10.0.0.1:7400\" is not a host"),
+            ("10.0.0.1", "http://10.0.0.1", "URL"),
+            ("10.0.0.1", "10.0.0.01", "leading zeros"),
+            ("10.0.0.1", "localhost", "machine one: machine two cannot reach it"),
+            ("10.0.0.1", "0.0.0.0", "machine one: machine two cannot reach it"),
+            ("10.0.0.2", "10.0.0.1", "gateway-0 and gateway-1 both use port 7400 of 10.0.0.1"),
+            ("\"16GiB\"", "16", "it needs a unit, in `memory`"),
+            ("16GiB", "16MiB", "machine five: `memory` is 16MiB"),
+            ("cores = 4", "cores = 0", "machine five: `cores` is 0"),
+            (two, &format!("{two}, domain = 'One'"), "gateway-1 in \"One\""),
+            (two, &format!("{two}, domain = 'one '"), "gateway-1 in \"one \""),
+            (two, &format!("{two}, domain = ''"), "gateway-1: its domain is empty"),
+            ("gateway]\nnode.memory = \"2G", "storage]\nnode.memory = \"2M", "for storage-0"),
+            ("10m", "10M", "minutes or months"),
+        ] {
+            let dir = tempfile::tempdir().unwrap();
+            let generate = || {
+                let topology = toml::from_str(&EXAMPLE.replace(right, wrong))?;
+                crate::deploy::generate(&topology, dir.path(), crate::deploy::Shards::Kept)
+            };
+            let error = format!("{:#}", generate().expect_err(wrong));
+            assert!(error.contains(complaint), "{wrong}: {error}");
+            assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+        }
     }
 
     #[test]

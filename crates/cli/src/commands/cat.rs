@@ -38,12 +38,14 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn parse_range(text: &str) -> anyhow::Result<Range> {
+    let count =
+        |it: &str| it.parse().with_context(|| format!("{it:?} is not a plain number of bytes"));
     Ok(match text.split_once('-') {
         None | Some(("", "")) => bail!("expected START-END, START- or -N"),
-        Some(("", length)) => Range::Suffix(length.parse()?),
-        Some((start, "")) => Range::From(start.parse()?),
+        Some(("", length)) => Range::Suffix(count(length)?),
+        Some((start, "")) => Range::From(count(start)?),
         Some((start, last)) => {
-            let (start, last): (u64, u64) = (start.parse()?, last.parse()?);
+            let (start, last): (u64, u64) = (count(start)?, count(last)?);
             ensure!(start <= last, "END is before START");
             Range::Bounded(start..last.saturating_add(1))
         }

@@ -17,7 +17,7 @@ pub(crate) struct Args {
     #[arg(long)]
     name: String,
     /// An address or DNS name to add, for outside tools that verify one; may be repeated
-    #[arg(long)]
+    #[arg(long, value_parser = parse_host)]
     host: Vec<String>,
     /// Where to write node.pem, node.key and ca.pem [default: DIR/nodes/NAME]
     #[arg(long, value_name = "FOLDER")]
@@ -30,4 +30,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     pem.save(&out, "node")?;
     println!("{}", out.join("node.pem").display());
     Ok(())
+}
+
+fn parse_host(text: &str) -> anyhow::Result<String> {
+    keelhaul_model::address::host(text.strip_prefix("*.").unwrap_or(text))?;
+    Ok(text.to_owned())
 }

@@ -35,7 +35,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
     /// Take a request to the host BUCKET.DOMAIN to be for that bucket
-    #[arg(long, default_value = Config::DOMAIN)]
+    #[arg(long, default_value = Config::DOMAIN, value_parser = keelhaul_model::address::host)]
     domain: String,
     /// The memory for bodies on their way through [default: 256MiB, or as in the config]
     #[arg(long, value_name = "SIZE")]

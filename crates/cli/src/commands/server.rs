@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use keelhaul_catalog::transport::Remote;
 use keelhaul_catalog::{Catalog, Options};
+use keelhaul_model::address;
 use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
@@ -53,6 +54,7 @@ pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
 
 pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
     let config: keelhaul_keeper::Config = config::load(&args.config, &args.set)?;
+    check_addresses(&config.roster).context("roster")?;
     if args.check {
         return check(config.node, &config.catalog, Role::Keeper);
     }
@@ -80,6 +82,12 @@ pub(crate) fn catalog(args: &Args, create: bool) -> anyhow::Result<()> {
     })
 }
 
+fn check_addresses(roster: &keelhaul_keeper::Roster) -> Result<(), address::AddressError> {
+    let named = roster.gateways.values().chain(roster.keepers.values());
+    let storage = roster.storage.values().map(|node| &node.address);
+    roster.shards.iter().flatten().chain(named).chain(storage).try_for_each(|it| address::check(it))
+}
+
 /// Takes the first steps of a start, but binds no port and touches no data: the node may be running.
 fn check(node: Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<()> {
     let node = Config { metrics: None, ..node };
@@ -101,8 +109,7 @@ pub(super) async fn start(
 async fn start_node(node: &Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<Node> {
     ensure!(!catalog.endpoints.is_empty(), "catalog.endpoints is empty");
     for endpoint in &catalog.endpoints {
-        let port = endpoint.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-        ensure!(port.is_some(), "the catalog endpoint `{endpoint}` is not of the form host:port");
+        address::check(endpoint).context("catalog.endpoints")?;
     }
     Ok(Node::start(node, role).await?)
 }

@@ -170,8 +170,8 @@ class Settings:
     profile: str | None
     label: str | None
     connections: int | None
-    memory: int | None
-    timeout: float | None
+    memory: int | str | None
+    timeout: float | str | None
 
 
 class BaseClient:
@@ -182,14 +182,15 @@ class BaseClient:
         profile: str | None = None,
         label: str | None = None,
         connections: int | None = None,
-        memory: int | None = None,
-        timeout: float | None = None,
+        memory: int | str | None = None,
+        timeout: float | str | None = None,
     ) -> None:
         """Starts to connect, in the background, to the cluster of a client.toml or a profile.
 
         With neither, it tries KEELHAUL_CONFIG, KEELHAUL_PROFILE and the profile "default". The
         other arguments take the place of the file's: `memory` is the bytes to hold for all
         streams together, and `timeout` the seconds that an operation may go without progress.
+        Both can be written as in the file, too: "512MiB", "1m30s".
         """
         self._pool = _native.Client(Settings(config, profile, label, connections, memory, timeout))
 
