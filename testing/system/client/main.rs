@@ -17,4 +17,5 @@ mod shell;
 mod store;
 mod sync;
 mod timeout;
+mod typed;
 mod waiting;

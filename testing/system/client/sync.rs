@@ -142,3 +142,20 @@ fn sync_deletes_nothing_under_a_link_that_it_could_not_follow() {
     assert_eq!(shell.names("ls -r kh://farm"), ["hd/0.ts", "intro.ts", "new.ts", "old.ts"]);
     assert_eq!(shell.ok(&format!("{sync} --exclude hd/*")), "delete old.ts\n");
 }
+
+#[test]
+fn nothing_in_an_excluded_folder_stops_a_copy() {
+    let shell = Shell::new();
+    write_all(&shell, &["in/1.ts", "in/tmp/2.ts"]);
+    symlink("..", shell.path("in/tmp/top")).unwrap();
+    symlink("nowhere", shell.path("in/tmp/dangling")).unwrap();
+    symlink(".", shell.path("in/again")).unwrap();
+    let not_utf8 = <std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(b"\xff.log");
+    fs::write(shell.path("in").join(not_utf8), "").unwrap();
+    for (verb, dest) in [("sync", "kh://farm/synced"), ("cp -r", "kh://farm/copied")] {
+        let line = format!("{verb} in {dest} --exclude=*.log --exclude=again");
+        shell.ok(&format!("{line} --exclude=tmp/"));
+        assert_eq!(shell.ok(&format!("cat {dest}/1.ts")), "in/1.ts");
+        shell.fails(&format!("{line} --exclude=tmp/2.ts"), 1, "loop");
+    }
+}

@@ -1,7 +1,10 @@
 //! Include and exclude patterns.
 
+use std::path::Path;
+
 use anyhow::ensure;
 use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
+use walkdir::{DirEntry, WalkDir};
 
 /// The options that choose among the names under a folder. Their order does not matter.
 #[derive(Clone, clap::Args)]
@@ -23,6 +26,28 @@ impl Patterns {
     pub(crate) fn admit(&self, name: &str) -> bool {
         let matches = |patterns: &[GlobSet]| patterns.iter().any(|it| it.is_match(name));
         (self.include.is_empty() || matches(&self.include)) && !matches(&self.exclude)
+    }
+
+    /// All that is under `root`, but for its folders. One that is excluded is not looked into, so
+    /// nothing that is wrong with it, or in it, is an error.
+    pub(crate) fn walk(
+        &self,
+        root: &Path,
+        follow_links: bool,
+    ) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
+        let is_excluded_folder = move |path: &Path| {
+            let name = path.strip_prefix(root).ok().filter(|it| *it != Path::new(""));
+            let name = name.map(|it| format!("{}/", it.to_string_lossy()));
+            name.is_some_and(|name| self.exclude.iter().any(|it| it.is_match(&name)))
+        };
+        let entries = WalkDir::new(root).follow_links(follow_links).into_iter();
+        let entries = entries
+            .filter_entry(move |it| !(it.file_type().is_dir() && is_excluded_folder(it.path())));
+        entries.filter(move |entry| match entry {
+            Ok(entry) => !entry.file_type().is_dir(),
+            // A link that is a loop, or leads nowhere, is an error before it is an entry.
+            Err(error) => !error.path().is_some_and(is_excluded_folder),
+        })
     }
 
     /// Fails if there are patterns but no folder for them to choose from.

@@ -3,6 +3,7 @@
 //! A large file goes up over all the connections at once.
 
 pub(super) mod local;
+mod metadata;
 mod original;
 mod plan;
 mod transfer;
@@ -14,7 +15,7 @@ use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use keelhaul_client::{Condition, Key, Metadata};
-use keelhaul_model::units::Size;
+use keelhaul_model::units::Length;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
@@ -37,7 +38,7 @@ pub(crate) struct Args {
     /// Save nothing unless SOURCE has exactly this size. A pipe cannot otherwise tell that its
     /// writer died early
     #[arg(long, conflicts_with = "recursive")]
-    size: Option<Size>,
+    size: Option<Length>,
 }
 
 /// Whether a source stays once its copy is saved.
@@ -68,12 +69,16 @@ pub(super) struct Job {
     /// Only if DEST has this version; for a download, only if SOURCE has
     #[arg(long, value_name = "V", conflicts_with = "recursive")]
     if_version: Option<u64>,
-    /// The content type to store with the object [default: by the extension of its name]
+    /// The content type to store with the object [default: the source object's, or else by the
+    /// extension of its name]
     #[arg(long, value_name = "TYPE")]
     content_type: Option<String>,
-    /// An attribute to store with the object. It can be repeated
+    /// An attribute to store with the object, beside those of a source object. It can be repeated
     #[arg(long = "attribute", value_name = "KEY=VALUE", value_parser = parse_attribute)]
     attributes: Vec<(String, String)>,
+    /// Keep none of a source object's content type, attributes, tags and headers
+    #[arg(long)]
+    replace_metadata: bool,
     /// Print a line of JSON for each object
     #[arg(long)]
     json: bool,
@@ -101,7 +106,8 @@ impl Job {
         self.patterns.expect_folder(self.recursive)?;
         let mut sources = self.places;
         let dest = sources.pop().filter(|_| !sources.is_empty()).context("DEST is missing")?;
-        let has_metadata = self.content_type.is_some() || !self.attributes.is_empty();
+        let has_metadata =
+            self.content_type.is_some() || !self.attributes.is_empty() || self.replace_metadata;
         let is_download = !matches!(dest, Location::Remote(_));
         ensure!(
             !(is_download && has_metadata),
@@ -121,6 +127,7 @@ impl Job {
                 content_type: self.content_type.unwrap_or_default(),
                 attributes: self.attributes.into_iter().collect(),
             }),
+            replaces_metadata: self.replace_metadata,
             size,
             json: self.json,
             bar: progress_bar(is_single && !self.recursive && sources[0] != Location::Standard)?,
@@ -155,10 +162,11 @@ async fn copy(
     if tree.is_none() && roots.len() == 1 {
         return copier.copy(plan::one(roots.remove(0))?).await;
     }
-    let copies = plan::all(copier.client.clone(), roots, tree).map_ok(|pair| {
-        let (tasks, copier) = (&copier.tasks, copier.clone());
-        tasks.track_future(async move { copier.copy(pair?).await })
-    });
+    let copies =
+        plan::all(copier.client.clone(), roots, tree, copier.key.is_some()).map_ok(|pair| {
+            let (tasks, copier) = (&copier.tasks, copier.clone());
+            tasks.track_future(async move { copier.copy(pair?).await })
+        });
     batch::run(copies, jobs, &copier.bar).await.map(drop)
 }
 

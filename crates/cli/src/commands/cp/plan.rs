@@ -8,7 +8,6 @@ use futures::stream::{self, BoxStream, StreamExt};
 use futures::{TryStreamExt, future};
 use keelhaul_client::{Client, Entry, ErrorKind, ListOptions};
 use tokio::sync::mpsc;
-use walkdir::WalkDir;
 
 use crate::remote::Location::{self, Local, Remote, Standard};
 use crate::remote::{Patterns, Url};
@@ -111,12 +110,28 @@ pub(super) fn one(Pair { source, dest }: Pair) -> anyhow::Result<Pair> {
 }
 
 /// The copies that `roots` stand for, found while the first are being made.
-pub(super) fn all(client: Client, roots: Vec<Pair>, tree: Option<Tree>) -> Pairs {
-    let expand = move |root| expand(client.clone(), root, tree.clone());
-    stream::iter(roots).then(expand).try_flatten().boxed()
+pub(super) fn all(client: Client, roots: Vec<Pair>, tree: Option<Tree>, has_key: bool) -> Pairs {
+    let expand = move |root| expand(client.clone(), root, tree.clone(), has_key);
+    let pairs = stream::iter(roots).then(expand).try_flatten();
+    let in_doubt = move |error: anyhow::Error| {
+        let is_of_a_list = error.is::<keelhaul_client::Error>();
+        unless_resent(error, has_key && is_of_a_list)
+    };
+    pairs.map_err(in_doubt).boxed()
 }
 
-async fn expand(client: Client, root: Pair, tree: Option<Tree>) -> anyhow::Result<Pairs> {
+/// A key is scoped to one name (O-15), so without the names nothing tells what became of it.
+fn unless_resent(error: anyhow::Error, has_key: bool) -> anyhow::Error {
+    let doubt = "an earlier run with this key may have found what this one could not";
+    if has_key { anyhow!("{}: {doubt}: {error:#}", ErrorKind::OutcomeUnknown) } else { error }
+}
+
+async fn expand(
+    client: Client,
+    root: Pair,
+    tree: Option<Tree>,
+    has_key: bool,
+) -> anyhow::Result<Pairs> {
     let alone = |root| Ok(stream::iter([Ok(one(root))]).boxed());
     let Some(Tree { patterns, follows_links }) = tree else { return alone(root) };
     match (&root.source, &root.dest) {
@@ -130,8 +145,9 @@ async fn expand(client: Client, root: Pair, tree: Option<Tree>) -> anyhow::Resul
         }
         (Remote(url), dest @ (Local(_) | Remote(_))) => match look_at(&client, url).await? {
             Found::Nothing if patterns.is_empty() => {
-                let missing = Err(keelhaul_model::Error::from(ErrorKind::NotFound));
-                Ok(stream::iter([Ok(missing.context(url.clone()))]).boxed())
+                let missing = anyhow!(keelhaul_model::Error::from(ErrorKind::NotFound));
+                let missing = unless_resent(missing.context(url.clone()), has_key);
+                Ok(stream::iter([Ok(Err(missing))]).boxed())
             }
             Found::Nothing | Found::Folder => list(&client, url.folder(), dest.clone(), patterns),
             Found::Object if patterns.is_empty() => alone(root),
@@ -167,10 +183,10 @@ async fn look_at(client: &Client, url: &Url) -> anyhow::Result<Found> {
 fn walk(folder: PathBuf, dest: Url, patterns: Patterns, follows_links: bool) -> Pairs {
     let (sender, mut pairs) = mpsc::channel(WALK_AHEAD);
     tokio::task::spawn_blocking(move || {
-        let entries = WalkDir::new(&folder).follow_links(follows_links).into_iter();
+        let entries = patterns.walk(&folder, follows_links);
         let is_unwanted = |entry: &walkdir::DirEntry| {
             let name = entry.path().strip_prefix(&folder).unwrap_or(entry.path());
-            entry.file_type().is_dir() || !patterns.admit(&name.to_string_lossy())
+            !patterns.admit(&name.to_string_lossy())
         };
         let mut files = entries.filter(|entry| !entry.as_ref().is_ok_and(is_unwanted));
         // It ends early only if nobody wants the rest.

@@ -13,10 +13,10 @@ use keelhaul_s3::content_type_of;
 use tokio::task::spawn_blocking;
 use tokio_util::task::TaskTracker;
 
-use super::Mode;
 use super::local::{self, Staged};
 use super::original::Original;
 use super::plan::Pair;
+use super::{Mode, metadata};
 use crate::remote::Location::{self, Local, Remote, Standard};
 use crate::remote::{Url, output};
 
@@ -30,6 +30,8 @@ pub(crate) struct Copier {
     pub(super) key: Option<Key>,
     pub(super) condition: Option<Condition>,
     pub(super) metadata: Option<Metadata>,
+    /// Whether `metadata` stands in place of a source object's, and not over it.
+    pub(super) replaces_metadata: bool,
     pub(super) size: Option<u64>,
     pub(super) json: bool,
     pub(crate) bar: ProgressBar,
@@ -46,6 +48,7 @@ impl Copier {
             key,
             condition,
             metadata,
+            replaces_metadata: false,
             size,
             json: false,
             bar,
@@ -92,14 +95,17 @@ impl Copier {
 
     async fn copy_object(&self, from: &Url, to: &Url) -> anyhow::Result<ObjectInfo> {
         ensure!(self.size.is_none(), "--size is for uploads");
-        let options = CopyOptions {
-            key: self.key.clone(),
-            condition: self.condition,
-            metadata: self.metadata.clone(),
-            ..CopyOptions::default()
+        let mut options =
+            CopyOptions { key: self.key.clone(), condition: self.condition, ..Default::default() };
+        let copied = match &self.metadata {
+            Some(changes) if !self.replaces_metadata => {
+                metadata::copy_with(&self.client, (from, to), changes, options).await?
+            }
+            whole => {
+                options.metadata = whole.as_ref().map(|it| metadata::merged(None, it, to));
+                self.client.copy(&from.bucket, &from.name, &to.bucket, &to.name, options).await?
+            }
         };
-        let copied =
-            self.client.copy(&from.bucket, &from.name, &to.bucket, &to.name, options).await?;
         self.bar.inc_length(copied.size);
         self.bar.inc(copied.size);
         Ok(output::written(copied))

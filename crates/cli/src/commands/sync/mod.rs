@@ -114,9 +114,11 @@ impl Synchronizer {
 
     /// Lists both sides in full first, so that a list that fails cannot pass for a short one.
     async fn take_stock(&self) -> anyhow::Result<Stock> {
-        let client = &self.copier.client;
-        let (mut wanted, mut found) =
-            tokio::try_join!(self.source.list_source(client), self.dest.list_dest(client))?;
+        let (client, patterns) = (&self.copier.client, &self.args.patterns);
+        let (mut wanted, mut found) = tokio::try_join!(
+            self.source.list_source(client, patterns),
+            self.dest.list_dest(client, patterns)
+        )?;
         // A mistyped folder must not empty the other side.
         if let Side::Store(url) = &self.source
             && wanted.is_empty()
@@ -129,9 +131,8 @@ impl Synchronizer {
         // Other tools mark a folder with an empty object. On a disk, files make their folders.
         let has_disk = [&self.source, &self.dest].iter().any(|it| matches!(it, Side::Disk(_)));
         for inventory in [&mut wanted, &mut found] {
-            inventory.retain(|name, item| {
-                self.args.patterns.admit(name) && !(has_disk && item.is_marker(name))
-            });
+            inventory
+                .retain(|name, item| patterns.admit(name) && !(has_disk && item.is_marker(name)));
         }
         Ok(Stock { wanted, found, unseen })
     }

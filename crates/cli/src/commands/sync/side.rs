@@ -8,10 +8,9 @@ use anyhow::{Context, bail, ensure};
 use futures::{TryStreamExt, future};
 use keelhaul_client::{Client, DeleteOptions, Entry};
 use tokio::task::{block_in_place, spawn_blocking};
-use walkdir::WalkDir;
 
 use crate::commands::cp::local;
-use crate::remote::{Location, Url};
+use crate::remote::{Location, Patterns, Url};
 
 pub(super) enum Side {
     Disk(PathBuf),
@@ -44,18 +43,26 @@ impl Side {
     }
 
     /// Links are followed, as by `cp -r`.
-    pub(super) async fn list_source(&self, client: &Client) -> anyhow::Result<Inventory> {
+    pub(super) async fn list_source(
+        &self,
+        client: &Client,
+        patterns: &Patterns,
+    ) -> anyhow::Result<Inventory> {
         match self {
-            Self::Disk(root) => walk(root.clone(), true).await,
+            Self::Disk(root) => walk(root.clone(), patterns.clone(), true).await,
             Self::Store(folder) => list(client, folder).await,
         }
     }
 
     /// Links are not followed, so all that it finds is really inside.
-    pub(super) async fn list_dest(&self, client: &Client) -> anyhow::Result<Inventory> {
+    pub(super) async fn list_dest(
+        &self,
+        client: &Client,
+        patterns: &Patterns,
+    ) -> anyhow::Result<Inventory> {
         match self {
             Self::Disk(root) if !root.try_exists()? => Ok(Inventory::new()),
-            Self::Disk(root) => walk(root.clone(), false).await,
+            Self::Disk(root) => walk(root.clone(), patterns.clone(), false).await,
             Self::Store(folder) => list(client, folder).await,
         }
     }
@@ -124,13 +131,14 @@ async fn list(client: &Client, folder: &Url) -> anyhow::Result<Inventory> {
     entries.try_filter_map(item).try_collect().await.with_context(|| folder.clone())
 }
 
-async fn walk(root: PathBuf, follow_links: bool) -> anyhow::Result<Inventory> {
+async fn walk(root: PathBuf, patterns: Patterns, follow_links: bool) -> anyhow::Result<Inventory> {
     let walk = move || {
         ensure!(root.is_dir(), "{} is not a folder", Location::Local(root));
         let mut inventory = Inventory::new();
-        for entry in WalkDir::new(&root).follow_links(follow_links).min_depth(1) {
+        for entry in patterns.walk(&root, follow_links) {
             let (item, path) = match entry {
-                Ok(entry) if entry.file_type().is_dir() => continue,
+                // A root that is a link to a folder.
+                Ok(entry) if entry.depth() == 0 => continue,
                 Ok(entry) if entry.file_type().is_file() => {
                     (Item::File { size: entry.metadata()?.len() }, entry.into_path())
                 }
@@ -141,9 +149,11 @@ async fn walk(root: PathBuf, follow_links: bool) -> anyhow::Result<Inventory> {
                     None => return Err(error.into()),
                 },
             };
-            let name = path.strip_prefix(&root)?.to_str();
-            let name = name.with_context(|| format!("{path:?} is not UTF-8"))?;
-            inventory.insert(name.to_owned(), item);
+            let name = path.strip_prefix(&root)?;
+            match name.to_str() {
+                Some(name) => drop(inventory.insert(name.to_owned(), item)),
+                None => ensure!(!patterns.admit(&name.to_string_lossy()), "{path:?} is not UTF-8"),
+            }
         }
         Ok(inventory)
     };

@@ -1,0 +1,59 @@
+//! A copy that changes some of its source's metadata, and keeps the rest.
+
+use keelhaul_client::{
+    Client, CopyOptions, Error, ErrorKind, Metadata, ObjectInfo, Result, Written,
+};
+use keelhaul_model::checksum::BodySum;
+use keelhaul_s3::content_type_of;
+
+use crate::remote::Url;
+
+/// How often to try, if the source keeps being replaced between the look and the copy.
+const ATTEMPTS: usize = 5;
+
+/// The bytes and the metadata that is kept are of one version (O-70).
+pub(super) async fn copy_with(
+    client: &Client,
+    (from, to): (&Url, &Url),
+    changes: &Metadata,
+    mut options: CopyOptions,
+) -> Result<Written> {
+    options.purpose = Some(digest(changes));
+    // With no key of the caller's, each attempt is a write of its own, and none may be left in doubt.
+    let kind = if options.key.is_some() { Error::cause_kind } else { Error::kind };
+    let is_overtaken = |error: &Error| kind(error) == ErrorKind::SourceChanged;
+    let mut attempts = 1..ATTEMPTS;
+    loop {
+        let source = match client.head(&from.bucket, &from.name, None).await {
+            // A copy that is based on version 0 only asks for its key's result.
+            Err(_) if options.key.is_some() => ObjectInfo::default(),
+            source => source?,
+        };
+        options.based_on = Some(source.version);
+        options.metadata = Some(merged(source.metadata, changes, to));
+        match client.copy(&from.bucket, &from.name, &to.bucket, &to.name, options.clone()).await {
+            Err(error) if is_overtaken(&error) && attempts.next().is_some() => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// The metadata of a copy at `dest`.
+pub(super) fn merged(kept: Option<Metadata>, changes: &Metadata, dest: &Url) -> Metadata {
+    let Metadata { content_type, mut attributes } = kept.unwrap_or_default();
+    changes.attributes.iter().for_each(|(name, value)| attributes.insert(name, value));
+    let types = [&changes.content_type, &content_type, content_type_of(&dest.name).unwrap_or("")];
+    let content_type = types.into_iter().find(|it| !it.is_empty()).unwrap_or("").to_owned();
+    Metadata { content_type, attributes }
+}
+
+/// What a repeat with the same key must ask for too, whatever its source has by then (O-71).
+fn digest(changes: &Metadata) -> u64 {
+    let mut sum = BodySum::default();
+    let attributes = changes.attributes.iter().flat_map(<[&str; 2]>::from);
+    for text in attributes.chain([&*changes.content_type]) {
+        sum.update(&(text.len() as u64).to_be_bytes());
+        sum.update(text.as_bytes());
+    }
+    sum.checksum
+}
