@@ -98,8 +98,13 @@ fn signature(head: &str) -> Option<String> {
 
     let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let time = time.replace(['-', ':'], "");
-    let headers = lines.filter_map(|line| line.split_once(':'));
-    let mut headers: BTreeMap<_, _> = headers.map(|(a, b)| (a.to_lowercase(), b.trim())).collect();
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    for (name, value) in lines.filter_map(|line| line.split_once(':')) {
+        let words: Vec<_> = value.split_whitespace().collect();
+        lists.entry(name.to_lowercase()).or_default().push(words.join(" "));
+    }
+    let joined: Vec<_> = lists.into_iter().map(|(name, list)| (name, list.join(","))).collect();
+    let mut headers: BTreeMap<_, _> = joined.iter().map(|(a, b)| (a.clone(), b.as_str())).collect();
     let mut added = format!("\nx-amz-date: {time}");
     headers.insert("x-amz-date".into(), &time);
     let payload = *headers.entry("x-amz-content-sha256".into()).or_insert_with(|| {

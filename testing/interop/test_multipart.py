@@ -51,7 +51,8 @@ class Multipart(Case):
         )
 
         self.put("a", b"newer")
-        self.assertEqual(self.complete(upload, parts), answer)
+        here = {"Location": f"{self.front.endpoint}/{self.bucket}/a"}
+        self.assertEqual(self.complete(upload, parts), answer | here)
         self.assert_holds("a", b"newer")
         with self.refused(404, "NoSuchUpload"):
             self.complete(upload, parts[:1])

@@ -52,6 +52,60 @@ class Public(PublicCase):
         self.s3.put_bucket_acl(Bucket=self.bucket, AccessControlPolicy=private)
         self.assertEqual(self.status("/secret"), 403)
 
+    def test_a_write_that_asks_to_be_private_is_refused_where_it_would_be_public(self):
+        def assert_refused(name: str, acl: str):
+            at = self.at(name) | {"ACL": acl}
+            for write in [self.s3.put_object, self.s3.create_multipart_upload]:
+                with self.refused(400, code):
+                    write(**at)
+            with self.refused(400, code):
+                self.s3.copy_object(**at, CopySource=self.at("secret"))
+            self.assert_error(
+                fetch("PUT", self.presigned(f"/{name}?x-amz-acl={acl}"), b""), 400, code
+            )
+            form = self.s3.generate_presigned_post(self.bucket, name, {"acl": acl}, [{"acl": acl}])
+            self.assert_error(self.post(form, b""), 400, code)
+            self.assertEqual(self.status(f"/{name}"), 404)
+
+        code = "AccessControlListNotSupported"
+        self.publish(self.statement("s3:GetObject", "/hls/*"))
+        assert_refused("hls/master", "private")
+        self.put("hls/shown", ACL="bucket-owner-full-control")
+        self.put("hidden", ACL="private")
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        for acl in ["private", "bucket-owner-read", "bucket-owner-full-control"]:
+            assert_refused("master", acl)
+
+    def test_p3_a_a_private_write_is_replayed_after_its_bucket_is_published(self):
+        def write_all(key: str) -> list:
+            put = {"Idempotency-Key": key, "x-amz-acl": "private"}
+            copy = put | {"x-amz-copy-source": f"{self.bucket}/secret"}
+            return [self.signed("PUT", "/a", b"1", put), self.signed("PUT", "/b", b"", copy)]
+
+        first = write_all("first")
+        self.assertEqual([status for status, _ in first], [200, 200])
+        self.put("a", b"later")
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.assertEqual(write_all("first"), first)
+        # The beginning of an upload does not share its key's result with a put.
+        reused = {"Idempotency-Key": "first", "x-amz-acl": "private"}
+        for status, xml in [*write_all("second"), self.signed("POST", "/a?uploads", b"", reused)]:
+            self.assertEqual((status, b"none can be private" in xml), (500, True))
+        self.assert_holds("a", b"later")
+
+    def test_an_acl_that_narrows_its_owners_rights_is_refused(self):
+        acl = self.s3.get_bucket_acl(Bucket=self.bucket)
+        [own], owner = acl["Grants"], acl["Owner"]
+        for policy in [
+            {"Owner": owner, "Grants": []},
+            {"Owner": owner, "Grants": [own | {"Permission": "READ"}]},
+            {"Owner": {"ID": "another"}, "Grants": [own]},
+        ]:
+            with self.refused(501, "NotImplemented"):
+                self.s3.put_bucket_acl(Bucket=self.bucket, AccessControlPolicy=policy)
+            with self.refused(501, "NotImplemented"):
+                self.s3.put_object_acl(**self.at("secret"), AccessControlPolicy=policy)
+
     def test_a_policy_can_open_the_lists_of_a_prefix(self):
         condition = {"StringLike": {"s3:prefix": ["hls/*"]}}
         self.publish(self.statement("s3:ListBucket", "", Condition=condition))

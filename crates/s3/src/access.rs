@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use http::header::{AUTHORIZATION, HOST};
-use http::{Method, Request, Uri};
+use http::{Extensions, Method, Request, Uri};
 use keelhaul_mux::Permit;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
@@ -13,7 +13,9 @@ use s3s::path::S3Path;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use crate::accounts::{Account, Accounts};
+use crate::head::Head;
 use crate::intake::{INTAKE, Intake};
+use crate::keep_alive::KeepAlive;
 use crate::overwrites::{Overwrite, Overwrites};
 use crate::prefix_url::{PrefixUrl, has_dot_segment};
 use crate::query::{pairs, parameters};
@@ -98,12 +100,16 @@ impl Access {
         key.and_then(|key| self.accounts.get(key).ok()).unwrap_or_else(|| self.accounts.anonymous())
     }
 
-    async fn account(&self, request: &mut S3AccessContext<'_>) -> S3Result<Arc<Account>> {
+    async fn account(
+        &self,
+        request: &mut S3AccessContext<'_>,
+        head: &Head,
+    ) -> S3Result<Arc<Account>> {
         let operation = request.s3_op().name().to_owned();
-        let account = if let Some(credentials) = request.credentials() {
-            signed::check(request.headers(), request.uri(), operation == "PostObject")?;
-            self.accounts.get(&credentials.access_key)?
-        } else if parameters(request.uri()).any(|(name, _)| name.starts_with("response-")) {
+        let account = if let Some(access_key) = &head.signer {
+            signed::check(&head.headers, &head.uri, operation == "PostObject")?;
+            self.accounts.get(access_key)?
+        } else if parameters(&head.uri).any(|(name, _)| name.starts_with("response-")) {
             // They would let a link have any object shown as a page of this site.
             return Err(s3_error!(InvalidRequest, "The response- parameters must be signed."));
         } else if let Some(url) = request.extensions_mut().get::<ByPrefixUrl>() {
@@ -142,11 +148,11 @@ impl Access {
 
     async fn check_list(
         &self,
-        is_signed: bool,
+        extensions: &Extensions,
         bucket: &str,
         prefix: Option<&str>,
     ) -> S3Result<()> {
-        if is_signed {
+        if extensions.get::<Head>().is_some_and(|head| head.signer.is_some()) {
             return Ok(());
         }
         let settings =
@@ -167,13 +173,18 @@ impl S3Auth for Access {
 #[async_trait::async_trait]
 impl S3Access for Access {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        let account = self.account(request).await?;
-        unsupported::check(request)?;
+        let head = Head::take(request);
+        let account = self.account(request, &head).await?;
+        unsupported::check(request.s3_op().name(), request.method(), &head.headers, &head.uri)?;
         let is_object = ["PostObject", "PutObject", "UploadPart"].contains(&request.s3_op().name());
         if [Method::POST, Method::PUT].contains(request.method()) && !is_object {
-            read_document(request, &account).await?;
+            read_document(request, &head, &account).await?;
+        }
+        if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
+            keep_alive.note_operation(request.s3_op().name());
         }
         request.extensions_mut().insert(account);
+        request.extensions_mut().insert(head);
         Ok(())
     }
 
@@ -189,22 +200,26 @@ impl S3Access for Access {
 
     async fn list_objects(&self, request: &mut S3Request<ListObjectsInput>) -> S3Result<()> {
         let ListObjectsInput { bucket, prefix, .. } = &request.input;
-        self.check_list(request.credentials.is_some(), bucket, prefix.as_deref()).await
+        self.check_list(&request.extensions, bucket, prefix.as_deref()).await
     }
 
     async fn list_objects_v2(&self, request: &mut S3Request<ListObjectsV2Input>) -> S3Result<()> {
         let ListObjectsV2Input { bucket, prefix, .. } = &request.input;
-        self.check_list(request.credentials.is_some(), bucket, prefix.as_deref()).await
+        self.check_list(&request.extensions, bucket, prefix.as_deref()).await
     }
 }
 
 /// Reads and checks the body of a write that is not an object's bytes, before `s3s` parses it.
-async fn read_document(request: &mut S3AccessContext<'_>, account: &Account) -> S3Result<()> {
+async fn read_document(
+    request: &mut S3AccessContext<'_>,
+    head: &Head,
+    account: &Account,
+) -> S3Result<()> {
     let document = Intake::of(request.extensions_mut())?.read_document(account).await?;
     let operation = request.s3_op().name();
     // A completion's checksum is that of the object.
     let has_own_checksum = operation != "CompleteMultipartUpload";
-    body::check_whole((request.headers(), request.uri()), has_own_checksum, &document)?;
+    body::check_whole((&head.headers, &head.uri), has_own_checksum, &document)?;
     if operation == "PutBucketPolicy" { Ok(()) } else { xml_body::check(&document) }
 }
 

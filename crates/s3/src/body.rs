@@ -23,6 +23,7 @@ use crate::aws_chunked::{self, Trailer, bad_trailer};
 use crate::checksum::{self, Algorithm, Checksum, Hasher};
 use crate::detail::Detail;
 use crate::error::{custom, to_s3};
+use crate::headers;
 use crate::intake::Intake;
 use crate::keys::hex;
 use crate::overwrites::{CommitPermit, Overwrite};
@@ -64,7 +65,8 @@ impl Claims {
         // Only what is signed as chunked is decoded. Framing must never be stored as content.
         let is_chunked = text("x-amz-content-sha256")
             .is_some_and(|it| it.starts_with("STREAMING-"))
-            || text("content-encoding").is_some_and(|it| it.contains("aws-chunked"))
+            || headers::text(&request.headers, "content-encoding")
+                .is_some_and(|it| it.to_ascii_lowercase().contains("aws-chunked"))
                 && text("x-amz-decoded-content-length").is_some();
         if is_chunked && request.trailing_headers.is_none() {
             return Err(s3_error!(NotImplemented, "aws-chunked needs a streaming signature."));

@@ -26,7 +26,7 @@ pub struct Config {
     pub keys: Vec<AccessKey>,
     /// The file that `keys` came from. They are replaced whenever it changes.
     pub keys_file: Option<PathBuf>,
-    /// The files of a certificate chain and its key, in PEM, to serve HTTPS with.
+    /// The files of a certificate chain and its key, in PEM, to serve HTTPS with. They are followed too.
     pub tls: Option<(PathBuf, PathBuf)>,
     /// A request to the host `BUCKET.DOMAIN` is for that bucket.
     pub domain: String,

@@ -12,10 +12,10 @@ use s3s::dto::{CORSConfiguration, CORSRule};
 use s3s::{S3Result, s3_error};
 use wildmatch::WildMatch;
 
+use crate::headers::{self, MAX_HEADERS};
+
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
 const MAX_RULES: usize = 100;
-/// No request can have more, and each one that a preflight names is tried against every rule.
-const MAX_HEADERS: usize = 100;
 
 /// What a page wants to do. A *preflight* is an OPTIONS request that asks before the real one.
 pub(crate) struct CrossOrigin {
@@ -36,9 +36,12 @@ impl CrossOrigin {
                 headers: Vec::new(),
             });
         }
-        let headers = text(ACCESS_CONTROL_REQUEST_HEADERS).unwrap_or_default().split(',');
-        let headers = headers.map(|it| it.trim().to_ascii_lowercase()).filter(|it| !it.is_empty());
+        let list =
+            headers::text(request.headers(), ACCESS_CONTROL_REQUEST_HEADERS).unwrap_or_default();
+        let headers =
+            list.split(',').map(|it| it.trim().to_ascii_lowercase()).filter(|it| !it.is_empty());
         let method = text(ACCESS_CONTROL_REQUEST_METHOD)?.to_owned();
+        // No request can have more, and each one is tried against every rule.
         let headers: Vec<_> = headers.take(MAX_HEADERS + 1).collect();
         (headers.len() <= MAX_HEADERS).then_some(Self { origin, method, headers })
     }

@@ -2,37 +2,41 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use http::header::{
     ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_RANGE, CONTENT_TYPE, EXPECT,
-    HOST, ORIGIN, RANGE, SERVER, VARY,
+    ORIGIN, SERVER, VARY,
 };
-use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
 use hyper::body::{Body as _, Incoming};
 use s3s::config::{S3Config, StaticConfigProvider};
-use s3s::host::{S3Host, VirtualHost};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
-use s3s::{HttpError, HttpResponse, S3Result, s3_error};
+use s3s::{HttpError, HttpResponse, S3Error, S3Result, s3_error};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::access::Access;
 use crate::accounts::Accounts;
-use crate::api::Api;
+use crate::api::{Api, Posted};
 use crate::config::Config;
 use crate::cors::CrossOrigin;
+use crate::domain::{Domain, Scheme};
 use crate::error::{self, custom};
-use crate::intake::{self, INTAKE, Intake, MAX_DOCUMENT_BYTES, UnsignedForms};
+use crate::head::{self, FirstPass};
+use crate::intake::{self, INTAKE, Intake, MAX_DOCUMENT_BYTES};
+use crate::keep_alive::KeepAlive;
 use crate::metrics::Metrics;
 use crate::prefix_url::{self, PrefixUrl};
 use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
-use crate::{region, signed};
+use crate::{headers, region, signed};
 
 pub(crate) struct Handler {
     service: S3Service,
     access: Access,
     domain: Domain,
+    scheme: Scheme,
     metrics: Metrics,
     /// Bytes, for what requests hold beyond their connections' own buffers.
     memory: Arc<Semaphore>,
@@ -40,7 +44,7 @@ pub(crate) struct Handler {
 
 impl Handler {
     pub(crate) fn new(accounts: Arc<Accounts>, metrics: Metrics, config: &Config) -> Self {
-        let (access, domain) = (Access::new(accounts), Domain(format!(".{}", config.domain)));
+        let (access, domain) = (Access::new(accounts), Domain::new(&config.domain));
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_DOCUMENT_BYTES;
         // `s3s` would hold a form to this too, whatever its policy says. `signed` has the true limit.
@@ -48,7 +52,7 @@ impl Handler {
         let mut service = S3ServiceBuilder::new(Api);
         service.set_auth(access.clone());
         service.set_access(access.clone());
-        service.set_route(UnsignedForms);
+        service.set_route(FirstPass);
         service.set_validation(BucketNames);
         service.set_host(domain.clone());
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
@@ -57,22 +61,23 @@ impl Handler {
             service: service.build(),
             access,
             domain,
+            scheme: Scheme(if config.tls.is_some() { "https" } else { "http" }),
             metrics,
             memory: Arc::new(Semaphore::new(memory)),
         }
     }
 
     pub(crate) async fn answer(
-        &self,
+        self: Arc<Self>,
         request: Request<Incoming>,
     ) -> Result<HttpResponse, HttpError> {
-        let (method, uri, began) =
-            (request.method().clone(), request.uri().clone(), Instant::now());
+        let (uri, began) = (request.uri().clone(), Instant::now());
+        let uses_body = [Method::POST, Method::PUT].contains(request.method());
         let waits_to_send = request.headers().contains_key(EXPECT);
         let is_empty = request.body().is_end_stream();
         let (head, body) = request.into_parts();
         let intake = Intake::new(body, self.memory.clone());
-        let request = Request::from_parts(head, ());
+        let mut request = Request::from_parts(head, ());
 
         let has_capability =
             uri.path().starts_with(prefix_url::START) && self.domain.bucket_of(&request).is_none();
@@ -87,7 +92,7 @@ impl Handler {
             Some(wanted) => {
                 let account = self.access.claimed(&request, parsed_url);
                 let in_path = path.split('/').nth(1).unwrap_or_default();
-                let bucket = self.domain.bucket_of(&request).unwrap_or(in_path).to_owned();
+                let bucket = self.domain.bucket_of(&request).unwrap_or_else(|| in_path.to_owned());
                 account
                     .settings_for_stranger(&bucket)
                     .await
@@ -96,27 +101,39 @@ impl Handler {
             }
             None => None,
         };
-        let outcome = match method {
-            Method::OPTIONS => preflight(request.headers(), cors.is_some()),
-            Method::GET | Method::HEAD | Method::PUT | Method::POST | Method::DELETE => {
-                self.call(request, url, &intake).await
-            }
-            _ => Err(s3_error!(MethodNotAllowed)),
+        let (id, keep_alive) = (rand::random(), KeepAlive::default());
+        request.extensions_mut().insert(keep_alive.clone());
+        let (is_allowed, body) = (cors.is_some(), intake.clone());
+        let outcome = async move {
+            let (method, uri) = (request.method().clone(), request.uri().clone());
+            let outcome = match method {
+                Method::OPTIONS => preflight(request.headers(), is_allowed),
+                Method::GET | Method::HEAD | Method::PUT | Method::POST | Method::DELETE => {
+                    self.call(request, url, &body).await
+                }
+                _ => Err(s3_error!(MethodNotAllowed)),
+            };
+            // `s3s` does not know why a body failed, and would blame the wrong party.
+            let answer =
+                body.take_failure().map_or(outcome, Err).or_else(S3Error::to_http_response);
+            let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
+            amend(&mut answer, &uri, (id, &path));
+            self.metrics.count(&method, answer.status(), began.elapsed());
+            tracing::debug!(id, %method, path, status = answer.status().as_u16());
+            Ok(answer)
         };
-        // `s3s` does not know why a body failed, and would blame the wrong party.
-        let answer = intake.take_failure().map_or(outcome, Err).or_else(|it| it.to_http_response());
-        let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
+        let mut answer = keep_alive.answer(outcome.boxed()).await?;
 
-        let id: u64 = rand::random();
-        amend(&mut answer, &uri, (id, &path));
+        answer.headers_mut().extend(common_headers(id));
         answer.headers_mut().extend(cors.unwrap_or_default());
+        if !uses_body && !intake.has_ended() {
+            intake.skip().await;
+        }
         // A client that sends no body, or not all of it, may lose track of where answers begin.
         let is_out_of_step = if is_empty { waits_to_send } else { !intake.has_ended() };
         if is_out_of_step {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        self.metrics.count(&method, answer.status(), began.elapsed());
-        tracing::debug!(id, %method, path, status = answer.status().as_u16());
         Ok(answer)
     }
 
@@ -129,23 +146,46 @@ impl Handler {
         if let Some(url) = url.transpose()? {
             self.access.admit(&url, &mut request).await?;
         }
+        headers::check(request.method(), request.headers())?;
         signed::check_cost(request.headers(), request.uri())?;
         region::normalize(&mut request, &self.access.accounts)?;
-        ignore_bad_range(request.headers_mut());
         request.extensions_mut().insert(intake.clone());
+        request.extensions_mut().insert(self.scheme);
+        let other = with_slash(&request).filter(|_| self.domain.bucket_of(&request).is_none());
+        let mut answer = self.pass(request, intake).await?;
+        if let Some(other) = other
+            && answer.status() == StatusCode::FORBIDDEN
+            && !intake.is_form()
+        {
+            answer = self.pass(other, intake).await?;
+        }
+        match head::second_pass(&mut answer) {
+            Some(request) => self.pass(request, intake).await,
+            None => Ok(answer),
+        }
+    }
+
+    /// One pass through `s3s`: see [`head`].
+    async fn pass(&self, request: Request<()>, intake: &Arc<Intake>) -> S3Result<HttpResponse> {
         let body = intake.clone().stand_in(request.method());
         let answer = INTAKE.scope(intake.clone(), self.service.call(request.map(|()| body))).await;
         answer.map_err(|_| s3_error!(InternalError))
     }
 }
 
-/// S3 answers a `Range` that is malformed, or is a list, with the whole object. `s3s` refuses it.
-fn ignore_bad_range(headers: &mut HeaderMap) {
-    let text = |name| headers.get(name).map(|it: &HeaderValue| it.to_str().unwrap_or_default());
-    let is_signed = || text(AUTHORIZATION).is_some_and(|it| it.contains(";range"));
-    if text(RANGE).is_some_and(|it| s3s::dto::Range::parse(it).is_err()) && !is_signed() {
-        headers.remove(RANGE);
+/// The same request with a `/` after its bucket, if it is for a bucket and signed by version 2.
+/// boto3 signs that path, and sends the other.
+fn with_slash(request: &Request<()>) -> Option<Request<()>> {
+    let (uri, authorization) = (request.uri(), request.headers().get(AUTHORIZATION));
+    let is_bucket = uri.path().len() > 1 && uri.path().rfind('/') == Some(0);
+    let in_header = authorization.is_some_and(|it| it.as_bytes().starts_with(b"AWS "));
+    if !(is_bucket && (in_header || has_parameter(uri, "signature"))) {
+        return None;
     }
+    let mut other = request.clone();
+    *other.uri_mut() =
+        format!("{}/?{}", uri.path(), uri.query().unwrap_or_default()).parse().ok()?;
+    Some(other)
 }
 
 fn preflight(headers: &HeaderMap, is_allowed: bool) -> S3Result<HttpResponse> {
@@ -161,13 +201,21 @@ fn preflight(headers: &HeaderMap, is_allowed: bool) -> S3Result<HttpResponse> {
     })
 }
 
-/// Makes an answer what S3's would be, where `s3s` gives no way to.
-fn amend(answer: &mut HttpResponse, uri: &Uri, (id, path): (u64, &str)) {
-    answer.headers_mut().insert("x-amz-request-id", id.into());
-    answer.headers_mut().insert(SERVER, HeaderValue::from_static("Keelhaul"));
+fn common_headers(id: u64) -> [(HeaderName, HeaderValue); 3] {
     // Even with no Origin: a cache must not give this answer to a request that has one.
     let vary = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
-    answer.headers_mut().insert(VARY, HeaderValue::from_static(vary));
+    [
+        (HeaderName::from_static("x-amz-request-id"), id.into()),
+        (SERVER, HeaderValue::from_static("Keelhaul")),
+        (VARY, HeaderValue::from_static(vary)),
+    ]
+}
+
+/// Makes an answer what S3's would be, where `s3s` gives no way to.
+fn amend(answer: &mut HttpResponse, uri: &Uri, (id, path): (u64, &str)) {
+    if let Some(posted) = answer.extensions_mut().remove::<Posted>() {
+        posted.locate(answer);
+    }
     let status = answer.status();
     if status == StatusCode::OK && answer.headers().contains_key(CONTENT_RANGE) {
         *answer.status_mut() = StatusCode::PARTIAL_CONTENT;
@@ -190,29 +238,6 @@ fn amend(answer: &mut HttpResponse, uri: &Uri, (id, path): (u64, &str)) {
 
 fn has_parameter(uri: &Uri, wanted: &str) -> bool {
     parameters(uri).any(|(name, _)| name == wanted)
-}
-
-/// The end of the host names that begin with a bucket. With any other, the bucket is in the path.
-#[derive(Clone)]
-struct Domain(String);
-
-impl Domain {
-    fn bucket_of<'a, B>(&self, request: &'a Request<B>) -> Option<&'a str> {
-        self.bucket_in(request.headers().get(HOST)?.to_str().ok()?)
-    }
-
-    fn bucket_in<'a>(&self, host: &'a str) -> Option<&'a str> {
-        host.rsplit_once(':').map_or(host, |(name, _port)| name).strip_suffix(&self.0)
-    }
-}
-
-impl S3Host for Domain {
-    fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
-        Ok(match self.bucket_in(host) {
-            Some(bucket) => VirtualHost::new(host).with_bucket(bucket),
-            None => VirtualHost::new(host),
-        })
-    }
 }
 
 /// Lets through the cluster's own names, which are freer than S3's. Only a new bucket's is held to

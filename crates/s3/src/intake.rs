@@ -18,12 +18,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use http::{Extensions, HeaderMap, Method, Uri};
+use http::{Extensions, Method};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use parking_lot::Mutex;
-use s3s::route::S3Route;
-use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
+use s3s::{Body, S3Error, S3Result, s3_error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -106,6 +105,29 @@ impl Intake {
 
     pub(crate) fn note_signer(&self, account: Arc<Account>) {
         _ = self.signer.set(account);
+    }
+
+    pub(crate) fn has_signer(&self) -> bool {
+        self.signer.get().is_some()
+    }
+
+    /// Whether `s3s` has begun to read the body as a form.
+    pub(crate) fn is_form(&self) -> bool {
+        !self.form_start.lock().is_empty()
+    }
+
+    /// Reads past a body that means nothing, unless it is long or late, so that its connection can
+    /// be used again. ffmpeg sends its deletes with an empty chunked one, and never connects again.
+    pub(crate) async fn skip(self: &Arc<Self>) {
+        let (mut pieces, mut skipped) = (self.pieces(), 0);
+        let skip = async {
+            while skipped <= OWN_BYTES
+                && let Some(Ok(piece)) = pieces.next().await
+            {
+                skipped += piece.len();
+            }
+        };
+        _ = timeout(TIMEOUT, skip).await;
     }
 
     /// Whether all of the body has been read.
@@ -250,21 +272,5 @@ impl Copier {
             self.copied += part.len();
         }
         Ok(copy.into())
-    }
-}
-
-/// Refuses a form whose fields have no signature. `s3s` would first parse its policy and read its
-/// file, and a route is the only hook that comes before that.
-pub(crate) struct UnsignedForms;
-
-#[async_trait::async_trait]
-impl S3Route for UnsignedForms {
-    fn is_match(&self, _: &Method, _: &Uri, _: &HeaderMap, extensions: &mut Extensions) -> bool {
-        let intake = extensions.get::<Arc<Intake>>();
-        intake.is_some_and(|it| it.signer.get().is_none() && !it.form_start.lock().is_empty())
-    }
-
-    async fn call(&self, _: S3Request<Body>) -> S3Result<S3Response<Body>> {
-        Err(s3_error!(AccessDenied, "The form is not signed."))
     }
 }

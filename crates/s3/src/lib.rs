@@ -4,8 +4,8 @@
 //! request. Bodies stream through it in both directions. `docs/guide/s3.md` says what it supports.
 //!
 //! A request passes through `server` (connections), `handler` (HTTP, CORS and URLs for a prefix),
-//! the `s3s` crate (signatures and parsing), `access` (whose rights it has), `unsupported` (what is
-//! refused outright), and then `api`.
+//! the `s3s` crate (signatures and parsing: see `head`), `access` (whose rights it has),
+//! `unsupported` (what is refused outright), and then `api`.
 
 mod access;
 mod accounts;
@@ -19,11 +19,15 @@ mod config;
 mod content_type;
 mod cors;
 mod detail;
+mod domain;
 mod error;
 mod etag;
 mod ffmpeg;
 mod handler;
+mod head;
+mod headers;
 mod intake;
+mod keep_alive;
 mod keys;
 mod metadata;
 mod metrics;
@@ -38,6 +42,7 @@ mod settings;
 mod setup_error;
 mod signed;
 mod tags;
+mod tls;
 mod unsupported;
 mod upkeep;
 mod upload_id;

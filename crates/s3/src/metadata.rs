@@ -6,13 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use http::{HeaderName, HeaderValue, Uri};
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE, ETAG, EXPIRES, LAST_MODIFIED};
+use http::{HeaderMap, HeaderName, HeaderValue, Uri};
 use keelhaul_client::{Metadata, ObjectInfo};
-use s3s::dto::{self, GetObjectOutput, Timestamp, TimestampFormat};
-use s3s::{S3Result, s3_error};
+use s3s::dto::{self, GetObjectOutput, Timestamp};
+use s3s::{S3Request, S3Result, s3_error};
 
 use crate::etag;
-use crate::query::parameters;
+use crate::headers::{self, CONTENT, USER_PREFIX, http_date};
+use crate::query::{pairs, parameters};
 use crate::tags::{self, Tags};
 
 const HEADER_PREFIX: &str = "http:";
@@ -20,86 +22,86 @@ const HEADER_PREFIX: &str = "http:";
 /// S3's limit on the names and values of user metadata, together.
 const MAX_USER_BYTES: usize = 2048;
 
-/// The metadata in any of the `s3s` requests that make an object.
-macro_rules! metadata_in {
-    ($request:expr) => {{
-        let input = &$request.input;
-        let headers = [
-            ("cache-control", input.cache_control.clone()),
-            ("content-disposition", input.content_disposition.clone()),
-            ("content-encoding", input.content_encoding.as_deref().map($crate::metadata::encoding)),
-            ("content-language", input.content_language.clone()),
-            ("expires", input.expires.as_ref().map($crate::metadata::http_date)),
-        ];
-        let tags = $crate::tags::Tags::from_header(input.tagging.as_deref())?;
-        $crate::metadata::gather(&input.content_type, headers, &input.metadata, &$request.uri)
-            .map(|metadata| tags.stored_in(metadata))
-    }};
-}
-pub(crate) use metadata_in;
-
-pub(crate) fn gather(
-    content_type: &Option<String>,
-    headers: [(&str, Option<String>); 5],
+/// The metadata in a request that makes an object. `s3s` has decoded the `user`'s own.
+pub(crate) fn metadata_in<T>(
+    request: &S3Request<T>,
     user: &Option<dto::Metadata>,
-    uri: &Uri,
 ) -> S3Result<Metadata> {
+    let tags = Tags::from_headers(&request.headers)?;
     // Some SDKs move these into the query of a presigned URL.
-    let in_query = parameters(uri)
-        .filter_map(|(name, value)| Some((name.strip_prefix("x-amz-meta-")?.to_owned(), value)));
+    let in_query = parameters(&request.uri)
+        .filter_map(|(name, value)| Some((name.strip_prefix(USER_PREFIX)?.to_owned(), value)));
     let mut attributes: BTreeMap<_, _> = in_query.chain(user.clone().unwrap_or_default()).collect();
     if attributes.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
         > MAX_USER_BYTES
     {
         return Err(s3_error!(MetadataTooLarge, "User metadata may not exceed 2 KB."));
     }
-    for (name, value) in headers {
-        let value = value.filter(|value| !value.is_empty());
-        attributes.extend(value.map(|value| (format!("{HEADER_PREFIX}{name}"), value)));
+    for name in CONTENT.iter().filter(|it| **it != CONTENT_TYPE) {
+        let text = headers::text(&request.headers, name).map(|text| stored(name, text));
+        let text = text.filter(|text| !text.is_empty());
+        attributes.extend(text.map(|text| (format!("{HEADER_PREFIX}{name}"), text)));
     }
-    let attributes = attributes.into_iter().collect();
-    Ok(Metadata { content_type: content_type.clone().unwrap_or_default(), attributes })
+    let content_type = headers::text(&request.headers, CONTENT_TYPE).unwrap_or_default();
+    Ok(tags.stored_in(Metadata { content_type, attributes: attributes.into_iter().collect() }))
 }
 
-/// `aws-chunked` says how the body travelled, and not what it is.
-pub(crate) fn encoding(header: &str) -> String {
-    let codings = header.split(',').filter(|coding| coding.trim() != "aws-chunked");
-    codings.collect::<Vec<_>>().join(",").trim().to_owned()
+/// What is kept of a content header.
+fn stored(name: &HeaderName, text: String) -> String {
+    if name == CONTENT_ENCODING {
+        // This one says how the body travelled, and not what it is.
+        let codings = text.split(',').filter(|it| !it.trim().eq_ignore_ascii_case("aws-chunked"));
+        codings.collect::<Vec<_>>().join(",").trim().to_owned()
+    } else if name == EXPIRES {
+        // To a cache, what is no date, such as `0`, has expired (RFC 9111, 5.3).
+        headers::date(&text).map_or(text, |date| http_date(&date))
+    } else {
+        text
+    }
 }
 
-pub(crate) fn http_date(time: &Timestamp) -> String {
-    let mut text = Vec::new();
-    _ = time.format(TimestampFormat::HttpDate, &mut text);
-    String::from_utf8(text).unwrap_or_default()
+/// The content headers that the query of a read asks for, in place of the object's own.
+pub(crate) fn overrides(uri: &Uri) -> S3Result<HeaderMap> {
+    let mut overrides = HeaderMap::new();
+    for (parameter, text) in pairs(uri.query().unwrap_or_default()) {
+        let wanted = parameter.strip_prefix("response-");
+        if let Some(name) = CONTENT.iter().find(|it| Some(it.as_str()) == wanted) {
+            overrides.insert(name, headers::value(&parameter, &text)?);
+        }
+    }
+    Ok(overrides)
 }
 
-/// The headers that describe `object`. Its writer may have stored what no header can carry.
-pub(crate) fn describe(object: &ObjectInfo) -> GetObjectOutput {
+/// The headers that describe `object`, and those fields that `s3s` is to write. Its writer may have
+/// stored what no header can carry.
+pub(crate) fn describe(object: &ObjectInfo) -> (HeaderMap, GetObjectOutput) {
     let Metadata { content_type, attributes } = object.metadata.clone().unwrap_or_default();
     let mut attributes: BTreeMap<_, _> = attributes.to_map();
-    let fits = |value: &String| !value.is_empty() && HeaderValue::from_str(value).is_ok();
-    let mut header = |name| attributes.remove(&format!("{HEADER_PREFIX}{name}")).filter(fits);
-    let mut output = GetObjectOutput {
-        accept_ranges: Some("bytes".into()),
-        cache_control: header("cache-control"),
-        content_disposition: header("content-disposition"),
-        content_encoding: header("content-encoding"),
-        content_language: header("content-language"),
-        content_type: Some(content_type).filter(fits).or(Some("binary/octet-stream".into())),
-        expires: header("expires")
-            .and_then(|it| Timestamp::parse(TimestampFormat::HttpDate, &it).ok()),
-        e_tag: Some(etag::of(object)),
-        last_modified: Some(timestamp(object.modified_ms)),
-        ..GetObjectOutput::default()
-    };
-    let tag_count = Tags::of(object.metadata.as_ref()).into_set().len() as i32;
-    output.tag_count = Some(tag_count).filter(|count| *count > 0);
+    attributes.insert(format!("{HEADER_PREFIX}{CONTENT_TYPE}"), content_type);
+    let content = CONTENT.map(|name| (attributes.remove(&format!("{HEADER_PREFIX}{name}")), name));
+    let tag_count = Tags::of(object.metadata.as_ref()).into_set().len();
+    let others = [
+        (Some(format!("\"{}\"", etag::of(object).value())), ETAG),
+        (Some(http_date(&timestamp(object.modified_ms))), LAST_MODIFIED),
+        ((tag_count > 0).then(|| tag_count.to_string()), s3s::header::X_AMZ_TAGGING_COUNT),
+    ];
+    let fitting = content.into_iter().chain(others).filter_map(|(text, name)| {
+        let value = headers::value(name.as_str(), &text?).ok().filter(|it| !it.is_empty())?;
+        Some((name, value))
+    });
+    let mut headers: HeaderMap = fitting.collect();
+    headers.entry(CONTENT_TYPE).or_insert(HeaderValue::from_static("binary/octet-stream"));
+
     attributes.remove(tags::ATTRIBUTE);
     let count = attributes.len();
     attributes.retain(|name, _| HeaderName::try_from(name).is_ok());
-    output.missing_meta = Some((count - attributes.len()) as i32).filter(|missing| *missing > 0);
-    output.metadata = Some(attributes.into_iter().collect());
-    output
+    let output = GetObjectOutput {
+        accept_ranges: Some("bytes".into()),
+        missing_meta: Some((count - attributes.len()) as i32).filter(|missing| *missing > 0),
+        metadata: Some(attributes.into_iter().collect()),
+        ..GetObjectOutput::default()
+    };
+    (headers, output)
 }
 
 /// In whole seconds, as S3 has it. `aws s3 sync` compares lists' times with those of headers.

@@ -17,3 +17,8 @@ pub(crate) fn pairs(text: &str) -> impl Iterator<Item = (String, String)> {
         (decode(name), decode(value))
     })
 }
+
+/// Whether [`pairs`] can decode it with no loss.
+pub(crate) fn is_utf8(text: &str) -> bool {
+    percent_decode_str(text).decode_utf8().is_ok()
+}

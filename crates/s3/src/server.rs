@@ -2,7 +2,6 @@
 
 use std::future::ready;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,8 +15,6 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use keelhaul_env::net::TcpListener;
 use keelhaul_mux::{Incoming, Permit, accept};
 use keelhaul_node::{Monitor, Role};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{self, AsyncRead, AsyncWrite};
 use tokio::net::lookup_host;
 use tokio::time::{Instant, timeout};
@@ -30,9 +27,11 @@ use crate::body::PIECE_BYTES;
 use crate::config::Config;
 use crate::ffmpeg::{self, MutedSocket};
 use crate::handler::Handler;
+use crate::headers::MAX_HEADERS;
 use crate::metrics::Metrics;
 use crate::overwrites::Arrival;
 use crate::setup_error::Error;
+use crate::tls::{self, Tls};
 use crate::upkeep;
 
 // A stalled client costs what these two and `PIECE_BYTES` allow, and some 20 KiB of tasks. Smaller ones would cost
@@ -55,7 +54,7 @@ const CLOSING_TIME: Duration = Duration::from_secs(10);
 pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Tls>,
     handler: Arc<Handler>,
     accounts: Arc<Accounts>,
     monitor: Monitor,
@@ -66,7 +65,7 @@ pub struct Server {
 impl Server {
     /// Starts to listen. It connects to the cluster when it serves, or is asked to wait for it.
     pub async fn bind(config: Config) -> Result<Self, Error> {
-        let tls = config.tls.as_ref().map(|(chain, key)| acceptor(chain, key)).transpose()?;
+        let tls = config.tls.clone().map(Tls::load).transpose()?;
         let cannot_listen = |error| Error::Listen(config.listen.clone(), error);
         let listener = listen(&config.listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
@@ -103,7 +102,7 @@ impl Server {
             let serving = serve_connection(
                 incoming,
                 Instant::now(),
-                tls.clone(),
+                tls.as_ref().map(Tls::acceptor),
                 handler.clone(),
                 shutdown.clone(),
             );
@@ -114,6 +113,7 @@ impl Server {
         tokio::select! {
             () = accepting => {}
             () = upkeep::follow_keys(&accounts, config.keys_file, config.keys) => {}
+            () = tls::follow(tls.as_ref()) => {}
             () = upkeep::watch_health(&accounts, &monitor, &metrics) => {}
             () = shutdown.cancelled() => {}
         }
@@ -121,21 +121,6 @@ impl Server {
         connections.close();
         _ = timeout(CLOSING_TIME, connections.wait()).await;
     }
-}
-
-fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor, Error> {
-    let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
-    let certificates = certificates.map_err(|error| Error::in_file(chain, error))?;
-    let secret = PrivateKeyDer::from_pem_file(key).map_err(|error| Error::in_file(key, error))?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let config = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
-    let mut config = config.map_err(|error| Error::in_file(chain, error))?;
-    // Tickets are sent after the handshake, when ffmpeg may have written its put and closed. Its
-    // kernel would answer them with a reset, and throw away what it had yet to send.
-    config.send_tls13_tickets = 0;
-    Ok(Arc::new(config).into())
 }
 
 /// The default backlog would drop the connections of a program that opens thousands at once.
@@ -186,6 +171,7 @@ async fn serve_http<S>(
 {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
+    http.max_headers(MAX_HEADERS);
     // ffmpeg closes as soon as it has sent its last chunk. Its upload must go on to its commit.
     http.half_close(true);
     let (is_first, is_muted) = (AtomicBool::new(true), &AtomicBool::new(false));
@@ -197,7 +183,7 @@ async fn serve_http<S>(
         });
         request.extensions_mut().insert(permit.clone());
         let is_ignored = ffmpeg::ignores_answer(&request);
-        handler.answer(request).inspect_ok(move |answer| {
+        handler.clone().answer(request).inspect_ok(move |answer| {
             is_muted.store(is_ignored && answer.status().is_success(), Ordering::Relaxed);
         })
     });

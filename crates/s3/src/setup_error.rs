@@ -18,6 +18,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// For a file that is followed while the front runs.
+    pub(crate) fn in_reload(self) -> keelhaul_node::Error {
+        keelhaul_node::Error::Credentials(self.to_string())
+    }
+
     pub(crate) fn in_file(path: &std::path::Path, problem: impl std::fmt::Display) -> Self {
         Self::Config(format!("{}: {problem}", path.display()))
     }

@@ -8,9 +8,10 @@ use std::collections::HashSet;
 use http::header::{AUTHORIZATION, DATE};
 use http::{HeaderMap, HeaderName, Uri};
 use s3s::{S3Result, s3_error};
-use time::format_description::well_known::{Iso8601, Rfc2822};
+use time::format_description::well_known::Iso8601;
 use time::{Duration, OffsetDateTime};
 
+use crate::headers::{self, MAX_HEADERS};
 use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
 
@@ -37,7 +38,7 @@ pub(crate) fn check_cost(headers: &HeaderMap, uri: &Uri) -> S3Result<()> {
     let in_query = parameters(uri).filter(|it| it.0 == "x-amz-signedheaders").map(|it| it.1);
     for list in in_query.chain(in_header) {
         let (list, mut seen) = (list.to_ascii_lowercase(), HashSet::new());
-        if !list.split(';').all(|name| seen.insert(name) && seen.len() <= MAX_PARAMETERS) {
+        if !list.split(';').all(|name| seen.insert(name) && seen.len() <= MAX_HEADERS) {
             let message = "SignedHeaders names a header twice, or names too many.";
             return Err(s3_error!(AuthorizationHeaderMalformed, "{message}"));
         }
@@ -86,7 +87,7 @@ fn check_listed(headers: &HeaderMap, signed: &str) -> S3Result<()> {
 fn check_date(headers: &HeaderMap, is_version_2: bool) -> S3Result<()> {
     let text = headers.get("x-amz-date").or(headers.get(DATE)).and_then(|it| it.to_str().ok());
     let date = text.and_then(|text| match is_version_2 {
-        true => OffsetDateTime::parse(text, &Rfc2822).ok(),
+        true => headers::date(text).map(Into::into),
         false => version_4_date(text),
     });
     let date = date.ok_or_else(|| s3_error!(AccessDenied, "The request has no valid date."))?;

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use http::HeaderMap;
 use keelhaul_client::Metadata;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use s3s::dto::Tag;
 use s3s::{S3Result, s3_error};
 
-use crate::query::pairs;
+use crate::headers::{self, TAGGING};
+use crate::query::{is_utf8, pairs};
 
 /// No header's name has a colon, so no user metadata can be mistaken for it.
 pub(crate) const ATTRIBUTE: &str = "s3:tagging";
@@ -30,13 +32,18 @@ impl Tags {
         Self::check(pairs, most)
     }
 
-    pub(crate) fn from_header(header: Option<&str>) -> S3Result<Self> {
-        Self::check(pairs(header.unwrap_or_default()), MAX_OBJECT_TAGS)
+    pub(crate) fn from_headers(headers: &HeaderMap) -> S3Result<Self> {
+        let text = headers::text(headers, TAGGING).unwrap_or_default();
+        if !is_utf8(&text) {
+            return Err(s3_error!(InvalidTag, "Tags are percent-encoded UTF-8."));
+        }
+        Self::check(pairs(&text), MAX_OBJECT_TAGS)
     }
 
     /// A native client may have stored anything, and what is not valid counts as no tags.
     pub(crate) fn of(metadata: Option<&Metadata>) -> Self {
-        Self::from_header(metadata.and_then(|it| it.attributes.get(ATTRIBUTE))).unwrap_or_default()
+        let text = metadata.and_then(|it| it.attributes.get(ATTRIBUTE)).unwrap_or_default();
+        Self::check(pairs(text), MAX_OBJECT_TAGS).unwrap_or_default()
     }
 
     /// `metadata`, with these tags in place of its own.

@@ -1,11 +1,11 @@
 //! Refuses a request that asks for something unsupported, so that nothing is silently ignored.
 
-use http::HeaderMap;
-use s3s::access::S3AccessContext;
+use http::{HeaderMap, Method, Uri};
 use s3s::{S3Result, s3_error};
 
 use crate::checksum::Algorithm;
-use crate::query::parameters;
+use crate::headers::USER_PREFIX;
+use crate::query::{self, parameters};
 use crate::settings::PUBLIC_READ;
 
 /// Headers that begin with one of these ask for a feature that the front lacks.
@@ -89,10 +89,6 @@ const HEEDED: &[(&[&str], &[&str])] = &[
 const DIGESTS: &[&str] =
     &["content-md5", "x-amz-checksum-", "x-amz-content-sha256", "x-amz-decoded-content-length"];
 
-/// `s3s` would read these as far as their digits go.
-const NUMBERS: &[&str] =
-    &["x-amz-decoded-content-length", "x-amz-if-match-size", "x-amz-mp-object-size"];
-
 /// The beginnings of others that a write would not heed in a query, as it would not those that are
 /// [`NARROWING`]. Some SDKs move them there in a presigned URL: a copy would then put an empty object.
 const HEADERS_ONLY: &[&str] = &["x-amz-metadata-directive", "x-amz-tagging"];
@@ -106,16 +102,69 @@ const DEFAULT_WRITES: &[&str] =
 const OF_WRITES: &[&str] =
     &["awsaccesskeyid", "cache-control", "content-", "expires", "response-", "signature", "x-"];
 
-/// What `s3s` takes a read for if it does not know its sub-resource.
-const DEFAULT_READS: &[&str] = &["GetObject", "ListObjects"];
+/// `s3s` takes a get for that of an object if it does not know its sub-resource, or not on an
+/// object. S3 ignores any other parameter, and pages add them to get past a cache.
+const SUB_RESOURCES: &[&str] = &[
+    "abac",
+    "accelerate",
+    "analytics",
+    "annotation",
+    "attributes",
+    "cors",
+    "delete",
+    "encryption",
+    "intelligent-tiering",
+    "inventory",
+    "lifecycle",
+    "location",
+    "logging",
+    "metadataconfiguration",
+    "metadatatable",
+    "metrics",
+    "notification",
+    "object-lock",
+    "ownershipcontrols",
+    "policy",
+    "policystatus",
+    "publicaccessblock",
+    "replication",
+    "requestpayment",
+    "restore",
+    "select",
+    "session",
+    "uploads",
+    "versioning",
+    "versions",
+    "website",
+];
 
-/// Parameters of those that may be empty. Any other with no value is a sub-resource.
-const MAY_BE_EMPTY: &[&str] =
-    &["content-type", "delimiter", "encoding-type", "marker", "max-keys", "prefix", "versionid"];
+/// Parameters of a list that may be empty. S3 keeps giving buckets new sub-resources, so any other
+/// word with no value is taken for one.
+const MAY_BE_EMPTY: &[&str] = &[
+    "continuation-token",
+    "delimiter",
+    "encoding-type",
+    "marker",
+    "max-keys",
+    "prefix",
+    "start-after",
+    "versionid",
+];
 
-pub(crate) fn check(request: &S3AccessContext<'_>) -> S3Result<()> {
-    let (headers, operation) = (request.headers(), request.s3_op().name());
-    let is_write = !request.method().is_safe();
+/// What a write heeds in a query as it does in a header, so that the two must agree.
+const IN_EITHER: &[&str] = &["x-amz-acl", USER_PREFIX];
+
+pub(crate) fn check(
+    operation: &str,
+    method: &Method,
+    headers: &HeaderMap,
+    uri: &Uri,
+) -> S3Result<()> {
+    let is_write = !method.is_safe();
+    let reads_text = !["GetObject", "HeadObject"].contains(&operation);
+    if reads_text && !query::is_utf8(uri.query().unwrap_or_default()) {
+        return Err(s3_error!(InvalidArgument, "The query is not percent-encoded UTF-8."));
+    }
     for (name, value) in headers {
         let (name, value) = (name.as_str(), value.to_str().unwrap_or("?"));
         supported(name, value)?;
@@ -123,10 +172,13 @@ pub(crate) fn check(request: &S3AccessContext<'_>) -> S3Result<()> {
             check_binding(operation, headers, (name, value))?;
         }
     }
-    for (name, value) in parameters(request.uri()) {
+    for (name, value) in parameters(uri) {
         supported(&name, &value)?;
         if is_write && !is_heeded_in_query(operation, headers, (&name, &value)) {
-            return Err(s3_error!(NotImplemented, "{name} must be in a header."));
+            return Err(s3_error!(
+                NotImplemented,
+                "{name} must be in a header, and the same in the query."
+            ));
         }
         check_parameter(operation, (&name, &value))?;
     }
@@ -154,21 +206,21 @@ fn check_binding(
     if !is_heeded {
         return Err(s3_error!(NotImplemented, "{operation} does not take {name}."));
     }
-    // `s3s` would take an empty one for none at all, and a weak ETag for a strong one.
-    if value.is_empty()
-        || headers.get_all(name).iter().count() > 1
-        || NUMBERS.contains(&name) && !value.bytes().all(|byte| byte.is_ascii_digit())
-        || name.ends_with("if-match") && value.starts_with("W/")
-    {
-        return Err(s3_error!(InvalidArgument, "{name} is empty, repeated or malformed."));
+    // The lines of a list of ETags are read as one.
+    let (lines, is_list) = (headers.get_all(name).iter().count(), name.ends_with("-match"));
+    if value.is_empty() || lines > 1 && !is_list {
+        return Err(s3_error!(InvalidArgument, "{name} is empty or repeated."));
     }
     Ok(())
 }
 
 fn is_heeded_in_query(operation: &str, headers: &HeaderMap, (name, value): (&str, &str)) -> bool {
     match headers.get(name) {
-        Some(header) => header == value || !is_binding(name),
-        None if name == "x-amz-acl" => value != PUBLIC_READ || operation == "PutObject",
+        Some(header) => header == value || !is_binding(name) && !begins_as(name, IN_EITHER),
+        None if name == "x-amz-acl" => {
+            value != PUBLIC_READ
+                || ["CopyObject", "CreateMultipartUpload", "PutObject"].contains(&operation)
+        }
         None if is_checksum(name) && operation == "CompleteMultipartUpload" => false,
         None if begins_as(name, DIGESTS) => operation != "PostObject",
         None => !begins_as(name, NARROWING) && !begins_as(name, HEADERS_ONLY),
@@ -186,8 +238,13 @@ fn begins_as(name: &str, beginnings: &[&str]) -> bool {
 
 fn check_parameter(operation: &str, (name, value): (&str, &str)) -> S3Result<()> {
     let is_known = match name {
-        _ if DEFAULT_READS.contains(&operation) => {
-            !value.is_empty() || MAY_BE_EMPTY.contains(&name) || name.starts_with("x-amz-")
+        _ if operation == "GetObject" => !value.is_empty() || !SUB_RESOURCES.contains(&name),
+        _ if operation == "ListObjects" => {
+            let is_word = name.chars().all(|it| it.is_ascii_alphabetic() || it == '-');
+            !value.is_empty()
+                || !is_word
+                || MAY_BE_EMPTY.contains(&name)
+                || begins_as(name, OF_WRITES)
         }
         _ if !DEFAULT_WRITES.contains(&operation) => true,
         "partnumber" | "uploadid" => {

@@ -20,9 +20,9 @@ const CHECK_PERIOD: Duration = Duration::from_secs(2);
 /// Never returns.
 pub(crate) async fn follow_keys(accounts: &Accounts, file: Option<PathBuf>, keys: Vec<AccessKey>) {
     let Some(file) = file else { return pending().await };
-    let failure = |error: Error| keelhaul_node::Error::Credentials(error.to_string());
-    let read = move || AccessKey::load(&file).map_err(failure);
-    reload::follow("access keys", keys, read, |keys| accounts.replace(keys).map_err(failure)).await;
+    let read = move || AccessKey::load(&file).map_err(Error::in_reload);
+    let apply = |keys: &Vec<_>| accounts.replace(keys).map_err(Error::in_reload);
+    reload::follow("access keys", keys, read, apply).await;
 }
 
 /// The front is ready while the cluster accepts any of its keys. Never returns.

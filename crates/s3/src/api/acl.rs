@@ -3,18 +3,22 @@
 use http::StatusCode;
 use s3s::dto::{
     AccessControlPolicy, GetBucketAclInput, GetBucketAclOutput, GetObjectAclInput,
-    GetObjectAclOutput, Grant, Grantee, ObjectCannedACL, Permission, PutBucketAclInput,
-    PutBucketAclOutput, PutObjectAclInput, PutObjectAclOutput, Type,
+    GetObjectAclOutput, Grant, Grantee, Permission, PutBucketAclInput, PutBucketAclOutput,
+    PutObjectAclInput, PutObjectAclOutput, Type,
 };
-use s3s::{S3Request, S3Result, s3_error};
+use s3s::header::X_AMZ_ACL;
+use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::arguments::unversioned;
 use super::caller::Caller;
 use super::read::head;
 use super::settings::{document, set_document};
 use crate::error::custom;
+use crate::headers;
+use crate::query::parameters;
 use crate::settings::{ACL, PUBLIC_READ};
 
+const PRIVATE: &str = "private";
 const ALL_USERS: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
 
 pub(super) async fn get_bucket_acl(
@@ -30,9 +34,9 @@ pub(super) async fn put_bucket_acl(
     request: S3Request<PutBucketAclInput>,
 ) -> S3Result<PutBucketAclOutput> {
     let PutBucketAclInput { bucket, acl, access_control_policy, .. } = request.input;
-    let is_public =
-        asks_for_public(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
-    set_document(caller, &bucket, ACL, if is_public { PUBLIC_READ } else { "" }.into()).await
+    let acl = canned_form(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
+    set_document(caller, &bucket, ACL, if acl == PUBLIC_READ { PUBLIC_READ } else { "" }.into())
+        .await
 }
 
 pub(super) async fn get_object_acl(
@@ -55,51 +59,84 @@ pub(super) async fn put_object_acl(
         request.input;
     unversioned(version_id.as_deref())?;
     head(caller, &bucket, &key).await?;
-    let is_public =
-        asks_for_public(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
-    expect_public(caller, &bucket, &key, is_public).await.map(|()| Default::default())
+    let acl = canned_form(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
+    expect(caller, (&bucket, &key), acl).await.map(|()| Default::default())
 }
 
-/// A write may ask for `public-read` where its object will be public anyway. Many clients send
-/// `private` unasked, and in S3 too that does not override the bucket's policy.
-pub(super) async fn check_acl(
+/// A write may ask for an ACL only if its object will have that anyway.
+pub(super) async fn check_acl<T>(
     caller: &Caller,
     (bucket, name): (&str, &str),
-    acl: Option<&ObjectCannedACL>,
+    request: &S3Request<T>,
 ) -> S3Result<()> {
-    match acl {
-        // The front tests this itself, so a repeat could be refused where the first was saved.
-        Some(acl) if acl.as_str() == PUBLIC_READ && caller.key.is_some() => {
-            Err(s3_error!(NotImplemented, "A write that asks for an ACL takes no Idempotency-Key."))
-        }
-        Some(acl) if acl.as_str() == PUBLIC_READ => expect_public(caller, bucket, name, true).await,
-        _ => Ok(()),
+    let in_query = || parameters(&request.uri).find(|it| it.0 == "x-amz-acl").map(|it| it.1);
+    let acl = headers::text(&request.headers, X_AMZ_ACL).or_else(in_query);
+    let Some(acl) = acl.filter(|it| !it.is_empty()) else { return Ok(()) };
+    match expect(caller, (bucket, name), &acl).await {
+        Ok(()) => Ok(()),
+        Err(error) if acl != PUBLIC_READ && *error.code() == S3ErrorCode::NoSuchBucket => Ok(()),
+        Err(error) => Err(caller.unless_resent(error)),
     }
 }
 
-async fn expect_public(caller: &Caller, bucket: &str, name: &str, wanted: bool) -> S3Result<()> {
-    if caller.account.settings(bucket).await?.is_public(name) == wanted {
-        return Ok(());
-    }
-    let message = "An object is public only by its bucket's policy or ACL.".into();
-    Err(custom(StatusCode::BAD_REQUEST, "AccessControlListNotSupported", message))
-}
-
-fn asks_for_public(
+/// The same for a put or a copy. Its key may have a result from before the bucket changed, which the
+/// cluster will give, and write nothing.
+pub(super) async fn check_acl_unless_replayed<T>(
     caller: &Caller,
-    canned: Option<&str>,
+    (bucket, name): (&str, &str),
+    request: &S3Request<T>,
+) -> S3Result<()> {
+    match check_acl(caller, (bucket, name), request).await {
+        Err(_) if caller.has_result(bucket, name).await => Ok(()),
+        checked => checked,
+    }
+}
+
+async fn expect(caller: &Caller, (bucket, name): (&str, &str), acl: &str) -> S3Result<()> {
+    let settings = caller.account.settings(bucket).await?;
+    let message = match acl {
+        PUBLIC_READ if !settings.is_public(name) => {
+            "An object is public only by its bucket's policy or ACL."
+        }
+        PRIVATE if settings.policy.allows_get(name) => {
+            "The bucket's policy lets anyone read this object, so it cannot be private."
+        }
+        // The `bucket-owner-` ACLs are there to leave an object to its bucket's policy.
+        _ if acl != PUBLIC_READ && settings.has_public_acl => {
+            "The bucket's ACL lets anyone read every object, so none can be private."
+        }
+        _ => return Ok(()),
+    };
+    Err(custom(StatusCode::BAD_REQUEST, "AccessControlListNotSupported", message.into()))
+}
+
+/// The canned ACL that a request gives, or the one that its list amounts to.
+fn canned_form<'a>(
+    caller: &Caller,
+    canned: Option<&'a str>,
     list: Option<AccessControlPolicy>,
-) -> S3Result<bool> {
-    let mut is_public = canned == Some(PUBLIC_READ);
-    for Grant { grantee, permission } in list.and_then(|it| it.grants).unwrap_or_default() {
-        let is_read = permission.is_some_and(|it| it.as_str() == Permission::READ);
+) -> S3Result<&'a str> {
+    let AccessControlPolicy { grants, owner } = match (canned, list) {
+        (Some(canned), None) => return Ok(canned),
+        (None, Some(list)) => list,
+        _ => return Err(s3_error!(InvalidRequest, "Give either x-amz-acl or a list of grants.")),
+    };
+    let (own_id, mut acl, mut keeps_control) = (caller.owner().id, PRIVATE, false);
+    if owner.is_some_and(|it| it.id.is_some() && it.id != own_id) {
+        return Err(s3_error!(NotImplemented, "An ACL cannot name another owner."));
+    }
+    for Grant { grantee, permission } in grants.unwrap_or_default() {
+        let allows = |wanted| permission.as_ref().is_some_and(|it| it.as_str() == wanted);
         match grantee {
-            Some(it) if it.id == caller.owner().id => {}
-            Some(it) if it.uri.as_deref() == Some(ALL_USERS) && is_read => is_public = true,
+            Some(it) if it.id == own_id => keeps_control |= allows(Permission::FULL_CONTROL),
+            Some(it) if it.uri.as_deref() == Some(ALL_USERS) && allows(Permission::READ) => {
+                acl = PUBLIC_READ;
+            }
             _ => return Err(s3_error!(NotImplemented, "An ACL can only let anyone read.")),
         }
     }
-    Ok(is_public)
+    let narrowed = "An ACL must give its owner FULL_CONTROL: only a token narrows a key's rights.";
+    keeps_control.then_some(acl).ok_or_else(|| s3_error!(NotImplemented, "{narrowed}"))
 }
 
 fn grants(caller: &Caller, is_public: bool) -> Vec<Grant> {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use keelhaul_client::Key;
+use keelhaul_client::{CompleteOptions, ErrorKind, Key, MultipartId};
 use s3s::dto::{Initiator, Owner};
-use s3s::{S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Result, s3_error};
 use tokio::time::Instant;
 
 use crate::accounts::Account;
@@ -29,6 +29,28 @@ impl Caller {
         let key = request.headers.get("idempotency-key");
         let key = key.map(|key| Key::new(key.as_bytes().to_vec()).begun_at(began));
         Ok(Self { client: Arc::new(account.lease()?), account, key })
+    }
+
+    /// Whether the caller's key has given a write of this object its result. The completion of an
+    /// upload that never was changes nothing, and gets that result or `KeyReused` (O-17, O-66).
+    pub(super) async fn has_result(&self, bucket: &str, name: &str) -> bool {
+        let (Some(key), Some(id)) = (self.key.clone(), MultipartId::from_bytes(&[0; 16])) else {
+            return false;
+        };
+        let options = CompleteOptions { key: Some(key), ..CompleteOptions::default() };
+        let answer = self.client.multipart(bucket, name, id).earlier_result(options).await;
+        answer
+            .err()
+            .is_none_or(|it| matches!(it.kind(), ErrorKind::KeyReused | ErrorKind::ConditionFailed))
+    }
+
+    /// For a refusal that may not last. An earlier request with the caller's key may yet take
+    /// effect, and any 4xx would say that it cannot.
+    pub(super) fn unless_resent(&self, error: S3Error) -> S3Error {
+        if self.key.is_none() || error.status_code().is_some_and(|it| it.is_server_error()) {
+            return error;
+        }
+        s3_error!(InternalError, "The outcome is unknown: {}", error.message().unwrap_or_default())
     }
 
     /// Buckets belong to tenants, which S3 has no word for. To each caller, all it sees is its own.

@@ -13,17 +13,18 @@ use s3s::dto::{
 };
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
-use super::acl::check_acl;
+use super::acl::check_acl_unless_replayed;
 use super::arguments::unversioned;
 use super::caller::Caller;
 use super::multipart::{prepare_part, store_part, upload};
 use super::read::head;
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, with_checksum};
-use crate::conditions::{self, Preconditions};
+use crate::conditions::{self, Preconditions, Verdict};
 use crate::detail::checksum_of;
 use crate::error::{condition_failed, to_s3};
 use crate::etag;
+use crate::headers::{self, COPY_SOURCE};
 use crate::metadata::{metadata_in, timestamp};
 use crate::tags::Tags;
 
@@ -37,23 +38,10 @@ struct Original {
     conditions: Preconditions,
 }
 
-/// The two requests have the same fields, in different structs.
-macro_rules! original {
-    ($input:expr, $headers:expr) => {{
-        let conditions = Preconditions {
-            if_match: $input.copy_source_if_match,
-            if_none_match: $input.copy_source_if_none_match,
-            if_modified_since: $input.copy_source_if_modified_since,
-            if_unmodified_since: $input.copy_source_if_unmodified_since,
-        };
-        Original::new($headers, conditions)
-    }};
-}
-
 impl Original {
-    fn new(headers: &HeaderMap, conditions: Preconditions) -> S3Result<Self> {
+    fn new(headers: &HeaderMap) -> S3Result<Self> {
         // To S3, a `+` here is a space. `s3s` has left it as it is, and has made `%2B` the same.
-        let header = headers.get("x-amz-copy-source").and_then(|it| it.to_str().ok());
+        let header = headers::text(headers, COPY_SOURCE);
         let source = header.and_then(|it| CopySource::parse(&it.replace('+', "%20")).ok());
         let source =
             source.ok_or_else(|| s3_error!(InvalidArgument, "The source is malformed."))?;
@@ -61,7 +49,7 @@ impl Original {
             return Err(s3_error!(NotImplemented, "Access points are not supported."));
         };
         unversioned(version_id.as_deref())?;
-        Ok(Self { bucket, name: key, conditions })
+        Ok(Self { bucket, name: key, conditions: Preconditions::of_source(headers)? })
     }
 
     fn is(&self, (bucket, name): (&str, &str)) -> bool {
@@ -70,7 +58,7 @@ impl Original {
 
     /// To a copy, "not modified" is a failure like any other.
     fn check(&self, object: &ObjectInfo) -> S3Result<()> {
-        self.conditions.check(object).map_err(|_| condition_failed())
+        (self.conditions.judge(object) == Verdict::Holds).then_some(()).ok_or_else(condition_failed)
     }
 }
 
@@ -80,16 +68,16 @@ pub(super) async fn copy_object(
 ) -> S3Result<CopyObjectOutput> {
     let input = &request.input;
     let metadata = match replaces(input.metadata_directive.as_ref().map(|it| it.as_str()))? {
-        true => Some(metadata_in!(request)?),
+        true => Some(metadata_in(&request, &input.metadata)?),
         false => None,
     };
     let tags = match replaces(input.tagging_directive.as_ref().map(|it| it.as_str()))? {
-        true => Some(Tags::from_header(input.tagging.as_deref())?),
+        true => Some(Tags::from_headers(&request.headers)?),
         false => None,
     };
-    check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref()).await?;
-    let (condition, input) = (conditions::for_write_from(&request.headers)?, request.input);
-    let (from, to) = (original!(input, &request.headers)?, (&*input.bucket, &*input.key));
+    check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
+    let (condition, input) = (conditions::for_write(&request.headers)?, request.input);
+    let (from, to) = (Original::new(&request.headers)?, (&*input.bucket, &*input.key));
     let algorithm = input.checksum_algorithm.map(|it| Algorithm::parse(it.as_str())).transpose()?;
     if from.is(to) && metadata.is_none() && tags.is_none() && algorithm.is_none() {
         return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
@@ -171,7 +159,7 @@ pub(super) async fn upload_part_copy(
     let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
     let mut claims = Claims::none(None);
     prepare_part(caller, &upload, input.part_number, &mut claims).await?;
-    let from = original!(input, &request.headers)?;
+    let from = Original::new(&request.headers)?;
     let download = open(caller, &from, range.clone().map(Range::Bounded)).await?;
     if range.is_some_and(|range| range != download.range()) {
         let mut error = s3_error!(InvalidRange, "The range runs past the end of the source.");

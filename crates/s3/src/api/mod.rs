@@ -17,8 +17,25 @@ mod write;
 use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, dto};
 
 use self::caller::Caller;
+pub(crate) use self::form::Posted;
+use crate::head::Head;
 
 pub(crate) struct Api;
+
+/// An operation gives its output, or a whole response if it has more to say than that can hold.
+struct Answer<T>(S3Response<T>);
+
+impl<T> From<T> for Answer<T> {
+    fn from(output: T) -> Self {
+        Self(S3Response::new(output))
+    }
+}
+
+impl<T> From<S3Response<T>> for Answer<T> {
+    fn from(response: S3Response<T>) -> Self {
+        Self(response)
+    }
+}
 
 /// Hands each operation to the function of that name. Those that are `unset` read a
 /// setting that no bucket has.
@@ -31,9 +48,11 @@ macro_rules! operations {
         impl S3 for Api {
             $(async fn $served(
                 &self,
-                request: S3Request<dto::$input>,
+                mut request: S3Request<dto::$input>,
             ) -> S3Result<S3Response<dto::$output>> {
-                $module::$served(&Caller::of(&request)?, request).await.map(S3Response::new)
+                Head::restore(&mut request)?;
+                let answer = $module::$served(&Caller::of(&request)?, request).await?;
+                Ok(Answer::from(answer).0)
             })*
 
             $(async fn $unset(

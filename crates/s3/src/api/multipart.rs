@@ -22,6 +22,7 @@ use super::caller::Caller;
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
 use crate::detail::{Detail, checksum_of};
+use crate::domain::url_of;
 use crate::error::{custom, to_s3};
 use crate::keys::hex;
 use crate::metadata::{metadata_in, timestamp};
@@ -34,10 +35,11 @@ pub(super) async fn create_multipart_upload(
     caller: &Caller,
     request: S3Request<CreateMultipartUploadInput>,
 ) -> S3Result<CreateMultipartUploadOutput> {
-    let (metadata, input) = (metadata_in!(request)?, request.input);
-    check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref()).await?;
+    let metadata = metadata_in(&request, &request.input.metadata)?;
+    check_acl(caller, (&request.input.bucket, &request.input.key), &request).await?;
+    let input = request.input;
     let plan = plan_checksum(&input)?;
-    let suffix = upload_id::suffix(conditions::for_write_from(&request.headers)?)?;
+    let suffix = upload_id::suffix(conditions::for_write(&request.headers)?)?;
     let mut detail = Detail::new(plan.clone(), &[]);
     detail.id_suffix.clone_from(&suffix);
     let tag = Some(detail.into_tag(String::new()));
@@ -105,11 +107,11 @@ pub(super) async fn complete_multipart_upload(
     caller: &Caller,
     request: S3Request<CompleteMultipartUploadInput>,
 ) -> S3Result<CompleteMultipartUploadOutput> {
-    let mut input = request.input;
+    let (location, mut input) = (Some(url_of(&request)), request.input);
     let named = input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
     let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
     let (_, begun_with) = upload_id::parse(&input.upload_id)?;
-    let given = conditions::for_write(input.if_match.take(), input.if_none_match.take())?;
+    let given = conditions::for_write(&request.headers)?;
     let condition = given.or(begun_with);
     if begun_with.is_some() && begun_with != condition {
         return Err(s3_error!(InvalidRequest, "The upload was begun with another condition."));
@@ -126,7 +128,11 @@ pub(super) async fn complete_multipart_upload(
             if detail_of(&page).id_suffix != upload_id::suffix(begun_with)? {
                 return Err(upload_id::unknown());
             }
-            let parts = choose(&named, &saved).map_err(|error| unless_resent(caller, error))?;
+            let parts = choose(&named, &saved).map_err(|error| match error.code() {
+                // An earlier request may arrive when the missing part has.
+                S3ErrorCode::InvalidPart => caller.unless_resent(error),
+                _ => error,
+            })?;
             let checksum = joint_checksum(planned(&page), &parts).await?;
             let whole = BodySum::of_parts(&parts);
             let own = || Checksum::from_crc(Algorithm::Crc64Nvme, whole.checksum);
@@ -154,7 +160,7 @@ pub(super) async fn complete_multipart_upload(
         Err(error) => return Err(to_s3(error)),
     };
     let output = CompleteMultipartUploadOutput {
-        location: Some(request.uri.path().to_owned()),
+        location,
         bucket: Some(input.bucket),
         key: Some(input.key),
         e_tag: Some(ETag::Strong(etag)),
@@ -162,15 +168,6 @@ pub(super) async fn complete_multipart_upload(
         ..CompleteMultipartUploadOutput::default()
     };
     Ok(with_checksum!(output, Some(checksum)))
-}
-
-/// An earlier request with the caller's key may yet arrive, when the missing part has. Any 4xx would
-/// say that it cannot take effect.
-fn unless_resent(caller: &Caller, error: S3Error) -> S3Error {
-    if caller.key.is_none() || *error.code() != S3ErrorCode::InvalidPart {
-        return error;
-    }
-    s3_error!(InternalError, "The outcome is unknown: {}", error.message().unwrap_or_default())
 }
 
 pub(super) async fn abort_multipart_upload(

@@ -4,67 +4,48 @@ use std::ops;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use http::header::{CONTENT_RANGE, IF_RANGE};
+use http::header::{CACHE_CONTROL, CONTENT_RANGE, ETAG, EXPIRES, IF_RANGE, LAST_MODIFIED, RANGE};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use keelhaul_client::{ErrorKind, GetOptions, ObjectInfo, Range};
 use s3s::dto::{
-    self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectAttributesParts,
+    self, ETag, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectAttributesParts,
     GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, ObjectPart, StorageClass,
     StreamingBlob,
 };
-use s3s::{S3Error, S3Request, S3Result, s3_error};
+use s3s::header::X_AMZ_CHECKSUM_MODE;
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 
 use super::arguments::{page_size, unversioned};
 use super::caller::Caller;
 use crate::body::PIECE_BYTES;
 use crate::checksum::with_checksum;
-use crate::conditions::Preconditions;
+use crate::conditions::{Preconditions, Verdict};
 use crate::detail::{Detail, checksum_of};
-use crate::error::{custom, to_s3};
-use crate::etag;
-use crate::metadata::{self, describe};
+use crate::error::{condition_failed, custom, to_s3};
+use crate::{etag, headers, metadata};
 
 /// What a GET or a HEAD asks about the version that it finds.
 struct Reading {
     conditions: Preconditions,
     range: Option<dto::Range>,
+    /// The range holds only for this ETag.
+    if_range: Option<String>,
     part: Option<i32>,
     wants_checksum: bool,
-}
-
-/// The two requests have the same fields, in different structs.
-macro_rules! reading {
-    ($input:expr) => {{
-        unversioned($input.version_id.as_deref())?;
-        Reading {
-            conditions: Preconditions {
-                if_match: $input.if_match,
-                if_none_match: $input.if_none_match,
-                if_modified_since: $input.if_modified_since,
-                if_unmodified_since: $input.if_unmodified_since,
-            },
-            range: $input.range,
-            part: $input.part_number,
-            wants_checksum: $input.checksum_mode.is_some(),
-        }
-    }};
+    overrides: HeaderMap,
 }
 
 pub(super) async fn get_object(
     caller: &Caller,
     request: S3Request<GetObjectInput>,
-) -> S3Result<GetObjectOutput> {
-    let input = request.input;
-    let (mut reading, bucket, name) = (reading!(input), &input.bucket, &input.key);
-    let if_range = request.headers.get(IF_RANGE).filter(|_| reading.range.is_some());
+) -> S3Result<S3Response<GetObjectOutput>> {
+    let GetObjectInput { bucket, key: name, part_number, version_id, .. } = &request.input;
+    unversioned(version_id.as_deref())?;
+    let reading = Reading::of(&request, *part_number)?;
     let mut options = GetOptions { range: reading.range.map(native), ..GetOptions::default() };
-    if reading.part.is_some() || if_range.is_some() {
+    if reading.part.is_some() || reading.if_range.is_some() {
         let object = head(caller, bucket, name).await?;
-        // A date never matches: in whole seconds, two versions can have the same (P4.e).
-        if if_range.is_some_and(|it| *it != format!("\"{}\"", etag::of(&object).value())) {
-            reading.range = None;
-        }
         options.range = reading.select(&object)?.map(Range::Bounded);
         options.version = Some(object.version);
     }
@@ -76,43 +57,36 @@ pub(super) async fn get_object(
         }
         download => download.map_err(to_s3)?,
     };
-    let output = reading.answer(download.info())?;
+    let answer = reading.answer(download.info())?;
     // An error in mid-body closes the connection short of its Content-Length (P4.g).
     let lease = Arc::clone(&caller.client);
     let pieces = download.into_pieces(PIECE_BYTES).inspect(move |_| _ = &lease);
     let body = StreamingBlob::wrap(SyncStream::new(pieces));
-    Ok(GetObjectOutput { body: Some(body), ..output })
+    Ok(answer.map_output(|output| GetObjectOutput { body: Some(body), ..output }))
 }
 
 pub(super) async fn head_object(
     caller: &Caller,
     request: S3Request<HeadObjectInput>,
-) -> S3Result<HeadObjectOutput> {
-    let input = request.input;
-    let get = reading!(input).answer(&head(caller, &input.bucket, &input.key).await?)?;
-    Ok(HeadObjectOutput {
+) -> S3Result<S3Response<HeadObjectOutput>> {
+    let HeadObjectInput { bucket, key, part_number, version_id, .. } = &request.input;
+    unversioned(version_id.as_deref())?;
+    let answer = Reading::of(&request, *part_number)?.answer(&head(caller, bucket, key).await?)?;
+    Ok(answer.map_output(|get| HeadObjectOutput {
         accept_ranges: get.accept_ranges,
-        cache_control: input.response_cache_control.or(get.cache_control),
         checksum_crc32: get.checksum_crc32,
         checksum_crc32c: get.checksum_crc32c,
         checksum_crc64nvme: get.checksum_crc64nvme,
         checksum_sha1: get.checksum_sha1,
         checksum_sha256: get.checksum_sha256,
         checksum_type: get.checksum_type,
-        content_disposition: input.response_content_disposition.or(get.content_disposition),
-        content_encoding: input.response_content_encoding.or(get.content_encoding),
-        content_language: input.response_content_language.or(get.content_language),
         content_length: get.content_length,
         content_range: get.content_range,
-        content_type: input.response_content_type.or(get.content_type),
-        e_tag: get.e_tag,
-        expires: input.response_expires.or(get.expires),
-        last_modified: get.last_modified,
         metadata: get.metadata,
         missing_meta: get.missing_meta,
         parts_count: get.parts_count,
         ..HeadObjectOutput::default()
-    })
+    }))
 }
 
 pub(super) async fn get_object_attributes(
@@ -161,27 +135,68 @@ pub(super) async fn head(caller: &Caller, bucket: &str, name: &str) -> S3Result<
 }
 
 impl Reading {
-    /// The answer's headers.
-    fn answer(&self, object: &ObjectInfo) -> S3Result<GetObjectOutput> {
+    fn of<T>(request: &S3Request<T>, part: Option<i32>) -> S3Result<Self> {
+        let text = |name| headers::text(&request.headers, name);
+        // S3 answers a `Range` that is malformed, or is a list, with the whole object.
+        let range = text(RANGE).and_then(|it| dto::Range::parse(&it.to_ascii_lowercase()).ok());
+        Ok(Self {
+            conditions: Preconditions::of_read(&request.headers),
+            range,
+            if_range: range
+                .and(request.headers.get(IF_RANGE))
+                .map(|_| text(IF_RANGE).unwrap_or_default()),
+            part,
+            wants_checksum: text(X_AMZ_CHECKSUM_MODE).is_some(),
+            overrides: metadata::overrides(&request.uri)?,
+        })
+    }
+
+    /// The answer, but for its body.
+    fn answer(&self, object: &ObjectInfo) -> S3Result<S3Response<GetObjectOutput>> {
         let (range, size) = (self.select(object)?, object.size);
         let ops::Range { start, end } = range.clone().unwrap_or(0..size);
         let parts = Detail::of(object.tag.as_ref()).parts as i32;
+        let is_whole = (start..end) == (0..size);
+        // A part's own checksum is not kept, but its type is the object's.
         let checksum =
-            (self.wants_checksum && (start..end) == (0..size)).then(|| checksum_of(object));
+            (self.wants_checksum && (is_whole || self.part.is_some())).then(|| checksum_of(object));
+        let (headers, output) = self.describe(object);
         let output = GetObjectOutput {
             content_length: Some((end - start) as i64),
             content_range: range.map(|_| format!("bytes {start}-{}/{size}", end - 1)),
             parts_count: (self.part.is_some() && parts > 0).then_some(parts),
             checksum_type: checksum.as_ref().map(crate::checksum::Checksum::kind),
-            ..describe(object)
+            ..output
         };
-        Ok(with_checksum!(output, checksum))
+        let checksum = checksum.filter(|_| is_whole);
+        Ok(S3Response::with_headers(with_checksum!(output, checksum), headers))
+    }
+
+    fn describe(&self, object: &ObjectInfo) -> (HeaderMap, GetObjectOutput) {
+        let (mut headers, output) = metadata::describe(object);
+        headers.extend(self.overrides.clone());
+        (headers, output)
+    }
+
+    /// A cache takes its copy's new lifetime from this (RFC 9110, 15.4.5).
+    fn not_modified(&self, object: &ObjectInfo) -> S3Error {
+        let (mut all, mut error) = (self.describe(object).0, s3_error!(NotModified));
+        let kept = [CACHE_CONTROL, ETAG, EXPIRES, LAST_MODIFIED].into_iter();
+        error.set_headers(kept.filter_map(|name| all.remove(&name).map(|it| (name, it))).collect());
+        error
     }
 
     /// The bytes that are asked for, of which there are some; or `None` for the whole object.
     fn select(&self, object: &ObjectInfo) -> S3Result<Option<ops::Range<u64>>> {
-        self.conditions.check(object)?;
-        let range = match (self.range, self.part) {
+        match self.conditions.judge(object) {
+            Verdict::Holds => {}
+            Verdict::Failed => return Err(condition_failed()),
+            Verdict::NotModified => return Err(self.not_modified(object)),
+        }
+        // A date never matches: in whole seconds, two versions can have the same (P4.e).
+        let is_own = |it: &String| it.parse().is_ok_and(|it: ETag| it == etag::of(object));
+        let range = self.range.filter(|_| self.if_range.as_ref().is_none_or(is_own));
+        let range = match (range, self.part) {
             (None, None) => return Ok(None),
             (Some(range), None) => {
                 range.check(object.size).map_err(|_| unsatisfiable(object.size))?

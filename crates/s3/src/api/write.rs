@@ -4,14 +4,15 @@ use std::mem;
 
 use futures::{StreamExt, stream};
 use http::Method;
+use http::header::ETAG;
 use keelhaul_client::{Condition, DeleteOptions, Metadata, ObjectInfo, PutOptions};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
-    DeletedObject, ETag, ETagCondition, ObjectIdentifier, PutObjectInput, PutObjectOutput,
+    DeletedObject, ETag, ObjectIdentifier, PutObjectInput, PutObjectOutput,
 };
-use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
-use super::acl::check_acl;
+use super::acl::check_acl_unless_replayed;
 use super::arguments::unversioned;
 use super::caller::Caller;
 use super::form;
@@ -21,8 +22,8 @@ use crate::checksum::{Checksum, checksum_in, with_checksum};
 use crate::content_type::content_type_of;
 use crate::detail::checksum_of;
 use crate::error::{condition_failed, to_s3};
+use crate::headers::{self, TAGGING};
 use crate::metadata::{metadata_in, timestamp};
-use crate::query::parameters;
 use crate::{conditions, etag};
 
 const MAX_DELETES: usize = 1000;
@@ -31,18 +32,15 @@ const PARALLEL_DELETES: usize = 32;
 pub(super) async fn put_object(
     caller: &Caller,
     mut request: S3Request<PutObjectInput>,
-) -> S3Result<PutObjectOutput> {
-    if request.method == Method::POST {
-        form::admit(&mut request)?;
-    }
-    let (input, mut metadata) = (&request.input, metadata_in!(request)?);
-    let in_query = parameters(&request.uri).find(|it| it.0 == "x-amz-acl").map(|it| it.1.into());
-    check_acl(caller, (&input.bucket, &input.key), input.acl.as_ref().or(in_query.as_ref()))
-        .await?;
+) -> S3Result<S3Response<PutObjectOutput>> {
+    let posted = (request.method == Method::POST).then(|| form::admit(&mut request)).transpose()?;
+    let input = &request.input;
+    let mut metadata = metadata_in(&request, &input.metadata)?;
+    check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
     // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
     let is_untyped = ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
     let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
-    if by_prefix_url.is_some() && input.tagging.is_some() {
+    if by_prefix_url.is_some() && headers::text(&request.headers, TAGGING).is_some() {
         return Err(s3_error!(AccessDenied, "The URL does not allow tags."));
     }
     if is_untyped && by_prefix_url.is_some() {
@@ -51,8 +49,8 @@ pub(super) async fn put_object(
     let claims = Claims::new(&request, checksum_in!(request.input)?)?;
     let content = (request.input.body.take(), request.input.content_length);
     let mut body = Body::received(&request, content, claims)?;
-    let PutObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
-    let condition = conditions::for_write(if_match, if_none_match)?;
+    let PutObjectInput { bucket, key, .. } = request.input;
+    let condition = conditions::for_write(&request.headers)?;
     body.url = by_prefix_url.map(Box::new);
     // A condition must be tested, and a key must get its receipt, so such a put is never skipped.
     if let Some(overwrite) = body.url.as_mut().and_then(|it| it.overwrite.take())
@@ -69,11 +67,17 @@ pub(super) async fn put_object(
         None => (ETag::Strong(body.etag()), body.checksum()),
     };
     let output = PutObjectOutput {
-        e_tag: Some(e_tag),
+        e_tag: Some(e_tag.clone()),
         checksum_type: checksum.as_ref().map(Checksum::kind),
         ..PutObjectOutput::default()
     };
-    Ok(with_checksum!(output, checksum))
+    let mut answer = S3Response::new(with_checksum!(output, checksum));
+    if let Some(mut posted) = posted {
+        answer.headers.extend(e_tag.to_http_header().map(|it| (ETAG, it)));
+        posted.etag = e_tag.into_value();
+        answer.extensions.insert(posted);
+    }
+    Ok(answer)
 }
 
 /// Gives `None` if a later put of the name has overtaken this one.
@@ -98,16 +102,17 @@ pub(super) async fn delete_object(
     caller: &Caller,
     request: S3Request<DeleteObjectInput>,
 ) -> S3Result<DeleteObjectOutput> {
-    let input = request.input;
+    let (input, headers) = (request.input, &request.headers);
+    let condition = conditions::for_write(headers)?.filter(|it| *it != Condition::Present);
     let object = ObjectIdentifier {
-        e_tag: input.if_match.and_then(ETagCondition::into_etag),
+        e_tag: None,
         key: input.key,
-        last_modified_time: input.if_match_last_modified_time,
+        last_modified_time: conditions::date(headers, "x-amz-if-match-last-modified-time")?,
         size: input.if_match_size,
         version_id: input.version_id,
     };
     check_key(caller, &object)?;
-    delete_one(caller, &input.bucket, &object).await?;
+    delete_one(caller, &input.bucket, &object, condition).await?;
     Ok(DeleteObjectOutput::default())
 }
 
@@ -122,10 +127,16 @@ pub(super) async fn delete_objects(
     for object in &mut delete.objects {
         check_key(caller, object)?;
         object.e_tag.take_if(|etag| etag.value() == "*");
+        if object.e_tag.as_ref().is_some_and(|it| it.as_strong().is_none_or(|it| it.contains('"')))
+        {
+            return Err(s3_error!(InvalidArgument, "An object's ETag is weak, or is a list."));
+        }
     }
     let (bucket, count) = (&bucket, delete.objects.len());
-    let deletes = stream::iter(delete.objects)
-        .map(|object| async move { (delete_one(caller, bucket, &object).await, object) });
+    let deletes = stream::iter(delete.objects).map(|object| async move {
+        let condition = object.e_tag.as_ref().map(ETag::value).map(etag::condition);
+        (delete_one(caller, bucket, &object, condition).await, object)
+    });
     let mut results = deletes.buffered(PARALLEL_DELETES);
     let (mut deleted, mut errors) = (Vec::new(), Vec::<dto::Error>::new());
     while let Some((result, ObjectIdentifier { key, version_id, .. })) = results.next().await {
@@ -158,10 +169,14 @@ fn check_key(caller: &Caller, object: &ObjectIdentifier) -> S3Result<()> {
 }
 
 /// Deleting what is not there succeeds, whatever the conditions.
-async fn delete_one(caller: &Caller, bucket: &str, object: &ObjectIdentifier) -> S3Result<()> {
-    let ObjectIdentifier { key: name, e_tag, last_modified_time, size, version_id } = object;
+async fn delete_one(
+    caller: &Caller,
+    bucket: &str,
+    object: &ObjectIdentifier,
+    mut condition: Option<Condition>,
+) -> S3Result<()> {
+    let ObjectIdentifier { key: name, last_modified_time, size, version_id, .. } = object;
     unversioned(version_id.as_deref())?;
-    let mut condition = e_tag.as_ref().map(ETag::value).map(etag::condition);
     let attempt = async {
         if size.is_some() || last_modified_time.is_some() {
             let found = caller.client.head(bucket, name, condition).await.map_err(to_s3)?;

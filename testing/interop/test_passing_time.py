@@ -1,0 +1,86 @@
+"""What shows only as time passes: a copy that takes long, and a certificate that is renewed."""
+
+import http.client
+import json
+import os
+import shutil
+import signal
+import ssl
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from botocore.exceptions import ClientError
+
+from .harness import Front, RawCase, cluster, run
+
+
+@contextmanager
+def gateways_paused():
+    nodes = json.loads(run("keelhaul", "cluster", "status", cluster(), "--json"))["nodes"]
+    pids = [it["pid"] for it in nodes if it["role"] == "gateway"]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+class PassingTime(RawCase):
+    def test_a_long_copy_outlasts_its_clients_patience_and_ends_with_its_outcome(self):
+        self.put("a", b"film")
+        self.put("tagged")
+        self.put("untagged", Tagging="k=v")
+        part = self.at("joined") | {"PartNumber": 1}
+        part["UploadId"] = self.s3.create_multipart_upload(**self.at("joined"))["UploadId"]
+        s3, tags = self.front.client(read_timeout=14), [{"Key": "k", "Value": "v"}]
+        source = {"CopySource": self.at("a")}
+        with ThreadPoolExecutor(8) as pool, gateways_paused():
+            copied = pool.submit(s3.copy_object, **self.at("b"), **source)
+            others = [
+                pool.submit(s3.upload_part_copy, **part, **source),
+                pool.submit(s3.put_object_tagging, **self.at("tagged"), Tagging={"TagSet": tags}),
+                pool.submit(s3.delete_object_tagging, **self.at("untagged")),
+            ]
+            refused = pool.submit(s3.copy_object, **self.at("tagged"), **source, IfNoneMatch="*")
+            cut = pool.submit(self.signed, "DELETE", "/missing?tagging")
+            time.sleep(15)
+        self.assertIn("ETag", copied.result()["CopyObjectResult"])
+        self.assert_holds("b", b"film")
+        copied_part, *_ = [it.result() for it in others]
+        self.assertIn("ETag", copied_part["CopyPartResult"])
+        found = [s3.get_object_tagging(**self.at(it))["TagSet"] for it in ["tagged", "untagged"]]
+        self.assertEqual(found, [tags, []])
+        self.assertRaisesRegex(ClientError, "PreconditionFailed", refused.result)
+        with self.assertRaises(http.client.IncompleteRead) as caught:
+            cut.result()
+        self.assertIn(b"NoSuchKey", caught.exception.partial)
+
+    def test_a_renewed_certificate_is_taken_up_once_its_key_is_there(self):
+        def install(node: str, name: str) -> str:
+            shutil.copy(next(cluster().rglob(f"{node}/{name}")), self.folder / "next")
+            return (self.folder / "next").rename(self.folder / name).read_text()
+
+        def becomes_true(condition):
+            deadline = time.monotonic() + 10
+            while not condition():
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(0.1)
+
+        def shows(chain: str) -> bool:
+            host, port = front.endpoint.removeprefix("https://").split(":")
+            shown = ssl.get_server_certificate((host, int(port)))
+            return "".join(shown.split()) in "".join(chain.split())
+
+        old, _ = install("gateway-0", "node.pem"), install("gateway-0", "node.key")
+        front = Front(
+            f"--tls-certificate={self.folder}/node.pem", f"--tls-key={self.folder}/node.key"
+        )
+        self.addCleanup(front.stop)
+        new = install("gateway-1", "node.pem")
+        becomes_true(lambda: "keeping the old HTTPS certificate" in front.log.read_text())
+        self.assertTrue(shows(old))
+        install("gateway-1", "node.key")
+        becomes_true(lambda: shows(new))
