@@ -1,7 +1,9 @@
 """One real cluster for all the tests, and a bucket for each."""
 
+import io
 import itertools
 import json
+import mmap
 import os
 import random
 import signal
@@ -98,3 +100,33 @@ def bucket(client):
     name = f"bucket-{next(_numbers)}"
     client.create_bucket(name)
     return name
+
+
+@pytest.fixture
+def old(client, bucket):
+    """An object that the test must leave as it is."""
+    written = client.put(bucket, "old", b"old")
+    yield bucket, "old"
+    assert client.head(bucket, "old").version == written.version
+
+
+def fail_unseen(file):
+    """Writes half a job's output. Native code then raises, and another wrapper hides that."""
+
+    class Stage(io.BufferedIOBase):
+        def __init__(self):
+            self.held = mmap.mmap(-1, len("half"))
+            self.write = self.held.write
+
+        def writable(self):
+            return True
+
+        def close(self):
+            super().close()
+            file.write(self.held[:])
+            file.close()
+
+    with io.TextIOWrapper(Stage()) as text:
+        text.write("half")
+        text.flush()
+        text.write("tail")

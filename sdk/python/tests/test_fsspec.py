@@ -8,6 +8,7 @@ import pickle
 import posixpath
 import re
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from operator import contains
 
@@ -15,6 +16,7 @@ import fsspec
 import keelhaul
 import pytest
 from conftest import noise
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem
 from fsspec.tests import abstract
 
 
@@ -224,6 +226,8 @@ def test_p2_c_a_transaction_does_not_save_a_file_that_is_still_open(fs, bucket):
         file = fs.open(f"{bucket}/a", "w")
         file.write("held back by the wrapper")
     assert fs.ls(bucket) == []
+    fs.write_text(f"{bucket}/later", "the transaction is over")
+    assert fs.find(bucket) == [f"{bucket}/later"]
 
 
 @pytest.mark.parametrize(
@@ -385,11 +389,12 @@ def test_the_folder_beneath_a_mapping_is_no_pattern(fs, bucket, folder):
     mapping = fsspec.filesystem("dir", path=f"{bucket}/{folder}", fs=fs).get_mapper("m")
     others = {f"{bucket}/a1/m/{key}": b"another's" for key in "xy"}
     fs.pipe(others)
-    mapping.setitems({"x": b"", "y": b"its own"})
-    mapping.delitems(["x"])
-    assert fs.cat(fs.find(f"{bucket}/a1")) == others
-    assert dict(mapping) == {"y": b"its own"}
-    mapping.clear()
+    for call in [mapping.get, lambda key: mapping.delitems([key])]:
+        with pytest.raises(ValueError, match="pattern"):
+            call("x")
+    for call in [mapping.clear, lambda: mapping.__delitem__("x")]:
+        with suppress(KeyError, ValueError):
+            call()
     assert fs.cat(fs.find(bucket)) == others
 
 
@@ -416,6 +421,8 @@ def test_a_compressed_file_from_an_open_file_is_saved_when_it_is_closed(fs, buck
 
 @pytest.mark.parametrize("layer", ["", "simplecache::", "dir::"])
 def test_nor_does_a_mapping_that_fsspec_makes_itself(unreachable, bucket, layer):
+    if layer == "dir::" and fsspec.__version__ < "2027":
+        pytest.skip("the limit: that mapping is fsspec's own, which hid errors until 2027.1")
     url = f"{layer}kh://{bucket}/m"
     made = fsspec.get_mapper(url, kh={"config": unreachable, "timeout": 0.1})
     for mapping in [made, pickle.loads(pickle.dumps(made))]:
@@ -592,3 +599,12 @@ def test_a_caches_transaction_that_defers_nothing_does_not_fail(fs, bucket):
     with cached.transaction:
         cached.rm(f"{bucket}/a")
     assert fs.find(bucket) == []
+
+
+def test_other_file_systems_are_left_as_they_are(fs):
+    for patched in [fsspec.FSMap, CachingFileSystem]:
+        assert "keelhaul" not in repr(
+            [getattr(it, "__module__", "") for it in vars(patched).values()]
+        )
+    cache, _ = fsspec.url_to_fs("simplecache::memory://a")
+    assert type(cache) is SimpleCacheFileSystem

@@ -3,11 +3,11 @@
 import io
 import warnings
 from types import TracebackType
-from typing import Any
+from typing import Any, NoReturn, Self
 
 from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
-from ._unwinding import Lookout
+from ._vetoes import Vetoes
 
 
 class _RawReader(io.RawIOBase):
@@ -87,7 +87,7 @@ class Reader(io.BufferedReader):
 
 
 class Writer(io.BufferedIOBase):
-    """An upload, as a file. Nothing is saved until it is closed or committed.
+    """An upload, as a file. Only `commit()`, or the clean end of its own `with` block, saves it.
 
     An exception, whether in a write or in the `with` block, aborts it. So does dropping it.
     """
@@ -98,7 +98,7 @@ class Writer(io.BufferedIOBase):
     def __init__(self, upload: _native.Upload):
         self._upload, self._gatherer, self._size = upload, _core.Gatherer(), 0
         self._failure: BaseException | None = None
-        self._lookout = Lookout()
+        self._is_entered, self._has_ended, self._vetoes = False, False, Vetoes()
 
     def writable(self) -> bool:
         return True
@@ -128,27 +128,23 @@ class Writer(io.BufferedIOBase):
     def abort(self) -> None:
         """Closes it without saving. After a commit, it does nothing."""
         self._upload.close()
-        super().close()
+        self._has_ended = True
+        self._stop_writing()
 
     def close(self) -> None:
-        """Commits; but while an exception is on its way out, aborts and raises that again.
+        """Ends the writing, and leaves it to the writer's own `with` block to save.
 
-        `TextIOWrapper`, `GzipFile` and `finally` close a file whether or not all was written.
-        It also aborts and raises outside the thread or task that opened it, where no exception of
-        that one could be seen.
+        With no such block it aborts and raises, since `TextIOWrapper`, `finally` and most libraries
+        close a file whether or not all was written. After a commit or an abort, it does nothing.
         """
-        failure, self._failure = self._failure, None
-        if failure is not None and self.written is None:
-            raise failure
-        if self.closed:
-            return
-        if (error := self._lookout.failure()) is not None:
-            self.abort()
-            error.add_note(
-                "An upload was closed meanwhile, and is aborted. commit() would save it."
-            )
-            raise error
-        self._close_cleanly()
+        self._raise_failure()
+        if not self.closed:
+            self._heed_vetoes()
+            self._on_close()
+
+    def __enter__(self) -> Self:
+        self._is_entered = True
+        return super().__enter__()
 
     def __exit__(
         self,
@@ -156,16 +152,18 @@ class Writer(io.BufferedIOBase):
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        if error is None:
-            self._lookout.is_vouched_for = True
-            self.close()
-        else:
-            self.abort()
+        if error is not None:
+            return self.abort()
+        self._raise_failure()
+        if not self._has_ended:
+            self._heed_vetoes()
+            self._on_clean_end()
 
     def __del__(self) -> None:
-        if not self.closed:
+        if not self._has_ended and self.written is None:
+            self._failure = RuntimeError("an upload was dropped unsaved, and is aborted")
             self.abort()
-            warnings.warn("an upload was dropped unclosed, and is aborted", RuntimeWarning, 2)
+            warnings.warn(str(self._failure), RuntimeWarning, 2)
 
     def _dealloc_warn(self, _wrapper: object) -> None:
         # A wrapper from `io` calls this when it is dropped, just before it closes us.
@@ -175,5 +173,28 @@ class Writer(io.BufferedIOBase):
         if piece := self._gatherer.add(data):
             self._upload.write(piece).wait()
 
-    def _close_cleanly(self) -> None:
+    def _on_close(self) -> None:
+        if not self._is_entered:
+            self._refuse(RuntimeError("close() does not save: use commit(), or `with writer`"))
+        self._stop_writing()
+
+    def _on_clean_end(self) -> None:
         self.commit()
+
+    def _stop_writing(self) -> None:
+        super().close()
+
+    def _heed_vetoes(self) -> None:
+        if (veto := self._vetoes.find()) is not None:
+            self._refuse(veto)
+
+    def _refuse(self, error: BaseException) -> NoReturn:
+        self._failure = error
+        self.abort()
+        error.add_note("An upload was closed meanwhile, and is aborted. commit() would save it.")
+        raise error
+
+    def _raise_failure(self) -> None:
+        """Even one that the job has caught: it is about to take its bytes for saved."""
+        if self._failure is not None and self.written is None:
+            raise self._failure

@@ -5,41 +5,38 @@ A folder exists while there are names under it. Nothing is cached, so no answer 
 
 import asyncio
 import errno
-import io
+import inspect
 import os
 from collections import Counter
+from collections.abc import AsyncIterator
 from contextlib import aclosing, suppress
 from fnmatch import fnmatchcase
 from functools import partial
-from glob import escape, has_magic
-from itertools import dropwhile, filterfalse, takewhile
-from pathlib import Path
+from glob import has_magic
+from itertools import takewhile
+from typing import Any
 
 from fsspec import asyn
 from fsspec.callbacks import DEFAULT_CALLBACK
-from fsspec.compression import compr
-from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
-from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.local import LocalFileSystem
-from fsspec.mapping import FSMap
 from fsspec.spec import AbstractBufferedFile
 
-from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound, Writer
+from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound
+from . import _fsspec_layers as layers
 from ._core import BegunKey, Options, create_folder
-from ._native import AbortsOnError
-from ._unwinding import callers, finalizer, given_to_exit
+from ._fsspec_files import Codec, DeferredFile, File, Transaction
 from .errors import _from_kind
 
 _WRITING = frozenset(Options.__slots__)
-_UNVOUCHED = (
-    "a cached file is saved only by `with fsspec.open(...)`: use that, or write with no cache"
-)
+
+layers.register_caches()
 
 
 class KeelhaulFileSystem(asyn.AsyncFileSystem):
     """Takes the arguments of `keelhaul.Client` as its storage options."""
 
     protocol = "kh"
+    transaction_type = Transaction
 
     def __init__(
         self,
@@ -56,9 +53,15 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         tuning = {"label": label, "connections": connections, "memory": memory, "timeout": timeout}
         self.client = AsyncClient(config, profile=profile, **tuning)
         # Not methods of the class, which a cache on top of a cache would call unbound.
-        self.put = partial(self._upload_if_whole, self._put)
-        self.put_file = partial(self._upload_if_whole, self._put_file)
-        _Codec.register()
+        self.put = partial(layers.upload_if_whole, partial(self._wait, self._put))
+        self.put_file = partial(layers.upload_if_whole, partial(self._wait, self._put_file))
+        self.rm = partial(layers.unless_a_key_is_a_pattern, partial(self._wait, self._rm))
+        self.cat = partial(layers.unless_a_key_is_a_pattern, partial(self._wait, self._cat))
+        self.walk = self._blocking_walk
+        Codec.register()
+
+    def _wait(self, call: Any, *arguments: object, **options: object) -> Any:
+        return asyn.sync(self.loop, call, *arguments, **options)
 
     @property
     def loop(self):
@@ -68,16 +71,8 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         return self._loop
 
     @classmethod
-    def _strip_protocol(cls, path):
-        # This is all that we hear of a file that is opened behind a cache.
-        for frame in _callers_in_fsspec():
-            is_archive = frame.f_code.co_qualname == "ZipFileSystem.__init__"
-            if is_archive and frame.f_locals["mode"] != "r":
-                raise ValueError(
-                    "zip:// would save only when it is collected: give it an open file"
-                )
-            if _opens_deferred_cached_file(frame):
-                raise RuntimeError(_UNVOUCHED)
+    def _strip_protocol(cls, path: Any) -> Any:
+        layers.meet_new_layer()
         return super()._strip_protocol(path)
 
     def _split(self, path):
@@ -119,13 +114,43 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
     async def _isfile(self, path):
         return await self._type(path) == "file"
 
-    async def _expand_path(self, path, *arguments, **options):
-        async def exists(pattern):
+    async def _expand_path(
+        self,
+        path: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        assume_literal: bool = False,
+        withdirs: bool = True,
+    ) -> list[str]:
+        """Older base classes take each name that a pattern has matched for a pattern in its turn."""
+
+        async def exists(pattern: str) -> bool:
             return not has_magic(self._split(pattern)[0]) and await self._exists(pattern)
 
-        if not options.get("assume_literal"):
-            await _expect_no_name_is_a_pattern(path, exists)
-        return await super()._expand_path(path, *arguments, **options)
+        async def tree(top: str, depth: int | None) -> list[str]:
+            found: list[str] = await self._find(top, depth, withdirs)
+            is_wanted = self._exists if withdirs else self._isfile
+            return found + [top] if top not in found and await is_wanted(top) else found
+
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        paths = [path] if isinstance(path, str | os.PathLike) else path
+        if not assume_literal:
+            await _expect_no_name_is_a_pattern(paths, exists)
+        names: set[str] = set()
+        for name in map(self._strip_protocol, paths):
+            if assume_literal or not has_magic(name):
+                names.update(await tree(name, maxdepth) if recursive else [name])
+                continue
+            for match, info in (await self._glob(name, maxdepth=maxdepth, detail=True)).items():
+                if withdirs or info["type"] == "file":
+                    names.add(match)
+                # The pattern has used up one level.
+                if recursive and maxdepth != 1:
+                    names.update(await tree(match, maxdepth and maxdepth - 1))
+        if not names:
+            raise _missing(str(path))
+        return sorted(names)
 
     async def _ls(self, path, detail=True, **_):
         bucket, name = self._split(path)
@@ -138,12 +163,26 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
             found = [_describe(it, Entry("", None)) for it in await self.client.list_buckets()]
         return found if detail else [info["name"] for info in found]
 
-    async def _walk(self, path, maxdepth=None, topdown=True, on_error="omit", **options):
+    async def _walk(self, *arguments: Any, **options: Any) -> AsyncIterator[Any]:
         """The base class takes any error for an empty folder, and comes back here for each one."""
-        if on_error == "omit":
-            on_error = _raise_unless_missing
-        async for folder in super()._walk(path, maxdepth, topdown, on_error, **options):
+        # Its parameters differ between releases.
+        call = inspect.signature(super()._walk).bind(*arguments, **options)
+        if call.arguments.get("on_error", "omit") == "omit":
+            call.arguments["on_error"] = _raise_unless_missing
+        async for folder in super()._walk(*call.args, **call.kwargs):
             yield folder
+
+    def _blocking_walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: object = "omit",
+        **options: object,
+    ) -> Any:
+        """Older base classes do not go through `_walk`."""
+        on_error = _raise_unless_missing if on_error == "omit" else on_error
+        return super().walk(path, maxdepth, topdown, on_error, **options)
 
     async def _find(self, path, maxdepth=None, withdirs=False, detail=False, **options):
         bucket, name = self._split(path)
@@ -196,25 +235,6 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
 
     async def _pipe_file(self, path, value, mode="overwrite", **options):
         await self.client.put(*self._split(path), value, **_writing(options, mode))
-
-    def _upload_if_whole(self, upload, lpath, *arguments, **options):
-        """fsspec's caches write to a local file, and `put` it however its job has ended."""
-        frames = _callers_in_fsspec()
-        is_cached = any(it.f_globals["__name__"] == CachingFileSystem.__module__ for it in frames)
-        try:
-            # A cache's transaction ends with a `put` even if it has no file to save.
-            if is_cached and lpath != []:
-                _expect_block_ended_well(frames)
-                # The cache would hold the mode "x" only against its own copy.
-                if any("x" in mode for mode in _modes_of_cached_files(frames)):
-                    options["mode"] = "create"
-            return asyn.sync(self.loop, upload, lpath, *arguments, **options)
-        except BaseException:
-            # Or else the cache would give it to readers, as if it had been saved.
-            if is_cached:
-                for path in lpath if isinstance(lpath, list) else [lpath]:
-                    Path(path).unlink(missing_ok=True)
-            raise
 
     async def _put(
         self,
@@ -432,10 +452,10 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         # a key's result, which may be the very object that is there (O-14).
         if mode == "xb" and options.get("idempotency_key") is None and self.exists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-        _Codec.register()
+        Codec.register()
         how = Options(**_writing(options, "create" if mode == "xb" else "overwrite"))
         upload = self.client._pool.upload(self._split(path), None, how)
-        return Writer(upload) if autocommit else _DeferredWriter(upload)
+        return File(upload) if autocommit else DeferredFile(upload)
 
 
 class _File(AbstractBufferedFile):
@@ -451,177 +471,6 @@ class _File(AbstractBufferedFile):
 
     def _fetch_range(self, start, end):
         return self.fs.cat_file(self.path, start, end, version=self.kwargs["version"])
-
-
-class _Mapping(FSMap):
-    """The base class takes every error of a removal for an absence, and some keys for patterns."""
-
-    def clear(self):
-        fs, root = _beneath(self.fs, self.root)
-        with suppress(FileNotFoundError):
-            fs.rm(escape(root), recursive=True)
-
-    def _is_plain(self, key):
-        _, path = _beneath(self.fs, self._key_to_str(key))
-        return not has_magic(path)
-
-    def __getitem__(self, key, default=None):
-        if self._is_plain(key):
-            return super().__getitem__(key, default)
-        try:
-            return self.fs.cat_file(self._key_to_str(key))
-        except self.missing_exceptions as error:
-            if default is None:
-                raise KeyError(key) from error
-            return default
-
-    def getitems(self, keys, on_error="raise"):
-        keys = list(keys)
-        plain = [it for it in keys if self._is_plain(it)]
-        found = super().getitems(plain, on_error) if plain else {}
-        for key in filterfalse(self._is_plain, keys):
-            try:
-                found[key] = self[key]
-            except (KeyError, OSError) as error:
-                if on_error == "raise":
-                    raise
-                if on_error == "return":
-                    found[key] = error
-        return {key: found[key] for key in keys if key in found}
-
-    def delitems(self, keys):
-        keys = list(keys)
-        if plain := [it for it in keys if self._is_plain(it)]:
-            super().delitems(plain)
-        for key in filterfalse(self._is_plain, keys):
-            self.fs.rm_file(self._key_to_str(key))
-
-    def __delitem__(self, key):
-        try:
-            self.fs.rm_file(self._key_to_str(key))
-        except FileNotFoundError as error:
-            raise KeyError(key) from error
-
-
-def _new_mapping(cls, root=None, fs=None, *_, **__):
-    """Chooses our class for a mapping of our file system.
-
-    `fsspec.get_mapper` and `pickle` make an `FSMap` without asking the file system. A mapping of
-    any other file system is made just as it would be without this.
-    """
-    return object.__new__(_Mapping if cls is FSMap and _is_ours(fs) else cls)
-
-
-FSMap.__new__ = staticmethod(_new_mapping)
-
-
-def _mend_cache_test(name, types):
-    """A cache answers this test itself, and takes every error of ours for an absence.
-
-    A cache on top of any other file system answers just as it would without this.
-    """
-    inherited = getattr(CachingFileSystem, name)
-
-    def test(self, path, **options):
-        if not _is_ours(self):
-            return inherited(self, path, **options)
-        try:
-            return self.info(path, **options)["type"] in types
-        except FileNotFoundError:
-            return False
-
-    setattr(CachingFileSystem, name, test)
-
-
-def _walk_cache(self, *arguments, **options):
-    """Only a cache on top of this one calls it. The default takes an error for an empty folder."""
-    walk = self.fs.walk if _is_ours(self) else super(CachingFileSystem, self).walk
-    return walk(*arguments, **options)
-
-
-CachingFileSystem.walk = _walk_cache
-_mend_cache_test("exists", {"file", "directory"})
-_mend_cache_test("isfile", {"file"})
-_mend_cache_test("isdir", {"directory"})
-
-
-class _DeferredWriter(Writer):
-    """In a transaction, which commits or discards it later."""
-
-    discard = Writer.abort
-
-    @AbortsOnError
-    def commit(self):
-        # A wrapper that is still open may hold the last bytes.
-        if not self.closed:
-            raise ValueError("a file must be closed before its transaction is committed")
-        return super().commit()
-
-    def _close_cleanly(self):
-        io.BufferedIOBase.close(self)
-
-
-class _Codec:
-    """Stands in for one of fsspec's codecs, and acts differently only on our writers.
-
-    fsspec wraps a file in its codec after we have handed it over, so its table of codecs is the one
-    place where the two can be joined.
-    """
-
-    def __init__(self, codec):
-        self._codec = codec
-
-    def __call__(self, file, *arguments, **options):
-        def wrap(file):
-            return self._codec(file, *arguments, **options)
-
-        if isinstance(file, LocalTempFile) and _is_ours(file.fs):
-            # These return only the codec, whose `close` would leave the cached file open and unsaved.
-            names = {it.f_code.co_qualname for it in _callers_in_fsspec()}
-            if names & {"AbstractFileSystem.open", "OpenFile.open"}:
-                file.discard()
-                raise RuntimeError(_UNVOUCHED)
-        return _CompressingWriter(file, wrap) if isinstance(file, Writer) else wrap(file)
-
-    @classmethod
-    def register(cls):
-        for name, codec in list(compr.items()):
-            if name is not None and not isinstance(codec, cls):
-                compr[name] = cls(codec)
-
-
-class _CompressingWriter(Writer):
-    """A codec and the upload under it, as one file. Most codecs leave open what they write to."""
-
-    def __init__(self, file, codec):
-        super().__init__(file._upload)
-        self._file, self._codec, self._lookout = file, None, file._lookout
-        self._codec = codec(file)
-
-    def abort(self):
-        self._file.abort()
-        super().abort()
-        # Or else it would try to write its trailer when it is collected.
-        with suppress(Exception):
-            self._codec.close()
-
-    def _send(self, data):
-        self._codec.write(data)
-
-    @AbortsOnError
-    def commit(self):
-        self._codec.close()
-        self.written = self._file.commit()
-        self.abort()
-        return self.written
-
-    @AbortsOnError
-    def _close_cleanly(self):
-        self._codec.close()
-        self._file.close()
-        # In a transaction, the upload has yet to be committed.
-        self.written = self._file.written
-        io.BufferedIOBase.close(self)
 
 
 def _describe(bucket, entry):
@@ -651,56 +500,6 @@ async def _expect_own_places(sources, dest, expand, is_file):
         pairs = [(it, it.rstrip("/").rpartition("/")[2]) for it in await expand()]
     counts = Counter(place for _, place in pairs)
     _expect_apart([it for it in pairs if counts[it[1]] > 1 and await is_file(it[0])])
-
-
-def _callers_in_fsspec():
-    """The frames between this package and the application, innermost first."""
-
-    def is_in(package):
-        return lambda frame: frame.f_globals.get("__name__", "").startswith(f"{package}.")
-
-    return list(takewhile(is_in("fsspec"), dropwhile(is_in("keelhaul"), callers())))
-
-
-def _opens_deferred_cached_file(frame):
-    """A cache may upload such a file when it is closed, though its commit will be refused."""
-    openers = ("WholeFileCacheFileSystem._open", "SimpleCacheFileSystem._open")
-    if frame.f_code.co_qualname not in openers or frame.f_locals["mode"] == "rb":
-        return False
-    return not frame.f_locals["kwargs"].get("autocommit", True)
-
-
-def _modes_of_cached_files(frames):
-    commits = (it for it in frames if it.f_code.co_qualname == "LocalTempFile.commit")
-    return [it.f_locals["self"].mode for it in commits]
-
-
-def _expect_block_ended_well(frames):
-    """The one sign that a cached file is whole is that its `with` block is ending cleanly."""
-    has_ended_well = False
-    for frame in frames:
-        if frame.f_code.co_qualname in ("LocalTempFile.__exit__", "OpenFile.__exit__"):
-            for error, _ in given_to_exit(frame):
-                error.add_note("A cached file was closed meanwhile, and is not saved.")
-                raise error
-            has_ended_well = True
-        # One cache may hand a file to the next in a block of its own, which is no sign.
-        elif frame.f_code.co_name in ("commit", "commit_many", "complete"):
-            has_ended_well = False
-    if not has_ended_well or finalizer() is not None:
-        raise RuntimeError(_UNVOUCHED)
-
-
-def _beneath(fs, path=""):
-    """The file system under any caches and folders, and what `path` is called there."""
-    while isinstance(fs, CachingFileSystem | DirFileSystem):
-        fs, path = fs.fs, fs._join(path) if isinstance(fs, DirFileSystem) else path
-    return fs, path
-
-
-def _is_ours(fs):
-    """Whether it is our file system, or a cache or a folder on top of that."""
-    return isinstance(_beneath(fs)[0], KeelhaulFileSystem)
 
 
 class _LocalSearch(LocalFileSystem):

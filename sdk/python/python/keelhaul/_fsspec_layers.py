@@ -1,0 +1,223 @@
+"""What fsspec puts on top of our file system: mappings, caches and archives.
+
+Caches and codecs are chosen through its registries. It has no hook for the rest, and tells the
+file system beneath nothing, so there the callers are all that we have to go by.
+"""
+
+import sys
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from glob import escape, has_magic
+from itertools import dropwhile, filterfalse, takewhile
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+import fsspec
+from fsspec.implementations import cached
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.mapping import FSMap
+
+from ._stack import callers, finalizer, given_to_exit, is_in
+
+_UNVOUCHED = (
+    "a cached file is saved only by `with fsspec.open(...)`: use that, or write with no cache"
+)
+
+
+class Mapping(FSMap):  # type: ignore[misc]
+    """The base class takes some keys for patterns and, before 2027.1, a failure for an absence."""
+
+    def clear(self) -> None:
+        fs, root = _beneath(self.fs, self.root)
+        with suppress(FileNotFoundError):
+            fs.rm(escape(root), recursive=True)
+
+    def _is_plain(self, key: str) -> bool:
+        _, path = _beneath(self.fs, self._key_to_str(key))
+        return not has_magic(path)
+
+    def __getitem__(self, key: str, default: object = None) -> object:
+        if self._is_plain(key):
+            return super().__getitem__(key, default)
+        try:
+            return self.fs.cat_file(self._key_to_str(key))
+        except self.missing_exceptions as error:
+            if default is None:
+                raise KeyError(key) from error
+            return default
+
+    def getitems(self, keys: Iterable[str], on_error: str = "raise") -> dict[str, object]:
+        keys = list(keys)
+        plain = [it for it in keys if self._is_plain(it)]
+        found = super().getitems(plain, on_error) if plain else {}
+        for key in filterfalse(self._is_plain, keys):
+            try:
+                found[key] = self[key]
+            except (KeyError, OSError) as error:
+                if on_error == "raise":
+                    raise
+                if on_error == "return":
+                    found[key] = error
+        return {key: found[key] for key in keys if key in found}
+
+    def delitems(self, keys: Iterable[str]) -> None:
+        keys = list(keys)
+        if plain := [it for it in keys if self._is_plain(it)]:
+            super().delitems(plain)
+        for key in filterfalse(self._is_plain, keys):
+            self.fs.rm_file(self._key_to_str(key))
+
+    def __delitem__(self, key: str) -> None:
+        try:
+            self.fs.rm_file(self._key_to_str(key))
+        except FileNotFoundError as error:
+            raise KeyError(key) from error
+
+
+class _Cache:
+    """fsspec's caches take every error for an absence. Those of other file systems stay its own."""
+
+    fs: Any
+    info: Callable[..., dict[str, Any]]
+
+    def __new__(cls, *arguments: object, **options: Any) -> Any:
+        beneath = options
+        while "target_protocol" in beneath and beneath["target_protocol"] != "kh":
+            beneath = beneath.get("target_options") or {}
+        if "target_protocol" in beneath or _is_ours(beneath.get("fs")):
+            return super().__new__(cls)
+        return cls.__bases__[-1](*arguments, **options, skip_instance_cache=True)
+
+    def exists(self, path: str, **options: object) -> bool:
+        return _type(self, path, options) is not None
+
+    def isfile(self, path: str) -> bool:
+        return _type(self, path, {}) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return _type(self, path, {}) == "directory"
+
+    def walk(self, *arguments: object, **options: object) -> Any:
+        return self.fs.walk(*arguments, **options)
+
+
+def _type(cache: _Cache, path: str, options: dict[str, object]) -> object:
+    try:
+        return cache.info(path, **options)["type"]
+    except FileNotFoundError:
+        return None
+
+
+class _BlockCache(_Cache, cached.CachingFileSystem):  # type: ignore[misc]
+    pass
+
+
+class _FileCache(_Cache, cached.WholeFileCacheFileSystem):  # type: ignore[misc]
+    pass
+
+
+class _SimpleCache(_Cache, cached.SimpleCacheFileSystem):  # type: ignore[misc]
+    pass
+
+
+def register_caches() -> None:
+    ours = {"blockcache": _BlockCache, "filecache": _FileCache, "simplecache": _SimpleCache}
+    for protocol, cache in ours.items():
+        if fsspec.get_filesystem_class(protocol) is cache.__bases__[-1]:
+            fsspec.register_implementation(protocol, cache, clobber=True)
+
+
+def meet_new_layer() -> None:
+    """For `_strip_protocol`, which is all that we hear of a mapping or a cached file being made."""
+    for frame in _callers_in_fsspec():
+        match frame.f_code.co_qualname:
+            case "FSMap.__init__" if type(mapping := frame.f_locals["self"]) is FSMap:
+                # `fsspec.get_mapper` and `pickle` make one without asking the file system.
+                mapping.__class__ = Mapping
+            case "ZipFileSystem.__init__" if frame.f_locals["mode"] != "r":
+                raise ValueError(
+                    "zip:// would save only when it is collected: give it an open file"
+                )
+            case "WholeFileCacheFileSystem._open" | "SimpleCacheFileSystem._open":
+                # A cache may upload such a file when it is closed, though its commit is refused.
+                is_deferred = not frame.f_locals["kwargs"].get("autocommit", True)
+                if is_deferred and frame.f_locals["mode"] != "rb":
+                    raise RuntimeError(_UNVOUCHED)
+
+
+def unless_a_key_is_a_pattern(call: Callable[..., Any], path: Any, *rest: Any, **how: Any) -> Any:
+    """A mapping that `dir://` makes is fsspec's own, and would read or remove other keys."""
+    paths = path if isinstance(path, list) else [path]
+    is_for_mapping = any(it.f_code.co_qualname.startswith("FSMap.") for it in _callers_in_fsspec())
+    if is_for_mapping and any(map(has_magic, paths)):
+        raise ValueError(f"{path} would be taken for a pattern: use a mapping with no dir://")
+    return call(path, *rest, **how)
+
+
+def upload_if_whole(upload: Callable[..., Any], lpath: Any, *rest: Any, **how: Any) -> Any:
+    """fsspec's caches write to a local file, and `put` it however its job has ended."""
+    frames = _callers_in_fsspec()
+    # A cache's transaction ends with a `put` even if it has no file to save.
+    if lpath == [] or not any(it.f_globals is vars(cached) for it in frames):
+        return upload(lpath, *rest, **how)
+    try:
+        _expect_block_ended_well(frames)
+        # The cache would hold the mode "x" only against its own copy.
+        commits = (it for it in frames if it.f_code.co_qualname == "LocalTempFile.commit")
+        if any("x" in it.f_locals["self"].mode for it in commits):
+            how["mode"] = "create"
+        return upload(lpath, *rest, **how)
+    except BaseException:
+        # Or else the cache would give it to readers, as if it had been saved.
+        for path in lpath if isinstance(lpath, list) else [lpath]:
+            Path(path).unlink(missing_ok=True)
+        raise
+
+
+def expect_codec_is_closed_with(file: Any) -> None:
+    """Two ways to open return only the codec, whose `close` leaves a cached file open and unsaved."""
+    if isinstance(file, cached.LocalTempFile) and _is_ours(file.fs):
+        names = {it.f_code.co_qualname for it in _callers_in_fsspec()}
+        if names & {"AbstractFileSystem.open", "OpenFile.open"}:
+            file.discard()
+            file.closed = True
+            raise RuntimeError(_UNVOUCHED)
+
+
+def _expect_block_ended_well(frames: list[FrameType]) -> None:
+    """The one sign that a cached file is whole is that its `with` block is ending cleanly."""
+    errors = [error for frame in frames for error in given_to_exit(frame)]
+    # fsspec closes a file even if its last flush has failed.
+    if (handled := sys.exception()) and handled.__traceback__:
+        errors += [handled] if handled.__traceback__.tb_frame in frames else []
+    for error in errors:
+        error.add_note("A cached file was closed meanwhile, and is not saved.")
+        raise error
+    has_ended_well = False
+    for frame in frames:
+        if frame.f_code.co_qualname in ("LocalTempFile.__exit__", "OpenFile.__exit__"):
+            has_ended_well = True
+        # One cache may hand a file to the next in a block of its own, which is no sign.
+        elif frame.f_code.co_name in ("commit", "commit_many", "complete"):
+            has_ended_well = False
+    if not has_ended_well or finalizer() is not None:
+        raise RuntimeError(_UNVOUCHED)
+
+
+def _callers_in_fsspec() -> list[FrameType]:
+    """The frames between this package and the application, innermost first."""
+    outer = dropwhile(lambda it: is_in(it, "keelhaul"), callers())
+    return list(takewhile(lambda it: is_in(it, "fsspec", "contextlib"), outer))
+
+
+def _beneath(fs: Any, path: str = "") -> tuple[Any, str]:
+    """The file system under any caches and folders, and what `path` is called there."""
+    while isinstance(fs, cached.CachingFileSystem | DirFileSystem):
+        fs, path = fs.fs, fs._join(path) if isinstance(fs, DirFileSystem) else path
+    return fs, path
+
+
+def _is_ours(fs: object) -> bool:
+    """Whether it is our file system, or a cache or a folder on top of that."""
+    return getattr(_beneath(fs)[0], "protocol", None) == "kh"
