@@ -1,6 +1,5 @@
 """What shows only as time passes: a copy that takes long, and a certificate that is renewed."""
 
-import http.client
 import json
 import os
 import shutil
@@ -45,7 +44,7 @@ class PassingTime(RawCase):
                 pool.submit(s3.delete_object_tagging, **self.at("untagged")),
             ]
             refused = pool.submit(s3.copy_object, **self.at("tagged"), **source, IfNoneMatch="*")
-            cut = pool.submit(self.signed, "DELETE", "/missing?tagging")
+            missing = pool.submit(self.signed, "DELETE", "/missing?tagging")
             time.sleep(15)
         self.assertIn("ETag", copied.result()["CopyObjectResult"])
         self.assert_holds("b", b"film")
@@ -54,9 +53,8 @@ class PassingTime(RawCase):
         found = [s3.get_object_tagging(**self.at(it))["TagSet"] for it in ["tagged", "untagged"]]
         self.assertEqual(found, [tags, []])
         self.assertRaisesRegex(ClientError, "PreconditionFailed", refused.result)
-        with self.assertRaises(http.client.IncompleteRead) as caught:
-            cut.result()
-        self.assertIn(b"NoSuchKey", caught.exception.partial)
+        # Some clients take any 200 for the success of a change of tags.
+        self.assert_error(missing.result(), 404, "NoSuchKey")
 
     def test_a_renewed_certificate_is_taken_up_once_its_key_is_there(self):
         def install(node: str, name: str) -> str:

@@ -181,7 +181,8 @@ impl S3Access for Access {
             read_document(request, &head, &account).await?;
         }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
-            keep_alive.note_operation(request.s3_op().name());
+            let interim = request.extensions_mut().remove();
+            keep_alive.note_operation(request.s3_op().name(), interim);
         }
         request.extensions_mut().insert(account);
         request.extensions_mut().insert(head);

@@ -1,8 +1,9 @@
 //! Keeps a client waiting for a write whose time grows with its object.
 //!
 //! SDKs and proxies give up after 30 or 60 s of silence, and the write would take effect all the
-//! same. So, as S3 does, the front answers 200 before it knows the outcome, sends spaces, and puts
-//! the result or the error in the body.
+//! same. So, as S3 does, the front answers a copy with 200 before it knows the outcome, sends spaces,
+//! and puts the result or the error in the body. Clients look for an error there only where S3's
+//! reference warns them, so the other writes get interim answers, and keep their true status.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -16,8 +17,9 @@ use http::header::CONTENT_TYPE;
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use s3s::{Body, HttpError, HttpResponse};
-use tokio::task::yield_now;
 use tokio::time::timeout;
+
+use crate::interim::Interim;
 
 /// The longest silence. With less, more errors lose their status. Java's SDK waits for 30 s.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -25,29 +27,26 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// Spaces may follow it, and may not come before it.
 const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
-/// For a success that has no document. boto3 takes XML with no root for a failure.
-const EMPTY_RESULT: &str = "<Result/>";
-
 type Outcome = BoxFuture<'static, Result<HttpResponse, HttpError>>;
 
-/// Says of a request whether it may be answered early, once its operation is known and let in.
+/// Says how a request's client is kept waiting, once its operation is known and let in.
 #[derive(Clone, Default)]
-pub(crate) struct KeepAlive(Arc<OnceLock<Failure>>);
+pub(crate) struct KeepAlive(Arc<OnceLock<Sign>>);
 
-/// How a client learns of a failure that follows its 200.
-#[derive(Clone, Copy, PartialEq)]
-enum Failure {
-    /// S3's reference tells clients of a copy to look for it in the body.
-    InBody,
-    /// Other clients may not look, so the body is also cut short of its last chunk.
-    CutShort,
+/// What shows a client that its request is being worked on.
+enum Sign {
+    EarlyAnswer,
+    Interim(Interim),
 }
 
 impl KeepAlive {
-    pub(crate) fn note_operation(&self, operation: &str) {
-        _ = self.0.set(match operation {
-            "CopyObject" | "UploadPartCopy" => Failure::InBody,
-            "DeleteObjects" | "DeleteObjectTagging" | "PutObjectTagging" => Failure::CutShort,
+    /// A client of HTTP/1.0 can be sent no `interim` answer.
+    pub(crate) fn note_operation(&self, operation: &str, interim: Option<Interim>) {
+        _ = self.0.set(match (operation, interim) {
+            ("CopyObject" | "UploadPartCopy", _) => Sign::EarlyAnswer,
+            ("DeleteObjects" | "DeleteObjectTagging" | "PutObjectTagging", Some(interim)) => {
+                Sign::Interim(interim)
+            }
             _ => return,
         });
     }
@@ -57,39 +56,24 @@ impl KeepAlive {
         loop {
             match (timeout(SILENCE, &mut outcome).await, self.0.get()) {
                 (Ok(answer), _) => return answer,
-                (Err(_), Some(failure)) => return Ok(early_answer(outcome, *failure)),
+                (Err(_), Some(Sign::EarlyAnswer)) => return Ok(early_answer(outcome)),
+                (Err(_), Some(Sign::Interim(interim))) => interim.send(),
                 (Err(_), None) => {}
             }
         }
     }
 }
 
-enum Stage {
-    Waiting(Outcome),
-    Failed,
-    Ended,
-}
-
 /// The write goes on only while its answer is being sent, so it is given up if its client leaves.
-fn early_answer(outcome: Outcome, failure: Failure) -> HttpResponse {
-    let next = move |stage| async move {
-        let mut outcome = match stage {
-            Stage::Waiting(outcome) => outcome,
-            Stage::Failed => {
-                // hyper sends what it has only when a body makes it wait.
-                yield_now().await;
-                return Err(io::Error::other("the request failed after its answer had begun"));
-            }
-            Stage::Ended => return Ok(None),
-        };
-        let Ok(answer) = timeout(SILENCE, &mut outcome).await else {
-            return Ok(Some((Bytes::from(" "), Stage::Waiting(outcome))));
-        };
-        let answer = answer.map_err(|_| io::Error::other("the answer could not be written"))?;
-        let is_cut = failure == Failure::CutShort && !answer.status().is_success();
-        Ok(Some((root_of(&answer), if is_cut { Stage::Failed } else { Stage::Ended })))
-    };
-    let rest = stream::try_unfold(Stage::Waiting(outcome), next);
+fn early_answer(outcome: Outcome) -> HttpResponse {
+    let rest = stream::try_unfold(Some(outcome), |outcome| async move {
+        let Some(mut outcome) = outcome else { return Ok(None) };
+        match timeout(SILENCE, &mut outcome).await {
+            Ok(Ok(answer)) => Ok(Some((root_of(&answer), None))),
+            Ok(Err(_)) => Err(io::Error::other("the answer could not be written")),
+            Err(_) => Ok(Some((Bytes::from(" "), Some(outcome)))),
+        }
+    });
     let pieces = stream::iter([Ok(Bytes::from(DECLARATION))]).chain(rest);
     let body = Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data)));
     let mut answer = HttpResponse::new(body);
@@ -98,7 +82,7 @@ fn early_answer(outcome: Outcome, failure: Failure) -> HttpResponse {
 }
 
 fn root_of(answer: &HttpResponse) -> Bytes {
-    let xml = answer.body().bytes().filter(|xml| !xml.is_empty()).unwrap_or(EMPTY_RESULT.into());
+    let xml = answer.body().bytes().unwrap_or_default();
     xml.slice_ref(xml.strip_prefix(DECLARATION.as_bytes()).unwrap_or(&xml))
 }
 
@@ -113,7 +97,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_copy_of_an_hour_is_never_silent_for_long() {
         let (keep_alive, patience) = (KeepAlive::default(), Duration::from_secs(30));
-        keep_alive.note_operation("CopyObject");
+        keep_alive.note_operation("CopyObject", None);
         let done = HttpResponse::new(format!("{DECLARATION}<Done/>").into());
         let outcome = sleep(Duration::from_hours(1)).map(|()| Ok(done)).boxed();
         let mut answer = timeout(patience, keep_alive.answer(outcome)).await.unwrap().unwrap();

@@ -27,6 +27,7 @@ mod handler;
 mod head;
 mod headers;
 mod intake;
+mod interim;
 mod keep_alive;
 mod keys;
 mod metadata;

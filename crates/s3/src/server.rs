@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use http::Request;
+use http::{Request, Version};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -28,6 +28,7 @@ use crate::config::Config;
 use crate::ffmpeg::{self, MutedSocket};
 use crate::handler::Handler;
 use crate::headers::MAX_HEADERS;
+use crate::interim::Interim;
 use crate::metrics::Metrics;
 use crate::overwrites::Arrival;
 use crate::setup_error::Error;
@@ -175,6 +176,7 @@ async fn serve_http<S>(
     // ffmpeg closes as soon as it has sent its last chunk. Its upload must go on to its commit.
     http.half_close(true);
     let (is_first, is_muted) = (AtomicBool::new(true), &AtomicBool::new(false));
+    let interim = Interim::default();
     let service = service_fn(|mut request: Request<_>| {
         let now = Instant::now();
         request.extensions_mut().insert(match is_first.swap(false, Ordering::Relaxed) {
@@ -182,13 +184,16 @@ async fn serve_http<S>(
             false => Arrival { order: now, sent_by: now },
         });
         request.extensions_mut().insert(permit.clone());
+        if request.version() == Version::HTTP_11 {
+            request.extensions_mut().insert(interim.clone());
+        }
         let is_ignored = ffmpeg::ignores_answer(&request);
         handler.clone().answer(request).inspect_ok(move |answer| {
             is_muted.store(is_ignored && answer.status().is_success(), Ordering::Relaxed);
         })
     });
     {
-        let socket = TokioIo::new(MutedSocket { socket: &mut socket, is_muted });
+        let socket = TokioIo::new(interim.attach(MutedSocket { socket: &mut socket, is_muted }));
         let mut connection = pin!(http.serve_connection(socket, service));
         let Some(ended) = shutdown.run_until_cancelled(connection.as_mut()).await else {
             connection.as_mut().graceful_shutdown();
