@@ -4,7 +4,8 @@ A connection sends the first 16 blocks of a new stream ahead of the blocks of la
 are still guaranteed one block in 33. Each write to the socket holds only what the socket takes in
 about half a millisecond, so little is ever queued ahead of a new stream.
 
-**Status:** decided in the first version, and still in force.
+**Status:** decided in the first version, and still in force. Bulk's share and the choice of CUBIC
+[have changed since](moving-transfers.md).
 
 ## Why 16 blocks, and not one
 

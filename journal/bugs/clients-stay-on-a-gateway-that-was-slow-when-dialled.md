@@ -16,10 +16,9 @@ client with one connection has nothing to compare it with, and so still stays.
 **Cost.** A gateway that is only further away than the others, by over 50 ms, now loses small
 operations, and by over 150 ms its connections.
 
-**Why one connection may stay.** To such a client, a gateway that has always been slow looks just like a cluster that is far
-away. Its answers are right, and it still leaves a gateway that slows down later, is paused, or is cut off.
-
-**Still open.** It could dial another gateway to compare, though, and promise 86 says that it leaves a slow one.
-[Its test](../../testing/known-bugs/clients/one-connection-stays-with-a-slow-gateway.py) is expected to fail.
+**With one connection** there was nothing to compare. If all of a client's connections lead to one
+gateway, whose pings take 150 ms or more with no queue of their own, it now dials another, once a minute
+at most. A quicker one could not be enough better, so a healthy client on a local network never dials.
+The tests are `a_lone_connection_leaves_a_gateway_that_was_slow_when_it_was_dialled` and its twin in Go.
 
 **Topic:** In the clients and commands.

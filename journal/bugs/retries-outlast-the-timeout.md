@@ -25,8 +25,7 @@ release program.
 **Cost.** Writes now give up during an outage that is longer than `timeout`, which they used to outlast
 by accident. Each wait of an upload looks at its stream's queue.
 
-**Still open.** A copy with a timeout of 2 s still takes 8 s to give up, against promise 93.
-[Its test](../../testing/known-bugs/clients/copy-outlasts-its-timeout.py) is expected to fail.
-So is [that of a Go call](../../testing/known-bugs/clients/go-call-outlasts-its-timeout.py), which took 15 s with a timeout of 10 s.
+Copies and Go calls [were mended later](calls-outlast-or-waste-their-timeouts.md), and so was
+[an upload that is interrupted while it catches up](../moving-transfers.md).
 
 **Topic:** In the clients and commands.

@@ -11,10 +11,9 @@ went to it failed, though the other two could serve them. That is against promis
 tries another, or comes back. A shard that is only slow is still given all the time. The question by which a put binds its
 key now says how long it will wait, as other small requests do.
 
-**What is left.** A gateway ignores the time of a copy, a completion or a large upload, since it never ends a transfer for being
-slow. It holds those for 8 s as before. To give up sooner at a commit would throw away chunks that are durable, whenever a shard
-is away for a moment, so that was not built. `testing/known-bugs/promises/hasty-copy-ends-at-a-gateway-that-lacks-a-shard.py` shows it,
-and printed `8 of 40 copies failed`. And by reading, a put whose question has met such a gateway may meet it again with its body,
+**What was left.** A gateway ignored the time of a copy, a completion or a large upload, and 8 of 40 hasty copies failed. That
+[was mended later](calls-outlast-or-waste-their-timeouts.md), though a commit that gives up sooner throws away chunks that are durable.
+And by reading, a put whose question has met such a gateway may meet it again with its body,
 which costs time, but has a timeout of its own.
 
 **Test.** With a gateway from before the fix, `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another` printed

@@ -75,7 +75,7 @@ func (c *Client) Get(ctx context.Context, bucket, name string, options *GetOptio
 		}
 	}
 	r.op.progressed()
-	r.op.waitsUntil = time.Time{}
+	r.op.clock.WaitsUntil = time.Time{}
 	r.lastRead = time.Now()
 	return r, nil
 }
@@ -104,6 +104,7 @@ func (r *Reader) Range() (start, end int64) { return int64(r.start), int64(r.end
 func (r *Reader) Read(p []byte) (n int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.op.clock.Restart() // the time until now was the caller's
 	for n < len(p) && r.err == nil && r.position < r.end {
 		if len(r.verified) == 0 {
 			if n > 0 && (r.op.stream == nil || !r.op.stream.Buffered()) {

@@ -27,6 +27,8 @@ const (
 	firstWindow = 16
 	// waitIsProgress is how long an attempt must have waited for a write to show that all was well.
 	waitIsProgress = 10 * time.Second
+	// maxInterruptions stops a transfer that always loses its connection before it gets any further.
+	maxInterruptions = 100
 	// maxPage bounds a body that is gathered in memory. A list's page takes about 1 MiB at most.
 	maxPage = 16 << 20
 )
@@ -41,24 +43,23 @@ type operation struct {
 	onlyAsks           bool               // it is a put that will have no body
 	began              time.Time
 
-	stream       *mux.Stream  // the present attempt's
-	gateway      *gateway     // the last attempt's
-	lacking      *gateway     // the last that could not reach what this needs, since the last progress
-	stay         func()       // if the attempt has gone back to that one, ends the search for another
-	load         *health.Load // of its connection, while it is small and has no answer
-	failures     int          // since the last progress
-	failingSince time.Time
-	wasRetried   bool
-	doubt        doubt
+	stream     *mux.Stream  // the present attempt's
+	gateway    *gateway     // the last attempt's
+	lacking    *gateway     // the last that could not reach what this needs, since the last progress
+	stay       func()       // if the attempt has gone back to that one, ends the search for another
+	load       *health.Load // of its connection, while it is small and has no answer
+	failures   int          // since the last progress
+	clock      *mux.Clock
+	wasRetried bool
+	doubt      doubt
 
-	waitMs     *uint32   // the field of request that says how long to wait for a write, or nil
-	waitsUntil time.Time // over all attempts
-	opened     time.Time // the last attempt
+	waitMs *uint32   // the field of request that says how long to wait for a write, or nil
+	opened time.Time // the last attempt
 }
 
 func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *pb.Request) *operation {
 	request.Id = rand.Uint64()
-	return &operation{client: c, ctx: ctx, verb: verb, bucket: bucket, name: name, request: request, began: time.Now()}
+	return &operation{client: c, ctx: ctx, verb: verb, bucket: bucket, name: name, request: request, began: time.Now(), clock: mux.NewClock(c.config.Timeout)}
 }
 
 // writing marks the operation as a write, whose request holds key.
@@ -70,7 +71,7 @@ func (o *operation) writing(key *pb.IdempotencyKey) *operation {
 // waiting lets the operation wait for a write, as field tells the gateway (O-101).
 func (o *operation) waiting(field *uint32, wait time.Duration) *operation {
 	if wait > 0 {
-		o.waitMs, o.waitsUntil = field, time.Now().Add(min(wait, math.MaxUint32*time.Millisecond))
+		o.waitMs, o.clock.WaitsUntil = field, time.Now().Add(min(wait, math.MaxUint32*time.Millisecond))
 	}
 	return o
 }
@@ -78,15 +79,14 @@ func (o *operation) waiting(field *uint32, wait time.Duration) *operation {
 // open starts an attempt, and returns when it has a slot. It does not wait for one in a full
 // connection while another has room.
 func (o *operation) open(opening mux.Opening) error {
-	opening.Small = opening.Small && !time.Now().Before(o.waitsUntil)
+	opening.Small = opening.Small && !time.Now().Before(o.clock.WaitsUntil)
 	var avoid avoidance
 	if o.failures > 0 {
 		avoid = avoidance{o.gateway, o.lacking}
 	}
 	conn, err := o.enqueue(opening, avoid)
-	timeout := o.client.config.Timeout
-	for since := time.Now(); err == nil && !o.stream.AwaitSlot(min(answerTime, timeout)); {
-		isLate := time.Since(since) >= timeout && time.Since(o.waitsUntil) >= timeout
+	for err == nil && !o.stream.AwaitSlot(min(answerTime, time.Until(o.clock.Limit()))) {
+		isLate := !time.Now().Before(o.clock.Limit())
 		if (isLate || o.client.pool.hasRoomBeside(conn, avoid, opening.Small)) && o.stream.Withdraw() {
 			if o.hangUp(false); isLate {
 				return mux.ErrNoSlot
@@ -94,17 +94,16 @@ func (o *operation) open(opening mux.Opening) error {
 			conn, err = o.enqueue(opening, avoid)
 		}
 	}
+	if o.opened.Before(o.clock.WaitsUntil) { // the request was made before the wait for a slot
+		o.clock.Allow(time.Since(o.opened))
+	}
 	return err
 }
 
 // enqueue makes the attempt's stream, in the best connection.
 func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, error) {
-	opening.Timeout = o.client.config.Timeout
-	since := time.Now()
-	if o.failures > 0 {
-		since = o.failingSince
-	}
-	conn, err := o.client.pool.get(o.ctx, avoid, opening.Small, since.Add(opening.Timeout))
+	opening.Clock = o.clock
+	conn, err := o.client.pool.get(o.ctx, avoid, opening.Small, o.clock.Limit())
 	if err != nil {
 		return nil, err
 	}
@@ -117,13 +116,10 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, 
 		o.key.Generation = new(uint64(firstQuestion))
 	}
 	if o.opened = time.Now(); o.waitMs != nil {
-		opening.Wait = max(time.Until(o.waitsUntil), 0)
-		*o.waitMs = uint32((opening.Wait + time.Millisecond - 1).Milliseconds())
+		wait := max(time.Until(o.clock.WaitsUntil), 0)
+		*o.waitMs = uint32((wait + time.Millisecond - 1).Milliseconds())
 	}
-	o.request.TimeLeftMs = 0
-	if o.request.GetPut() == nil || opening.Trailer != nil || o.onlyAsks { // any other put goes at its own pace
-		o.request.TimeLeftMs = o.timeLeftMs()
-	}
+	o.request.TimeLeftMs = o.timeLeftMs(o.request.GetPut() == nil || opening.Trailer != nil || o.onlyAsks)
 	if opening.Request, err = proto.Marshal(o.request); err != nil {
 		return nil, impossible{fmt.Errorf("%w: %v", ErrInvalid, err)}
 	}
@@ -133,7 +129,7 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, 
 	opening.SettledForLess = avoid.lacking != nil && o.client.pool.isSlow(conn)
 	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
 	if conn.gateway == avoid.lacking {
-		ctx, stay := context.WithDeadline(o.ctx, since.Add(opening.Timeout-answerTime))
+		ctx, stay := context.WithDeadline(o.ctx, o.clock.Limit().Add(-answerTime))
 		o.stay = stay
 		go o.client.pool.leaveForAnother(ctx, o.stream, avoid, opening.Small)
 	}
@@ -155,9 +151,13 @@ func (o *operation) stopTiming() {
 	}
 }
 
-// timeLeftMs says how long an attempt that starts now will be waited for (O-75).
-func (o *operation) timeLeftMs() uint32 {
-	left := o.client.config.Timeout
+// timeLeftMs says how long an attempt that starts now will be waited for. Unless it is whole, its
+// body is yet to be sent, which restarts the clock (O-75).
+func (o *operation) timeLeftMs(isWhole bool) uint32 {
+	left := o.clock.Timeout
+	if isWhole {
+		left = time.Until(o.clock.Limit())
+	}
 	if deadline, ok := o.ctx.Deadline(); ok {
 		left = min(left, time.Until(deadline))
 	}
@@ -183,6 +183,7 @@ func (o *operation) hangUp(turnedDown bool) {
 // progressed renews the operation's time and its backoff.
 func (o *operation) progressed() {
 	o.failures = 0
+	o.clock.Restart()
 	o.stopSearching()
 }
 
@@ -192,9 +193,6 @@ func (o *operation) stopSearching() {
 		o.stay = nil
 	}
 }
-
-// excuse leaves the time since start, which was spent on the caller's source, out of the timeout.
-func (o *operation) excuse(start time.Time) { o.failingSince = o.failingSince.Add(time.Since(start)) }
 
 // run makes attempts until one succeeds or there is no point in another.
 func (o *operation) run(attempt func() error) error {
@@ -224,6 +222,10 @@ func (o *operation) recover(err error) error {
 		// Otherwise a gateway that refuses everything at once would attract all requests.
 		o.load.Record(health.Longest, time.Now())
 	}
+	if lost && o.wasInterrupted() {
+		o.clock.Forgive()
+	}
+	o.clock.EndAttempt()
 	o.hangUp(code.refused() || code.failed())
 	if err = interpret(err); o.bind(err) {
 		return nil
@@ -232,12 +234,12 @@ func (o *operation) recover(err error) error {
 		return o.fail(err)
 	}
 
-	if o.opened.Before(o.waitsUntil) && time.Since(o.opened) >= waitIsProgress {
+	if o.opened.Before(o.clock.WaitsUntil) && time.Since(o.opened) >= waitIsProgress {
 		o.progressed()
 		o.opened = time.Now()
 	}
 	if o.failures == 0 {
-		o.failingSince, o.lacking = time.Now(), nil
+		o.lacking = nil
 	}
 	if code == ErrUnavailable || code == codeOutcomeUnknown {
 		o.lacking = o.gateway
@@ -262,9 +264,18 @@ func (o *operation) recover(err error) error {
 	}
 }
 
+// wasInterrupted reports whether the present attempt is a transfer that still had bytes to move.
+func (o *operation) wasInterrupted() bool {
+	if o.stream == nil || o.failures >= maxInterruptions {
+		return false
+	}
+	_, end := o.stream.Sent()
+	return o.request.GetGet() != nil || (o.request.GetPut() != nil && !end)
+}
+
 // pause waits between attempts, or returns the operation's error if there is no time for that.
 func (o *operation) pause(pause time.Duration, cause error) error {
-	if time.Since(o.failingSince)+pause > o.client.config.Timeout {
+	if pause > time.Until(o.clock.Limit()) {
 		return o.fail(fmt.Errorf("%w: %w", ErrTimeout, cause))
 	}
 	select {
@@ -292,12 +303,23 @@ func backoff(failures int, cause error) time.Duration {
 
 // call runs an operation that has no body in either direction.
 func (o *operation) call(answer proto.Message) error {
+	var furthest uint64
 	return o.run(func() error {
 		// A copy lasts as long as its object takes to rewrite.
-		if err := o.open(mux.Opening{Small: o.request.GetCopy() == nil}); err != nil {
+		isCopy := o.request.GetCopy() != nil
+		if err := o.open(mux.Opening{Small: !isCopy}); err != nil {
 			return err
 		}
-		return o.await(answer)
+		if isCopy { // the gateway's refusal, which settles the outcome, may come at the last moment
+			o.clock.Allow(answerTime)
+		}
+		err := o.await(answer)
+		var progress pb.Progress
+		if note, _ := o.stream.Poll(); decode(note, &progress) == nil && progress.Size > furthest {
+			furthest, o.failures = progress.Size, 0
+			o.clock.Forgive()
+		}
+		return err
 	})
 }
 

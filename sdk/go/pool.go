@@ -56,9 +56,10 @@ type connection struct {
 	load    *health.Load
 
 	// The rest is guarded by pool.mu.
-	status   status
-	promptAt time.Time // when its gateway was last seen not to be slow
-	usefulAt time.Time // when its gateway was last seen not to be cut off alone
+	status     status
+	promptAt   time.Time // when its gateway was last seen not to be slow
+	usefulAt   time.Time // when its gateway was last seen not to be cut off alone
+	comparedAt time.Time // when another gateway was last dialled, to compare it with
 	// replacesSlow means that it replaced a slow one. It is not left for being slow too, since
 	// its own bulk may be what delays its pings.
 	replacesSlow bool
@@ -81,6 +82,7 @@ type pool struct {
 	returnAt    time.Time     // the next dial of a gateway that lacks its share of our connections (P6.c)
 	searchAt    time.Time     // the next dial in place of a connection whose gateway is cut off
 	searchPause time.Duration // zero unless there is such a connection
+	compared    comparison
 	unassigned  bool          // no gateway has said yet where our connections belong
 	dialled     chan struct{} // closed and replaced whenever a dial ends
 }

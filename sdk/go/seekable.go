@@ -79,7 +79,7 @@ func (s *seekable) next(u *upload) (piece, error) {
 // fill reads at most so many blocks, and fewer if memory is short. The first is outside the
 // budget, so that an upload can always go on.
 func (s *seekable) fill(u *upload, most int) (piece, error) {
-	defer u.excuse(time.Now())
+	defer u.clock.Excuse(time.Now())
 	defer u.keepKey()()
 	s.release()
 	if err := u.ctx.Err(); err != nil {

@@ -237,7 +237,7 @@ func (s *spool) next(u *upload) (piece, error) {
 		}
 		var overdue <-chan time.Time
 		if s.asked > s.forgotten.Size {
-			overdue = time.After(u.client.config.Timeout)
+			overdue = time.After(time.Until(u.clock.Limit()))
 		}
 		if err := s.wait(u, stopped, overdue); err != nil {
 			return piece{}, err
@@ -315,7 +315,7 @@ func (s *spool) wait(u *upload, stopped, overdue <-chan time.Time) error {
 	s.mu.Unlock()
 	defer s.mu.Lock()
 	if overdue == nil {
-		defer u.excuse(time.Now())
+		defer u.clock.Excuse(time.Now())
 	}
 	var changed <-chan struct{}
 	if u.stream != nil {

@@ -113,6 +113,7 @@ func (u *upload) run(body source) (ObjectInfo, error) {
 			return ObjectInfo{}, err
 		}
 	}
+	u.clock.Restart()
 	// Under the caller's own key, an earlier process may have left a checkpoint.
 	u.tried = len(u.key.Id) > 0 && body.rereadable()
 	u.doubt.bodyMayChange = body.rereadable()

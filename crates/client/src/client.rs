@@ -147,7 +147,7 @@ impl Client {
     ///
     /// That covers waiting for a slot, retrying, and a request that goes unanswered. Time spent
     /// in an upload's source, or between reads of a download, never counts, and nor does the
-    /// time that a live gateway spends on a copy.
+    /// time in which a copy advances, or a transfer waits its turn on a busy link.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { limits: Limits { timeout, ..self.limits }, ..self.clone() }

@@ -1,6 +1,7 @@
 //! What every operation does around its attempts: open a stream, and recover from a fault.
 
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,7 @@ use futures::future::OptionFuture;
 use keelhaul_model::limits::{FIRST_QUESTION, SECOND_QUESTION};
 use keelhaul_model::object::{IdempotencyKey, Request, request};
 use keelhaul_model::{ErrorKind, time_left};
-use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open, Repeatable};
+use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open, Place, Repeatable};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::{sleep_until, timeout_at};
@@ -39,6 +40,8 @@ pub(crate) struct Operation {
     lacking: Option<Arc<str>>,
     /// This attempt has gone back to that gateway, for want of another.
     has_gone_back: bool,
+    /// Of this attempt's stream.
+    place: Place,
 }
 
 enum Effect {
@@ -134,6 +137,7 @@ impl Operation {
             avoid: None,
             lacking: None,
             has_gone_back: false,
+            place: Place::default(),
         }
     }
 
@@ -179,6 +183,7 @@ impl Operation {
         } else if opening.is_small || opening.expects_body {
             stream.set_repeatable(Repeatable::Download);
         }
+        self.place = stream.place();
         let key = self.key_for(&link, started);
         let mut exchange = Exchange::new(stream, &link, opening.is_small);
         if let Some(observer) = self.client.observer.clone() {
@@ -229,6 +234,7 @@ impl Operation {
             request: request.into(),
             undated: if let Effect::Undated(id) = self.effect { Some((id, started)) } else { None },
             limit,
+            timeout: self.retry.timeout(),
             body: opening.body.clone(),
             end: opening.end.clone(),
             is_whole: opening.end.is_some() || opening.only_asks,
@@ -245,18 +251,25 @@ impl Operation {
         }
     }
 
-    /// Waits for something that the gateway owes us, for as long as the operation may.
+    /// Waits for something that the gateway owes us, for as long as the operation may. The time does
+    /// not run out while the stream waits its turn behind others that are moving.
     pub(crate) async fn wait<T, E: Into<Fault>>(
         &self,
         what: &'static str,
         future: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Fault> {
-        tokio::select! {
-            biased;
-            result = timeout_at(self.retry.limit(), future) => {
-                result.map_err(|_| timed_out(what))?.map_err(Into::into)
+        let (mut future, mut limit) = (pin!(future), self.retry.limit());
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut future => return result.map_err(Into::into),
+                () = sleep_until(limit) => {}
+                Some(fault) = self.reason_to_leave() => return Err(fault),
             }
-            Some(fault) = self.reason_to_leave() => Err(fault),
+            limit = self.retry.limit_in_queue(self.place.moved_at());
+            if limit <= tokio::time::Instant::now() {
+                return Err(timed_out(what).into());
+            }
         }
     }
 
@@ -298,7 +311,12 @@ impl Operation {
 
     /// Ends a failed attempt. Returns when it is time for the next, or with the operation's error.
     pub(crate) async fn recover(&mut self, exchange: Exchange, fault: Fault) -> Result<()> {
-        let gateway = exchange.gateway.clone();
+        let (gateway, is_lost) = (exchange.gateway.clone(), matches!(fault, Fault::Lost(_)));
+        if is_lost && self.is_put && !exchange.stream.end_sent() {
+            self.retry.was_interrupted();
+        } else if is_lost && let Some(at) = self.place.moved_at() {
+            self.retry.was_queued(at);
+        }
         self.end_attempt(exchange, &fault);
         if let (Effect::Write(key), Fault::Answered(error)) = (&mut self.effect, &fault)
             && let Some(generation) = error.generation.filter(|_| key.needs_binding())
@@ -312,7 +330,6 @@ impl Operation {
                 return Ok(());
             }
         }
-        let is_lost = matches!(fault, Fault::Lost(_));
         let lacks = matches!(fault, Fault::Answered(_))
             && matches!(fault.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
         if lacks {
@@ -359,6 +376,7 @@ struct FirstFrame {
     /// The id of a key that is yet to be made, and the time that it is to have by its gateway's clock.
     undated: Option<([u8; 16], Instant)>,
     limit: tokio::time::Instant,
+    timeout: Duration,
     body: Vec<Block>,
     end: Option<Bytes>,
     /// Nothing will be sent after it.
@@ -377,7 +395,8 @@ impl FirstFrame {
         }
         // While a body is still to be sent, its progress restarts the clock (O-75).
         let time_left = self.limit.saturating_duration_since(Instant::now().into());
-        request.time_left_ms = if self.is_whole { time_left::encode(time_left) } else { 0 };
+        request.time_left_ms =
+            time_left::encode(if self.is_whole { time_left } else { self.timeout });
         Open {
             request: request.encode_to_vec().into(),
             body: self.body.clone(),

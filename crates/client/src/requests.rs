@@ -1,17 +1,19 @@
 //! The operations that carry no object body: one request, one answer.
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{FutureExt, Stream, TryStreamExt, stream};
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{Policy, PolicyChange};
 use keelhaul_model::object::request::Operation as Request;
 use keelhaul_model::object::{self, BucketPage, Deleted, IdempotencyKey, Progress};
 use prost::Message;
+use tokio::time::Instant;
 
 use crate::error::{Fault, Result};
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
+use crate::timing::ANSWER_TIME;
 use crate::{
     BucketInfo, BucketOptions, Client, Condition, CopyOptions, DeleteOptions, Entry, Key,
     ListOptions, ListPage, ObjectInfo, Written,
@@ -276,22 +278,35 @@ impl Operation {
         }
     }
 
-    /// A gateway that is alive bounds each step of its work, so this waits as long as it takes. But
-    /// only work that has got beyond the `furthest` earns the time for another attempt.
+    /// Waits for as long as the gateway tells of progress. Only work that has got beyond the `furthest`
+    /// earns the time for another attempt.
     async fn slow_answer(
         &mut self,
         exchange: &Exchange,
         furthest: &mut u64,
     ) -> Result<Bytes, Fault> {
-        while let Ok(note) = self.wait_without_timeout("an answer", exchange.stream.note()).await {
+        let (stream, mut reached, mut since) = (&exchange.stream, 0, Instant::now());
+        // The gateway's refusal, which settles the outcome, may come at the last moment.
+        self.retry.allow(ANSWER_TIME);
+        while let Some(note) = self.wait("an answer", stream.note().map(next_note)).await? {
             let size = Progress::decode(note)?.size;
             if size > *furthest {
                 *furthest = size;
                 self.retry.progress();
+            } else if size > reached {
+                self.retry.catch_up(since);
+            } else {
+                continue;
             }
+            (reached, since) = (size, Instant::now());
         }
-        self.wait_without_timeout("an answer", exchange.stream.answer()).await
+        Ok(stream.answer().await?)
     }
+}
+
+/// `None` once the stream has ended.
+fn next_note(note: Result<Bytes, keelhaul_mux::Error>) -> Result<Option<Bytes>, Fault> {
+    Ok(note.ok())
 }
 
 /// Sends a body that is not an object, and waits for the answer.

@@ -87,8 +87,8 @@ pub(crate) struct Retry {
     limits: Limits,
     /// When it last got further than ever before, plus the time since that was the application's.
     progress_at: Instant,
-    /// How long this attempt has spent sending again what an earlier one had sent. That counts against
-    /// the timeout only if this one fails too.
+    /// How long this attempt has spent moving without getting further: on what an earlier one had
+    /// sent, or behind other streams. That counts against the timeout only if this one fails too.
     resending: Duration,
     failures: u32,
     garbled: u8,
@@ -113,9 +113,19 @@ impl Retry {
 
     /// When the operation gives up, unless it makes progress first.
     pub(crate) fn limit(&self) -> Instant {
-        let since = self.waits_until.map_or(self.progress_at, |it| it.max(self.progress_at));
-        let limit = since + self.resending + self.limits.timeout.min(FOREVER);
+        self.limit_in_queue(None)
+    }
+
+    /// The same for a download that waits its turn in a queue, which has last moved `at` that time.
+    pub(crate) fn limit_in_queue(&self, at: Option<Instant>) -> Instant {
+        let since =
+            self.waits_until.max(at).map_or(self.progress_at, |it| it.max(self.progress_at));
+        let limit = since + self.resending + self.timeout();
         self.limits.deadline.map_or(limit, |deadline| deadline.min(limit))
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.limits.timeout.min(FOREVER)
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
@@ -125,6 +135,11 @@ impl Retry {
     /// Whether an attempt has failed since the operation last got further.
     pub(crate) fn is_failing(&self) -> bool {
         self.failures > 0
+    }
+
+    /// Until `at`, the operation was only waiting its turn behind other streams.
+    pub(crate) fn was_queued(&mut self, at: Instant) {
+        self.progress_at = self.progress_at.max(at);
     }
 
     /// The application has come back for more, so the time until now was its own.
@@ -139,7 +154,17 @@ impl Retry {
 
     /// The time `since` then has brought this attempt nearer to where an earlier one had got.
     pub(crate) fn catch_up(&mut self, since: Instant) {
-        self.resending += since.elapsed();
+        self.allow(since.elapsed());
+    }
+
+    /// Gives this attempt, but no later one, so much more `time`.
+    pub(crate) fn allow(&mut self, time: Duration) {
+        self.resending += time;
+    }
+
+    /// This attempt has lost its connection with bytes still to move, so its catching up is forgiven.
+    pub(crate) fn was_interrupted(&mut self) {
+        self.progress_at += std::mem::take(&mut self.resending);
     }
 
     /// The operation has got further than ever before.

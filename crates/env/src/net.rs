@@ -121,15 +121,6 @@ impl TcpStream {
         }
     }
 
-    /// Asks for a congestion control. The system may not have it, or may not let this user choose.
-    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-    pub fn prefer_congestion_control(&self, name: &str) {
-        #[cfg(target_os = "linux")]
-        if let Real(tcp) = &self.0 {
-            let _ = SockRef::from(tcp).set_tcp_congestion(name.as_bytes());
-        }
-    }
-
     /// Sets how much unsent data the kernel may hold. Nothing can overtake what it has been given.
     pub fn limit_unsent(&self, bytes: usize) -> io::Result<()> {
         match &self.0 {

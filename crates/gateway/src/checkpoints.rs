@@ -43,6 +43,8 @@ pub(crate) struct Checkpoints<'a> {
     looked_up: bool,
     /// When to reserve the key, if there is no checkpoint by then to keep it from expiring.
     reserve_at: Option<Instant>,
+    /// The checkpoint that is due when the gateway drains has been asked for.
+    has_drained: bool,
     /// Only a prefix whose size is a multiple of this is recorded.
     alignment: u64,
     /// The length of the longest layout that has been paid for (P5.l). The slot pays for the first few.
@@ -65,6 +67,7 @@ impl<'a> Checkpoints<'a> {
             wanted: 0,
             looked_up: false,
             reserve_at,
+            has_drained: false,
             alignment,
             charged_extents: saved.layout.extents.len().max(FEWEST_EXTENTS),
         }
@@ -79,7 +82,7 @@ impl<'a> Checkpoints<'a> {
         self.wanted = size;
     }
 
-    /// Takes note of what `writer` has saved, and hurries it if the client is waiting.
+    /// Takes note of what `writer` has saved, and hurries it if the client is waiting or the gateway is draining.
     pub(crate) fn follow(&mut self, writer: &mut Writer) {
         self.pay_for_layout(writer);
         let (saved, position) = (writer.saved(), writer.position());
@@ -90,6 +93,10 @@ impl<'a> Checkpoints<'a> {
             let earlier = self.latest.take().and_then(|latest| latest.2);
             let naming = earlier.unwrap_or_else(|| self.call.gateway.unnamed.begin());
             self.latest = Some(Box::new((checkpoint, Instant::now(), Some(naming))));
+        }
+        // The upload may have to go on through another gateway, and would else send all this again.
+        if !self.has_drained && position.offset > 0 && self.call.gateway.shutdown.is_cancelled() {
+            (self.has_drained, self.wanted) = (true, self.wanted.max(position.offset));
         }
         if position.offset >= self.wanted {
             writer.flush(self.wanted);

@@ -65,6 +65,7 @@ impl Config {
             drain_timeout: self.drain_timeout.0,
             sheds_backlog: true,
             sets_a_page_aside: true,
+            acknowledges_blocks: true,
             ..Default::default()
         }
     }

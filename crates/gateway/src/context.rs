@@ -31,5 +31,12 @@ pub(crate) fn of(
         if put.key.as_ref().is_some_and(|key| key.generation >= Some(SECOND_QUESTION)));
     let is_brief = (priority.is_small() || only_asks) && !waits;
     let time_left = time_left::decode(time_left_ms).filter(|_| is_brief);
-    RequestContext { id, tenant, priority, deadline: time_left.map(|left| Instant::now() + left) }
+    let deadline = time_left.map(|left| Instant::now() + left);
+    RequestContext {
+        id,
+        tenant,
+        priority,
+        deadline,
+        patience_ms: if waits { 0 } else { time_left_ms },
+    }
 }

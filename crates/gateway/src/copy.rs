@@ -2,21 +2,26 @@
 //! chunk keeps exactly one owner (O-44).
 
 use std::pin::pin;
+use std::time::Duration;
 
 use keelhaul_catalog::{Body, Object, Refusal, Source, Write, WriteRequest, holds};
 use keelhaul_chunks::{Reader, Saved, Upload, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::object::Copy;
+use keelhaul_model::object::{Copy, Progress};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_queue::RequestContext;
+use tokio::time::Instant;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::Checkpoints;
 use crate::unnamed::Naming;
 use crate::validate;
+
+/// How often a copy that advances tells its client, whose timeout may be short (O-44).
+const TELL_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     let session = call.session;
@@ -100,9 +105,14 @@ async fn rewrite(
         Writer::new(storage, upload, Saved::default()).coding_bursts(call.stream.account());
     let mut checkpoints = Checkpoints::for_copy(call, write);
 
-    let mut last = Vec::new();
+    let (mut last, mut told_at) = (Vec::new(), Instant::now());
     while !reader.is_done() {
         let blocks = read(call, &mut reader, &mut writer, &mut checkpoints).await?;
+        if told_at.elapsed() >= TELL_EVERY {
+            told_at = Instant::now();
+            let progress = Progress { size: reader.position().offset, ..Progress::default() };
+            call.stream.send_note(encode(&progress));
+        }
         crate::put::pay_for_blocks(call, blocks.len(), &mut writer).await?;
         if reader.is_done() {
             last = blocks;

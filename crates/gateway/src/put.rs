@@ -15,6 +15,7 @@ use keelhaul_model::object::{CheckpointWanted, Metadata, Progress, Put, PutEnd, 
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Block, Charge};
 use keelhaul_node::token::Verb;
+use keelhaul_queue::RequestContext;
 use prost::Message;
 use tokio::time::timeout;
 
@@ -36,7 +37,10 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
     if call.context.priority.is_small() {
         call.stream.expect_small_body();
     }
-    let (write, start) = call.work(|| start(call, &put)).await?;
+    let (write, start) = {
+        let (put, is_slow) = (&*put, is_slow(call, &put).await);
+        call.work(move || start(call, put, is_slow)).await?
+    };
     let mut writer = match start {
         Start::Writing(writer) => writer,
         Start::Committed(sum) => return Box::pin(replay(call, *put, write, sum)).await,
@@ -73,6 +77,15 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
     .await
 }
 
+/// Whether the body is slow to follow its request. The deadline then does not apply (O-75).
+async fn is_slow(call: Call<'_>, put: &Put) -> bool {
+    if call.context.deadline.is_none() || put.resume {
+        // With no size, it only asks for its bucket's generation.
+        return put.size.is_some();
+    }
+    Box::pin(timeout(END_MARK_LINGER, call.stream.arrived())).await.is_err()
+}
+
 /// Commits in `work`, the memory that all tenants share for waiting on other nodes. If a later
 /// attempt has taken over, the wait is for a client, and the tenant must pay for it instead.
 async fn commit(call: Call<'_>, write: &Write, body: Body, work: (Charge, Naming)) -> Answer {
@@ -101,9 +114,10 @@ enum Start {
     Committed(BodySum),
 }
 
-async fn start(call: Call<'_>, put: &Put) -> Result<(Write, Start), Error> {
-    let id = call.new_upload_id();
-    let write = begin(call, put, id).await?;
+async fn start(call: Call<'_>, put: &Put, is_slow: bool) -> Result<(Write, Start), Error> {
+    let deadline = call.context.deadline.filter(|_| !is_slow);
+    let (id, context) = (call.new_upload_id(), RequestContext { deadline, ..*call.context });
+    let write = begin(call, context, put, id).await?;
     let (mut salt, mut saved) = (put.salt, Saved::default());
     if put.start_over {
         write.start_over().await?;
@@ -123,7 +137,7 @@ async fn start(call: Call<'_>, put: &Put) -> Result<(Write, Start), Error> {
         send_start(call, saved.sum, salt);
     }
     let upload = Upload { id, owner: write.owner(), salt };
-    let mut writer = Writer::new(&call.storage(*call.context), upload, saved);
+    let mut writer = Writer::new(&call.storage(context), upload, saved);
     checkpoints::pay_for_first_layout(call, &mut writer).await?;
     if put.size.is_none_or(|size| size > SMALL_BYTES) {
         writer = writer.coding_bursts(call.stream.account());
@@ -159,7 +173,12 @@ async fn driving<F: Future + Unpin>(
     }
 }
 
-async fn begin(call: Call<'_>, put: &Put, upload: UploadId) -> Result<Write, Error> {
+async fn begin(
+    call: Call<'_>,
+    context: RequestContext,
+    put: &Put,
+    upload: UploadId,
+) -> Result<Write, Error> {
     validate::metadata(put.metadata.as_ref())?;
     validate::object_size(put.size.unwrap_or(0))?;
     let request = WriteRequest {
@@ -172,7 +191,7 @@ async fn begin(call: Call<'_>, put: &Put, upload: UploadId) -> Result<Write, Err
         based_on: None,
         upload,
     };
-    let catalog = &call.catalog();
+    let catalog = &call.gateway.catalog.for_request(context);
     Ok(match &put.part {
         None => catalog.objects().begin(request).await?,
         Some(part) => catalog.multiparts().begin_part(request, part).await?,

@@ -29,6 +29,9 @@ pub struct Config {
     /// Whether each connection has a page that no other can take. It is for a server whose peers may
     /// keep credit that they do not use, and costs it 16 KiB for each.
     pub sets_a_page_aside: bool,
+    /// Whether it pings a peer whose blocks arrive while it has nothing else to say. It is for a server
+    /// whose peers may be on slow links, where their own pings wait behind those blocks (T-54).
+    pub acknowledges_blocks: bool,
     /// While streams are open, how long the peer may be quiet before it is pinged. Shorter notices a
     /// dead peer sooner, and wakes both ends of a connection whose streams are all stalled more often.
     pub ping_after: Duration,
@@ -56,6 +59,7 @@ impl Default for Config {
             opening_allowance: 128,
             sheds_backlog: false,
             sets_a_page_aside: false,
+            acknowledges_blocks: false,
             ping_after: Duration::from_secs(1),
             ping_every: Duration::from_secs(5),
             dead_after: Duration::from_secs(10),

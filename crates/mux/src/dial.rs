@@ -108,7 +108,7 @@ impl Connection {
         let ((slot, is_reserved), _caller) = match signals.slots.try_acquire() {
             Ok(slot) => ((Ok(slot), false), None),
             Err(_) => {
-                let caller = SlotWaiter::new(shared);
+                let caller = SlotWaiter::new(shared, 1);
                 // Boxed, so that the many streams that never wait do not carry room for waiting.
                 let slot = Box::pin(async {
                     tokio::select! {
@@ -129,6 +129,11 @@ impl Connection {
         slot.forget();
         let id = shared.with(|state| state.open(open, is_reserved, charge))?;
         Ok(ClientStream::new(shared.clone(), id))
+    }
+
+    /// Asks for slots for so many `callers` that wait elsewhere, for as long as the result lives.
+    pub fn expect(&self, callers: u16) -> impl Sized + '_ {
+        SlotWaiter::new(self.shared(), callers.into())
     }
 
     /// How many streams are open.
@@ -165,6 +170,17 @@ impl Connection {
         self.shared().with(|state| state.liveness.silence(Instant::now()))
     }
 
+    /// How long the link itself may keep the server from being heard, by its recent round trips.
+    pub fn slack(&self) -> Duration {
+        self.shared().with(|state| state.liveness.slack())
+    }
+
+    /// The bytes that it has carried in the last second or two. `None` unless its blocks are moving
+    /// now, and the server is being heard.
+    pub fn moving_bytes(&self) -> Option<u64> {
+        self.shared().with(|state| state.moving_bytes(Instant::now()))
+    }
+
     /// How much longer than the best ever the latest ping has taken, or is taking. `None` unless a
     /// ping is out, or was answered `within` this long ago.
     pub fn lag(&self, within: Duration) -> Option<Duration> {
@@ -187,7 +203,7 @@ impl Connection {
     }
 
     /// Cancels the streams that are at least as cheap to repeat as `which`. To their holders it
-    /// looks as if the connection was lost.
+    /// looks as if the connection was lost. Small bodies are left to finish while they are moving.
     pub fn give_up(&self, which: Repeatable) {
         self.shared().with(|state| state.give_up(which));
     }
@@ -229,18 +245,18 @@ impl Drop for Handle {
     }
 }
 
-/// Counts as a caller waiting for a slot, for as long as it lives.
-struct SlotWaiter<'a>(&'a Shared);
+/// Counts as so many callers waiting for a slot, for as long as it lives.
+struct SlotWaiter<'a>(&'a Shared, i32);
 
 impl<'a> SlotWaiter<'a> {
-    fn new(shared: &'a Shared) -> Self {
-        shared.with(|state| state.count_callers(1));
-        Self(shared)
+    fn new(shared: &'a Shared, callers: i32) -> Self {
+        shared.with(|state| state.count_callers(callers));
+        Self(shared, callers)
     }
 }
 
 impl Drop for SlotWaiter<'_> {
     fn drop(&mut self) {
-        self.0.with(|state| state.count_callers(-1));
+        self.0.with(|state| state.count_callers(-self.1));
     }
 }

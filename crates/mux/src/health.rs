@@ -34,6 +34,11 @@ pub struct Latency<const SAMPLES: u32 = 8> {
 }
 
 impl<const SAMPLES: u32> Latency<SAMPLES> {
+    /// An estimate that starts at a first `sample`, and not at zero.
+    pub(crate) fn of(sample: Duration) -> Self {
+        Self { mean: sample, deviation: Duration::ZERO }
+    }
+
     /// Adds a sample.
     pub fn record(&mut self, sample: Duration) {
         let blend = |old: Duration, new: Duration| old - old / SAMPLES + new / SAMPLES;
@@ -118,7 +123,7 @@ impl Health {
     pub fn record(&self, took: Duration, now: Instant) {
         let mut samples = self.samples.lock();
         if samples.last_at.is_none() {
-            samples.latency.mean = took;
+            samples.latency = Latency::of(took);
         }
         samples.latency.record(took);
         samples.load = samples.load(now) + took.as_secs_f32();

@@ -46,4 +46,4 @@ pub use probe::Probe;
 pub use small_unordered::SmallUnordered;
 pub use snapshot::{ConnectionSnapshot, Label, StreamSnapshot};
 pub use socket::CONNECTION_BYTES;
-pub use stream::{ClientStream, ServerStream, Stream};
+pub use stream::{ClientStream, Place, ServerStream, Stream};

@@ -35,17 +35,30 @@ pub struct RequestContext {
     /// When its client stops waiting. A transfer that goes at its client's pace has none, and each
     /// of its steps is bounded by itself.
     pub deadline: Option<Instant>,
+    /// For a transfer, how long its client waits for any one step, or 0 if that is not known.
+    pub patience_ms: u32,
 }
 
 impl RequestContext {
     /// The process's own upkeep, which gives way to requests.
-    pub const BACKGROUND: Self =
-        Self { id: 0, tenant: Tenant(0), priority: Priority::Background, deadline: None };
+    pub const BACKGROUND: Self = Self {
+        id: 0,
+        tenant: Tenant(0),
+        priority: Priority::Background,
+        deadline: None,
+        patience_ms: 0,
+    };
 
     /// When a step must end that starts now, and may take `longest` at most.
     pub fn step_deadline(&self, longest: Duration) -> Instant {
         let limit = Instant::now() + longest;
         self.deadline.map_or(limit, |deadline| deadline.min(limit))
+    }
+
+    /// When half of the time will have gone for which the client would wait for a step that starts now.
+    pub fn halfway(&self) -> Option<Instant> {
+        let times = self.time_left().into_iter().chain(time_left::decode(self.patience_ms));
+        times.min().map(|time| Instant::now() + time / 2)
     }
 
     /// A span that puts the request's id on every line that is logged within it.

@@ -22,7 +22,7 @@ pub use connection::{ClientConnection, Connection, Event, ServerConnection, Side
 pub use credit::{Balance, Window};
 pub use decode::{BlockBuffer, Decoder};
 pub use frame::{Content, Frame, StreamId};
-pub use schedule::SMALL_BLOCKS;
+pub use schedule::{SMALL_BLOCKS, longest_turn};
 pub use violation::Violation;
 
 /// The name of this version of the protocol in the TLS handshake (T-1).

@@ -17,9 +17,15 @@ const PRIORITY_BLOCKS: u64 = SMALL_BLOCKS as u64;
 /// blocks in larger batches, and makes other bulk wait longer. New streams may interrupt it.
 const BULK_QUANTUM: u8 = 8;
 
-/// After this many blocks from new streams, bulk gets one, so that it cannot be starved. Fewer would
-/// give bulk more of a link that small work fills, and make each small body that much slower.
+/// New streams may send this many blocks in a row. While they have still more, each bulk stream gets
+/// one block for so many of theirs, up to half of the link for all of bulk. Fewer would give bulk more
+/// of a link that small work fills, and make each small body that much slower.
 const MAX_AHEAD: u8 = 32;
+
+/// The most blocks that leave before the next of a stream that is ready, among so many `streams`.
+pub fn longest_turn(streams: usize) -> u32 {
+    u32::from(BULK_QUANTUM).saturating_mul(streams as u32).saturating_add(2 * u32::from(MAX_AHEAD))
+}
 
 /// The streams that have both a block and the credit to send it (T-41).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -28,7 +34,7 @@ pub(crate) struct Scheduler {
     bulk: VecDeque<StreamId>,
     /// Blocks that the first bulk stream has sent of its quantum.
     run: u8,
-    /// Blocks that new streams have sent while bulk waited.
+    /// Blocks that new streams have sent while bulk waited, and that bulk's have not made up for.
     ahead: u8,
 }
 
@@ -53,8 +59,10 @@ impl Scheduler {
             self.ahead += 1;
             return Some(id);
         }
-        self.ahead = 0;
-        self.run = (self.run + 1) % BULK_QUANTUM;
+        (self.ahead, self.run) = match self.new.is_empty() {
+            true => (0, (self.run + 1) % BULK_QUANTUM),
+            false => (self.ahead - (usize::from(MAX_AHEAD) / self.bulk.len()).max(1) as u8, 0),
+        };
         self.bulk.pop_front()
     }
 

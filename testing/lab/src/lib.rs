@@ -24,6 +24,7 @@ pub mod harness;
 mod lab;
 mod permit;
 mod programs;
+mod relay;
 mod wait;
 
 pub use builder::Builder;
@@ -33,4 +34,5 @@ pub use data::{KIB, MIB, files_under, random_bytes};
 pub use front::Front;
 pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network, skew_node, skew_program};
 pub use programs::{checker, keelhaul};
+pub use relay::SlowLink;
 pub use wait::{TIMEOUT, eventually, eventually_some, eventually_within, one_minute, wait_until};

@@ -8,6 +8,7 @@ mod commands;
 mod doubt;
 mod feeds;
 mod guides;
+mod links;
 mod memory;
 mod multipart;
 mod operations;

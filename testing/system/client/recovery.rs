@@ -455,6 +455,27 @@ async fn a_gateway_that_was_slow_when_it_was_dialled_is_left_too() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lone_connection_leaves_a_gateway_that_was_slow_when_it_was_dialled() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let relays = join_all(addresses.into_iter().map(relay)).await;
+    relays.iter().for_each(|(_, delay)| _ = delay.send_replace(Duration::from_millis(300)));
+    let (client, log) = connect(&farm.cluster, |config| {
+        config.gateways = relays.iter().map(|(address, _)| address.clone()).collect();
+        (config.discover, config.connections) = (false, 1);
+    });
+    client.ready().await.unwrap();
+    let slow = log.gateway_at(0);
+    relays[usize::from(slow == "gateway-0")].1.send_replace(Duration::ZERO);
+    eventually("it has moved to the prompt one", async || {
+        client.head(BUCKET, "thumb", None).await.unwrap();
+        log.gateway_at(0) != slow
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn small_operations_go_round_a_gateway_that_lags_a_little_and_its_connection_stays() {
     let farm = Farm::replicated(|_| {}).await;
     farm.put("thumb", &"x".into()).await;

@@ -429,6 +429,24 @@ fn o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another() {
     });
 }
 
+#[test]
+fn o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_copy_or_large_put_time_for_another() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+        let runtime = Runtime::new().expect("a runtime");
+        let (client, tried) = client_with_one_connection(lab, &runtime);
+        runtime.block_on(put_sources(&client));
+        let hasty = client.with_timeout(Duration::from_secs(5));
+        let call = async |number: u32| {
+            let (name, body) = (format!("new-{number}"), Bytes::from(vec![1; 300_000]));
+            match number % 2 {
+                0 => _ = hasty.put("calls", &name, body, Default::default()).await.expect("a put"),
+                _ => copy_a_source(hasty.clone(), number).await.expect("a copy"),
+            }
+        };
+        without_a_shard(lab, &tried, || _ = runtime.block_on(join_all((0..48).map(call))));
+    });
+}
+
 /// On a busy machine the other gateways can all seem silent for a moment, as this one does for longer.
 #[test]
 fn a_retry_that_had_to_go_back_to_a_gateway_that_lacks_a_shard_leaves_it_when_it_can() {

@@ -103,9 +103,7 @@ impl Router {
         let mut retry =
             Retry::new(AttemptContext { tenant: self.context.tenant, deadline, era: None });
         retry.history = self.history.as_deref().copied();
-        let now = Instant::now();
-        let halfway = self.context.deadline.map(|end| now + (end - now) / 2);
-        retry.halfway = halfway.filter(|it| *it < deadline);
+        retry.halfway = self.context.halfway().filter(|it| *it < deadline);
         retry
     }
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::Refusal;
 use super::gateways::Address;
-use super::monitor::{SILENT_AFTER, Status};
+use super::monitor::Status;
 use super::{Link, Pool};
 use crate::retry::{at_least, backoff};
 use crate::timing::{ANSWER_TIME, MEMBERSHIP_AGE, SETTLE_TIME};
@@ -198,7 +198,7 @@ impl Connector<'_> {
             link.until(|status| status == Status::Silent).await;
             tokio::select! {
                 other = self.connect(Some(&link.address)) => {
-                    if link.connection.silence() >= SILENT_AFTER {
+                    if link.is_silent() {
                         self.pool.directory.gateways.lock().failed(&link.address);
                         return other;
                     }

@@ -31,7 +31,7 @@ use self::dial::Directory;
 use self::gateways::Address;
 use self::load::Load;
 pub(crate) use self::load::Outstanding;
-use self::monitor::Status;
+use self::monitor::{SILENT_AFTER, Status};
 use self::route::Candidate;
 pub(crate) use self::route::Route;
 use crate::upload::StripeSize;
@@ -107,6 +107,11 @@ impl Link {
     /// Whether it is late, and nothing worse.
     pub(crate) fn is_slow(&self) -> bool {
         matches!(self.status(), Status::Ejected | Status::Slow)
+    }
+
+    /// Whether a ping has gone unanswered, with nothing else heard, for longer than the link explains.
+    fn is_silent(&self) -> bool {
+        self.connection.silence() >= SILENT_AFTER + self.connection.slack()
     }
 
     fn is_good(&self) -> bool {
@@ -303,13 +308,20 @@ impl Pool {
             // Stalled streams may hold one connection's slots for ever, so wait on them all.
             // Only the future that completes has sent anything.
             let mut opens = FuturesUnordered::new();
+            // Were slots asked for one at a time, each few would cost a round trip behind the bodies.
+            let behind = if waits_apart { 0 } else { queue.waiting.load(Relaxed) - 1 };
+            let behind = u16::try_from(behind / self.size()).unwrap_or(u16::MAX);
             for (link, delay) in self.links_for(route) {
                 let open = open(&link);
                 opens.push(async move {
                     if !delay.is_zero() {
                         sleep_until(began + delay).await;
                     }
-                    (link.open(open, route.is_small).await, link)
+                    let opened = {
+                        let _others = link.connection.expect(behind);
+                        link.open(open, route.is_small).await
+                    };
+                    (opened, link)
                 });
             }
             if opens.is_empty() {

@@ -5,6 +5,9 @@
 //! while a gateway is *ejected*. The costly one, a new connection, is for a gateway that is silent or
 //! stays slow, because the old connection lingers for as long as it has uploads.
 //!
+//! A connection is not blamed for its own queue: while it carries its share of the pool's bytes, its
+//! pings wait behind those, and say nothing of its gateway.
+//!
 //! A gateway that is cut off from the cluster answers pings promptly, so it has to say so itself.
 
 use std::collections::HashMap;
@@ -24,9 +27,21 @@ use crate::timing::{POLL_PERIOD, SETTLE_TIME};
 const LATE_LAG: Duration = Duration::from_millis(50);
 const LATE_RATIO: u32 = 3;
 
-/// How long a ping goes unanswered, with nothing else heard, before we look for another gateway.
-/// Shorter leaves a dead gateway sooner, and dials more often for one that has only paused.
+/// How long a ping goes unanswered, with nothing else heard and beyond the link's own slack, before we
+/// look for another gateway. Shorter leaves a dead gateway sooner, and dials more often for one that has only paused.
 pub(super) const SILENT_AFTER: Duration = Duration::from_millis(600);
+
+/// A gateway that lags by less is not worth a new connection.
+const SLOW_LAG: Duration = LATE_LAG.saturating_mul(3);
+
+/// A connection has a queue of its own if it has lately carried so many bytes, and one part in so many
+/// of what the busiest has. TCP shares a link less unevenly than that, so a connection that gets less
+/// is held back by its gateway, or by that gateway's link.
+const QUEUE_BYTES: u64 = 64 << 10;
+const QUEUE_SHARE: u64 = 8;
+
+/// How often a connection that may be slow, and has nothing to be compared with, has another dialled.
+const COMPARE_EVERY: Duration = Duration::from_secs(60);
 
 /// Each return to a gateway that has not mended delays some requests by about half a second.
 pub(super) const COOLDOWNS: RangeInclusive<Duration> =
@@ -46,6 +61,7 @@ pub(super) enum Status {
 pub(super) async fn run(pool: Arc<Pool>) {
     let mut slow_since = HashMap::new();
     let mut cut_off_since = HashMap::new();
+    let mut compared: Option<(Instant, Instant)> = None;
     loop {
         sleep(POLL_PERIOD).await;
         let now = Instant::now();
@@ -63,7 +79,7 @@ pub(super) async fn run(pool: Arc<Pool>) {
                 // Small operations now pass it over, and an idle one has too few pings to be judged.
                 link.connection.probe();
             }
-            let status = if link.connection.silence() >= SILENT_AFTER {
+            let status = if link.is_silent() {
                 Status::Silent
             } else if link.connection.is_cut_off() {
                 Status::CutOff
@@ -79,6 +95,12 @@ pub(super) async fn run(pool: Arc<Pool>) {
                 tracing::debug!(gateway = %link.gateway, ?status, "a connection's status changed");
                 pool.changed.notify_waiters();
             }
+        }
+        if let Some(link) = pool.link(0).filter(|link| may_be_slow(link, now))
+            && compared.is_none_or(|(of, at)| of != link.welcomed_at || now >= at + COMPARE_EVERY)
+        {
+            compared = Some((link.welcomed_at, now));
+            pool.look_for_better(&link);
         }
         let has_alternative = pool.links().any(|link| link.is_good());
         for link in links.iter().filter(|link| has_alternative && !link.is_good()) {
@@ -111,6 +133,15 @@ fn lag_of(Link { connection, .. }: &Link, best: Duration) -> Option<Duration> {
     Some(connection.lag(POLL_PERIOD)? + connection.best_round_trip()?.saturating_sub(best))
 }
 
+/// Whether `link` is in use, and so late that another gateway could be enough better to move to.
+fn may_be_slow(link: &Link, now: Instant) -> bool {
+    let Link { connection, health, .. } = link;
+    let usual = health.latency(SETTLE_TIME, now).unwrap_or_default();
+    connection.open_streams() > 0
+        && connection.moving_bytes().is_none_or(|bytes| bytes < QUEUE_BYTES)
+        && connection.best_round_trip().is_some_and(|best| best + usual >= SLOW_LAG)
+}
+
 /// Since when each of `gateways` has been in some state, given the same from the last check.
 fn since<'a>(
     gateways: impl Iterator<Item = &'a Address>,
@@ -127,25 +158,27 @@ fn judge_gateways(
     now: Instant,
 ) -> impl Iterator<Item = &Address> {
     let mut gateways = HashMap::new();
-    for link in links {
-        let (_, lag) = gateways.entry(&link.address).or_insert((&link.health, None));
-        *lag = lag_of(link, best).max(*lag);
+    let moving = Vec::from_iter(links.iter().map(|it| it.connection.moving_bytes().unwrap_or(0)));
+    let share = QUEUE_BYTES.max(moving.iter().max().unwrap_or(&0) / QUEUE_SHARE);
+    for (link, bytes) in links.iter().zip(moving) {
+        let (_, lag, blamed) = gateways.entry(&link.address).or_insert((&link.health, None, None));
+        let own = lag_of(link, best);
+        (*lag, *blamed) = (own.max(*lag), own.filter(|_| bytes < share).max(*blamed));
     }
     // A gateway with no work is seldom pinged, and counts as prompt.
     let usual =
         |health: &keelhaul_mux::Health| health.latency(SETTLE_TIME, now).unwrap_or_default();
-    let lags = gateways.values().map(|(health, lag)| usual(health).max(lag.unwrap_or_default()));
+    let lags = gateways.values().map(|(health, lag, _)| usual(health).max(lag.unwrap_or_default()));
     let late = LATE_LAG + LATE_RATIO * lags.min().unwrap_or_default();
-    for (health, lag) in gateways.values() {
+    for (health, lag, blamed) in gateways.values() {
         let Some(lag) = *lag else { continue };
         health.record(lag, now);
-        if lag > late { health.was_late(now) } else { health.was_timely() }
+        if *blamed > Some(late) { health.was_late(now) } else { health.was_timely() }
     }
     // If most are ejected, it is an overload, which moving connections would add to.
     let count = gateways.len();
-    gateways.retain(|_, (health, _)| health.is_ejected(now));
+    gateways.retain(|_, (health, ..)| health.is_ejected(now));
     let are_few = 2 * gateways.len() <= count;
-    // One that is only just late is not worth a new connection.
-    gateways.retain(|_, (health, _)| are_few && usual(health) >= 3 * LATE_LAG);
+    gateways.retain(|_, (health, ..)| are_few && usual(health) >= SLOW_LAG);
     gateways.into_keys()
 }

@@ -46,14 +46,15 @@ impl Outflow<'_> {
         }
     }
 
-    /// Credits what has left `since` so many blocks were `queued`, and says how many are now.
+    /// Credits what has left `since` so many blocks were `queued`, of this stream's or of those that
+    /// it waits behind. Says how many are queued now.
     fn look(&mut self, queued: u32, since: &mut Instant) -> u32 {
         let now_queued = self.stream.queued();
         let gone = self.queued_to.saturating_sub(u64::from(now_queued) * BLOCK_SIZE as u64);
         if gone > *self.gone {
             *self.gone = gone;
             self.retry.progress();
-        } else if now_queued < queued {
+        } else if now_queued < queued || self.stream.place().moved_at() > Some(*since) {
             self.retry.catch_up(*since);
         } else {
             return now_queued;

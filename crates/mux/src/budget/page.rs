@@ -24,6 +24,12 @@ impl Default for Buffer {
     }
 }
 
+impl Buffer {
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+}
+
 impl BlockBuffer for Buffer {
     fn append(&mut self, bytes: &[u8]) {
         self.bytes[self.len..][..bytes.len()].copy_from_slice(bytes);

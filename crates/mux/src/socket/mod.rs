@@ -157,8 +157,6 @@ impl Socket {
 
 fn tune(tcp: &TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;
-    // On a fast network, BBR's pacing costs the sender a fifth more CPU.
-    tcp.prefer_congestion_control("cubic");
     tcp.limit_unsent(SMALL_BATCH / 2)
 }
 

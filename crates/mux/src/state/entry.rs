@@ -18,6 +18,7 @@ pub(super) enum Interest {
     /// Credit, or a shorter queue.
     Write,
     Note,
+    Trailer,
     End,
 }
 
@@ -35,6 +36,10 @@ pub(crate) struct Entry {
     /// It has been answered, and ends as busy if its queued blocks lose their credit.
     pub(super) yields_blocks: bool,
     pub(super) turn: Turn,
+    /// A head or a block has crossed.
+    pub(super) has_begun: bool,
+    /// How many blocks the connection had received when this stream last got one, or had no credit out.
+    pub(super) served_at: u32,
 
     /// These four are boxed, since a stream that is parked has none of them.
     pub(super) head: Option<Box<Bytes>>,
@@ -70,6 +75,8 @@ impl Entry {
             declines_body: false,
             yields_blocks: false,
             turn: Turn::First,
+            has_begun: false,
+            served_at: 0,
             head: None,
             note: None,
             trailer: None,
@@ -95,6 +102,11 @@ impl Entry {
         self.ending.is_none() && self.trailer.is_none()
     }
 
+    /// Whether the peer may send it a block.
+    pub(super) fn has_credit_out(&self) -> bool {
+        self.receiver.as_ref().is_some_and(|receiver| receiver.occupancy().credit > 0)
+    }
+
     pub(crate) fn unread(&self) -> u32 {
         self.receiver.as_ref().map_or(0, |receiver| receiver.unread.len() as u32)
     }
@@ -110,6 +122,14 @@ impl Entry {
     /// The client's end mark, once every block before it has been taken.
     pub(crate) fn trailer(&self) -> Option<Bytes> {
         self.trailer.as_deref().filter(|_| self.unread() == 0).cloned()
+    }
+
+    pub(crate) fn poll_arrived(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        if !self.expects_blocks() {
+            return Poll::Ready(());
+        }
+        self.wait(Interest::Trailer, cx.waker());
+        Poll::Pending
     }
 
     pub(crate) fn poll_note(&mut self, cx: &mut Context<'_>) -> Poll<Result<Bytes, Error>> {

@@ -4,12 +4,13 @@ use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_wire::policy::TICK;
+use keelhaul_wire::policy::{Shortage, TICK};
 use keelhaul_wire::{Code, Content, Event, Frame, Side, StreamId, Violation};
 use tokio::time::Instant;
 
 use super::end::End;
 use super::entry::Entry;
+use super::flow::Flow;
 use super::receiver::Receiver;
 use super::{State, StreamState};
 use crate::budget::{Block, Buffer};
@@ -28,6 +29,12 @@ impl State {
         self.liveness.heard(now);
         for frame in frames {
             let id = frame.stream;
+            if let Content::Data { block, .. } = &frame.content {
+                self.flow.on_received(block.len(), now);
+                if self.liveness.should_acknowledge(now) {
+                    self.ping(now);
+                }
+            }
             match self.wire.handle(frame)? {
                 Some(Event::Opened { request, drawn, is_reserved, .. }) => {
                     self.on_open(id, drawn, is_reserved);
@@ -49,7 +56,9 @@ impl State {
             receiver.add(server.take_from_allowance(drawn));
             receiver
         });
-        let earlier = self.streams.insert(id, Entry::new(receiver, is_reserved, 2, None));
+        let mut entry = Entry::new(receiver, is_reserved, 2, None);
+        entry.served_at = self.flow.received;
+        let earlier = self.streams.insert(id, entry);
         assert!(earlier.is_none(), "the ledger admits each stream once");
     }
 
@@ -131,7 +140,17 @@ impl State {
     pub(super) fn tick(&mut self, now: Instant) {
         let (shortage, was_pinging) = (self.supply.shortage(), self.wire.is_pinging());
         self.wire.tick();
+        // A client may keep its credit on purpose. A server does not, and has to fetch its blocks again.
+        let is_patient = match self.wire.side() {
+            Side::Client => shortage != Shortage::Reserve,
+            Side::Server => shortage == Shortage::None,
+        };
+        let (streams, slack) = (self.streams.len(), self.liveness.slack());
         for (&id, entry) in &mut self.streams {
+            let moved_at = self.flow.received_within_turn(entry.served_at, streams);
+            if is_patient && moved_at.is_some_and(|at| Flow::is_recent(at, slack, now)) {
+                entry.receiver.iter_mut().for_each(|it| it.window.on_queued());
+            }
             let pages = entry.receiver.as_ref().map_or(0, |it| it.occupancy().credit);
             debug_assert_eq!(self.wire.promised(id), pages.into(), "credit is memory (T-24)");
             if entry.receiver.as_mut().is_some_and(|it| it.tick(shortage)) {
@@ -204,12 +223,15 @@ impl State {
     }
 
     fn fill(&mut self, batch: &mut Batch) {
+        let mut bytes = 0;
         while !batch.is_full()
             && let Some(frame) = self.wire.poll_frame()
         {
             let id = frame.stream;
-            match frame.content {
-                Content::Data { .. } => {
+            self.liveness.has_spoken |= !matches!(frame.content, Content::Ping(_));
+            match &frame.content {
+                Content::Data { block, .. } => {
+                    bytes += block.len();
                     _ = self.stream(id).as_mut().map(StreamState::on_block_sent)
                 }
                 Content::End(_) => _ = self.streams.get_mut(&id).map(|entry| entry.end_sent = true),
@@ -217,6 +239,9 @@ impl State {
                 _ => {}
             }
             batch.push(frame);
+        }
+        if bytes > 0 {
+            self.flow.on_sent(bytes, Instant::now());
         }
     }
 }

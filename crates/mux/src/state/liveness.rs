@@ -1,10 +1,12 @@
 //! Whether the peer is still there, and how far away it is.
 
+use std::mem;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::Config;
+use crate::config::Config;
+use crate::health::Latency;
 
 /// Even a busy connection is pinged this often. A peer that keeps talking but has stopped reading
 /// would otherwise never be found out. More often would find it sooner, and wake idle servers more.
@@ -13,6 +15,16 @@ const ROUTINE_PING: Duration = Duration::from_secs(5);
 /// While other frames keep coming, a ping gets this many times as long for its answer. It may be
 /// behind them on a slow link. More lets a peer that has stopped reading hold its memory for longer.
 const TALKING_GRACE: u32 = 4;
+
+/// A peer whose blocks are arriving hears something within about twice this.
+const ACKNOWLEDGE_EVERY: Duration = Duration::from_millis(50);
+
+/// A connection's slack is this many of its usual round trips, which covers a packet that is lost
+/// twice. More leaves a dead peer later.
+const SLACK_ROUND_TRIPS: u32 = 4;
+
+/// The most that one round trip counts for in that, so that a peer's pause earns it little.
+const LONGEST_SAMPLE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Liveness {
@@ -30,6 +42,12 @@ pub(crate) struct Liveness {
     pub(crate) round_trip: Option<Duration>,
     /// When the last answer came, and its round trip.
     latest: Option<(Instant, Duration)>,
+    /// Of the recent round trips, with the queues that they met.
+    usual: Latency,
+    /// When it was last asked whether to acknowledge a block. `None` if this end never does.
+    acknowledged_at: Option<Instant>,
+    /// A frame other than a ping has left since then.
+    pub(super) has_spoken: bool,
 }
 
 impl Liveness {
@@ -45,6 +63,9 @@ impl Liveness {
             waiting_since: None,
             round_trip: None,
             latest: None,
+            usual: Latency::default(),
+            acknowledged_at: config.acknowledges_blocks.then_some(now),
+            has_spoken: false,
         }
     }
 
@@ -62,7 +83,10 @@ impl Liveness {
         if !more {
             let sample = now - self.pinged_at;
             self.round_trip = Some(self.round_trip.map_or(sample, |best| best.min(sample)));
-            self.latest = Some((now, sample));
+            if self.latest.replace((now, sample)).is_none() {
+                self.usual = Latency::of(sample.min(LONGEST_SAMPLE));
+            }
+            self.usual.record(sample.min(LONGEST_SAMPLE));
         }
         self.waiting_since = more.then_some(now);
     }
@@ -72,6 +96,26 @@ impl Liveness {
             && (now - self.pinged_at >= ROUTINE_PING
                 || (is_watched && now - self.pinged_at >= self.ping_every)
                 || (is_watched && now - self.heard_at >= self.ping_after))
+    }
+
+    /// Whether to ping because a block has arrived (T-54).
+    pub(super) fn should_acknowledge(&mut self, now: Instant) -> bool {
+        let Some(at) = self.acknowledged_at.as_mut().filter(|at| now >= **at + ACKNOWLEDGE_EVERY)
+        else {
+            return false;
+        };
+        *at = now;
+        !mem::take(&mut self.has_spoken)
+    }
+
+    /// How long the link itself may keep the peer from being heard.
+    pub(crate) fn slack(&self) -> Duration {
+        SLACK_ROUND_TRIPS * self.usual.mean()
+    }
+
+    /// Whether the peer has been heard as lately as one is that sends or acknowledges blocks.
+    pub(super) fn is_talking(&self, now: Instant) -> bool {
+        now < self.heard_at + 3 * ACKNOWLEDGE_EVERY + self.slack()
     }
 
     /// Counted from the ping, so a process that was itself paused does not blame its peers.

@@ -10,6 +10,7 @@
 mod backlog;
 mod end;
 mod entry;
+mod flow;
 mod frames;
 mod liveness;
 mod receiver;
@@ -34,6 +35,7 @@ use self::backlog::Backlog;
 pub(crate) use self::end::Signals;
 use self::end::{ClientEnd, End};
 use self::entry::Entry;
+use self::flow::Flow;
 use self::liveness::Liveness;
 use self::receiver::Receiver;
 use self::server::ServerEnd;
@@ -59,6 +61,7 @@ pub(crate) struct State {
     supply: Supply,
     backlog: Backlog,
     pub(crate) liveness: Liveness,
+    flow: Flow,
     ticked_at: Instant,
     /// What the peer said in its GOAWAY.
     peer_goaway: Option<Loss>,
@@ -114,6 +117,7 @@ impl Shared {
             wire,
             streams: FxHashMap::default(),
             liveness: Liveness::new(config, now),
+            flow: Flow::new(now),
             ticked_at: now,
             peer_goaway: None,
             loss: None,
@@ -224,9 +228,19 @@ impl State {
         client.callers
     }
 
-    /// Cancels the streams that are at least as cheap to repeat as `which`.
+    /// The bytes of its last second or two, if its blocks are moving now.
+    pub(crate) fn moving_bytes(&self, now: Instant) -> Option<u64> {
+        self.flow.recent_bytes(self.liveness.slack(), now).filter(|_| self.liveness.is_talking(now))
+    }
+
+    /// See [`Connection::give_up`](crate::Connection::give_up).
     pub(crate) fn give_up(&mut self, which: Repeatable) {
+        let is_moving = self.moving_bytes(Instant::now()).is_some() && !self.wire.is_cut_off();
         for (&id, entry) in &mut self.streams {
+            let has_body = entry.has_begun || self.wire.queued(id) > 0;
+            if is_moving && has_body && entry.repeatable == Some(Repeatable::Small) {
+                continue;
+            }
             if entry.repeatable.is_some_and(|it| it <= which) && entry.ending.is_none() {
                 entry.end(Error::Lost(Loss::Closed), true, &mut self.wakers.due);
                 self.wire.close(id, Code::CANCELLED, Bytes::new());
@@ -272,9 +286,10 @@ impl State {
         self.stream(id).expect("an entry lasts as long as its holders")
     }
 
-    fn stream(&mut self, id: StreamId) -> Option<StreamState<'_>> {
-        let Self { wire, streams, supply, backlog, wakers, .. } = self;
-        Some(StreamState { id, entry: streams.get_mut(&id)?, wire, supply, backlog, wakers })
+    pub(crate) fn stream(&mut self, id: StreamId) -> Option<StreamState<'_>> {
+        let Self { wire, streams, supply, backlog, flow, wakers, .. } = self;
+        let (neighbours, entry) = (streams.len(), streams.get_mut(&id)?);
+        Some(StreamState { id, entry, wire, supply, backlog, flow, neighbours, wakers })
     }
 
     fn lose(&mut self, loss: Loss) {

@@ -4,11 +4,13 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use keelhaul_wire::{Code, Event, Side, StreamId};
+use tokio::time::Instant;
 
 use super::Wakers;
 use super::backlog::Backlog;
 use super::end::End;
 use super::entry::{Entry, Interest};
+use super::flow::Flow;
 use super::receiver::Receiver;
 use super::supply::Supply;
 use crate::Error;
@@ -29,6 +31,9 @@ pub(crate) struct StreamState<'a> {
     pub(super) wire: &'a mut End,
     pub(super) supply: &'a mut Supply,
     pub(super) backlog: &'a mut Backlog,
+    pub(super) flow: &'a Flow,
+    /// How many streams the connection has.
+    pub(super) neighbours: usize,
     pub(super) wakers: &'a mut Wakers,
 }
 
@@ -41,15 +46,18 @@ impl StreamState<'_> {
                 let receiver =
                     entry.receiver.as_mut().expect("a stream with credit has a receiver");
                 receiver.receive(block, checksum);
+                (entry.has_begun, entry.served_at) = (true, self.flow.received);
                 Interest::Read
             }
             Event::Head { head, .. } => {
                 entry.head = Some(Box::new(head));
+                (entry.has_begun, entry.served_at) = (true, self.flow.received);
                 Interest::Read
             }
             Event::Ended { trailer, .. } => {
                 entry.trailer = Some(Box::new(trailer));
                 entry.receiver.as_mut().map(Receiver::close);
+                entry.wake(Interest::Trailer, &mut self.wakers.due);
                 Interest::Read
             }
             Event::Note { note, .. } => {
@@ -76,6 +84,9 @@ impl StreamState<'_> {
 
     /// Grants the credit that is due, and arranges to do so again.
     pub(super) fn renew(&mut self) {
+        if !self.entry.has_credit_out() {
+            self.entry.served_at = self.flow.received;
+        }
         let pages = self.supply.renew(self.id, self.entry);
         if pages > 0 {
             self.wire.grant(self.id, pages);
@@ -171,6 +182,7 @@ impl StreamState<'_> {
 impl StreamState<'_> {
     /// Queues all that leaves with a client's request.
     pub(super) fn start(&mut self, body: Vec<Block>, end: Option<Bytes>) {
+        self.entry.served_at = self.flow.received;
         self.renew();
         for block in body.into_iter().filter(|block| !block.is_empty()) {
             let is_queued = self.wire.send(self.id, block.checksum(), block);
@@ -201,6 +213,7 @@ impl StreamState<'_> {
 
     pub(super) fn on_block_sent(&mut self) {
         self.backlog.on_sent();
+        self.entry.has_begun = true;
         if self.entry.is_awaited(Interest::Write) && self.queued() <= self.entry.low_water {
             self.entry.wake(Interest::Write, &mut self.wakers.due);
         }
@@ -208,6 +221,16 @@ impl StreamState<'_> {
 
     pub(crate) fn queued(&self) -> u32 {
         self.wire.queued(self.id)
+    }
+
+    /// When the connection last moved a block, if this stream's next one is only waiting its turn.
+    pub(crate) fn queue_moved_at(&self) -> Option<Instant> {
+        if self.queued() > 0 {
+            return self.flow.sent_at.filter(|_| self.wire.credit(self.id) > 0);
+        }
+        let is_expecting = self.entry.has_begun && self.entry.receiver.is_some();
+        let moved_at = self.flow.received_within_turn(self.entry.served_at, self.neighbours);
+        moved_at.filter(|_| is_expecting)
     }
 
     /// How many more blocks are worth having ready, beyond `promised`. `ahead` of them may be

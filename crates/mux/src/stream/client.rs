@@ -2,10 +2,11 @@
 
 use std::future::poll_fn;
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use keelhaul_wire::{Code, StreamId};
+use tokio::time::Instant;
 
 use super::Stream;
 use crate::state::Shared;
@@ -37,6 +38,11 @@ impl ClientStream {
         self.with(|state| state.entry.repeatable = Some(repeatable));
     }
 
+    /// Its place among the streams that share its connection.
+    pub fn place(&self) -> Place {
+        Place(Arc::downgrade(&self.0.shared), self.0.id)
+    }
+
     /// The server's head, or `None` if its body or its answer came without one.
     pub async fn head(&self) -> Result<Option<Bytes>, Error> {
         poll_fn(|cx| self.with(|state| state.poll_head(cx))).await
@@ -48,6 +54,17 @@ impl ClientStream {
             Error::Closed { code: Code::OK, payload } => Ok(payload),
             error => Err(error),
         }
+    }
+}
+
+/// A stream's place in the queue for its connection's link. It keeps neither of them open.
+#[derive(Debug, Default)]
+pub struct Place(Weak<Shared>, StreamId);
+
+impl Place {
+    /// When that queue last moved, if the stream's body is only waiting its turn in it (T-41).
+    pub fn moved_at(&self) -> Option<Instant> {
+        self.0.upgrade()?.with(|state| state.stream(self.1)?.queue_moved_at())
     }
 }
 

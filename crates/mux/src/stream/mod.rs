@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use keelhaul_wire::{Code, StreamId};
 
-pub use self::client::ClientStream;
+pub use self::client::{ClientStream, Place};
 use self::io::Adapter;
 pub use self::server::ServerStream;
 use crate::Error;

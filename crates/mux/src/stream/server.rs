@@ -1,6 +1,6 @@
 //! The end of a stream that serves it.
 
-use std::future::ready;
+use std::future::{poll_fn, ready};
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -62,6 +62,12 @@ impl ServerStream {
     /// The client's end mark, once it has come and every block before it has been taken.
     pub fn trailer(&self) -> Option<Bytes> {
         self.with(|state| state.entry.trailer())
+    }
+
+    /// Waits until the client's end mark has come, or the stream has ended. It takes no block, and
+    /// so earns the client no credit.
+    pub async fn arrived(&self) {
+        poll_fn(|cx| self.with(|state| state.entry.poll_arrived(cx))).await;
     }
 
     /// Sends the head: at most once, and before any block.

@@ -220,6 +220,11 @@ impl WindowController {
         self.renews && self.wanted > 0 && pages.held == 0
     }
 
+    /// The sender may be ready, and only waiting behind other streams. Its credit is then not idle.
+    pub fn on_queued(&mut self) {
+        self.idle.ticks = 0;
+    }
+
     /// Returns whether to take the credit back, because it has been idle for too long.
     pub fn tick(&mut self, pages: Occupancy, shortage: Shortage) -> bool {
         if pages.unread > 0 {

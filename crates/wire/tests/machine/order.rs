@@ -65,6 +65,19 @@ fn t_41_new_streams_cannot_starve_bulk() {
 }
 
 #[test]
+fn t_41_no_stream_waits_longer_than_a_turn_however_many_are_bulk() {
+    for bulk in [2, 20, 64] {
+        let mut server = busy_server(128, bulk);
+        (bulk + 1..=128).for_each(|id| queue(&mut server, StreamId(id), 16));
+        let senders = senders(&mut server, 1000);
+        for turn in senders.windows(3 * 64) {
+            assert!((1..=128).all(|id| id > bulk || turn.contains(&id)), "{bulk} bulk streams");
+        }
+        assert!(senders.iter().filter(|&&id| id > bulk).count() >= 500);
+    }
+}
+
+#[test]
 fn t_17_t_41_success_follows_the_body_and_failure_replaces_it() {
     for (code, expected) in [
         (Code::OK, ["HEAD", "DATA", "DATA", "CLOSE", "FORFEIT"].as_slice()),

@@ -101,7 +101,9 @@ type Conn struct {
 
 	dirty       []*Stream // these have control frames to send
 	fresh, bulk []*Stream // these have blocks to send, and credit
+	ahead       int       // blocks that fresh has sent while bulk waited, and that bulk's have not made up for
 	closes      []frame.Frame
+	flow        flow
 
 	allowance     sendWindow
 	sendGranted   uint64
@@ -146,6 +148,8 @@ type State struct {
 	HasReserved bool
 	// BestRoundTrip is zero until a ping has been answered.
 	BestRoundTrip time.Duration
+	// MovingBytes is what it has carried in the last second or two, or 0 unless its blocks are moving now.
+	MovingBytes int
 }
 
 // State describes the connection as it is now.
@@ -154,14 +158,18 @@ func (c *Conn) State() State {
 	defer c.mu.Unlock()
 	return State{
 		Usable:        c.err == nil && !c.retired,
-		Silent:        c.silentTicks >= silenceTicks,
+		Silent:        c.isSilentFor(silenceTicks),
 		CutOff:        c.cutOff,
 		Streams:       c.load(),
 		Full:          !c.askedAt.IsZero() && time.Since(c.askedAt) > tick,
 		HasReserved:   c.reserved.hasSpare(),
 		BestRoundTrip: c.bestRoundTrip,
+		MovingBytes:   c.flow.movingBytes(),
 	}
 }
+
+// isSilentFor reports whether nothing has been heard for so many ticks more than the link explains.
+func (c *Conn) isSilentFor(ticks int) bool { return c.silentTicks >= ticks+int(c.flow.slack()/tick) }
 
 // Lag is how much longer than best the latest ping has taken, or is taking. It is known
 // only if a ping is out, or was answered within this long ago.
@@ -182,11 +190,16 @@ func (c *Conn) Probe() {
 }
 
 // GiveUp cancels the small streams, and perhaps the downloads, so that they are repeated elsewhere.
-// To their holders it looks as if the connection was lost.
+// To their holders it looks as if the connection was lost. Small bodies are left to finish while they
+// are moving.
 func (c *Conn) GiveUp(downloads bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	isMoving := c.flow.movingBytes() > 0 && !c.cutOff
 	for _, s := range slices.AppendSeq(slices.Clone(c.unopened), maps.Values(c.streams)) {
+		if isMoving && s.small && (s.hasBegun() || (s.id != 0 && len(s.outbox) > 0)) {
+			continue
+		}
 		if (s.small && !s.settledForLess) || (downloads && (s.small || s.window > 0)) {
 			s.cancel(&Lost{errGivenUp}, codeCancelled)
 		}
@@ -266,7 +279,7 @@ func (c *Conn) watch() {
 		c.quietTicks++
 		switch {
 		case c.pingDue || c.pingAnswered < c.pingSent:
-			if c.silentTicks++; c.silentTicks >= deadTicks {
+			if c.silentTicks++; c.isSilentFor(deadTicks) {
 				c.fail(errSilent, codeTimedOut)
 			}
 		case c.quietTicks >= idlePingTicks, c.load() > 0, c.probeDue:

@@ -57,7 +57,7 @@ func (p peer) expect(kind frame.Type, stream uint32, a, b uint64) {
 }
 
 func (p peer) open(o Opening) *Stream {
-	o.Timeout = time.Minute
+	o.Clock = NewClock(time.Minute)
 	return p.client.Open(p.Context(), o)
 }
 
@@ -189,6 +189,39 @@ func TestT41ASmallBodyOvertakesBulk(t *testing.T) {
 		p.expect(frame.Open, 2, 1, 0)
 		p.expect(frame.Data, 2, 0, 0)
 		p.expect(frame.End, 2, 0, 0)
+	})
+}
+
+func TestT41NewStreamsCannotStarveBulk(t *testing.T) {
+	withPeer(t, func(p peer) {
+		const streams, each = 30, 100
+		blocks := make([]Block, each)
+		for i := range blocks {
+			blocks[i].Data = make([]byte, frame.BlockSize)
+		}
+		p.say(frame.Slots, 0, streams, 0, "")
+		for id := range uint32(streams) {
+			go p.open(Opening{}).Send(blocks, 0)
+			synctest.Wait()
+			p.expect(frame.Open, id+1, 0, 0)
+			p.expect(frame.Want, id+1, 0, each)
+		}
+		p.say(frame.WindowUpdate, 1, each, each, "")
+		for range SmallBody {
+			p.expect(frame.Data, 1, 0, 0)
+		}
+		for id := uint64(2); id <= streams; id++ {
+			p.say(frame.WindowUpdate, uint32(id), each, id*each, "")
+		}
+		bulk := 0
+		for i := range 200 {
+			if p.hear().Stream == 1 && i >= writeSize/frame.BlockSize {
+				bulk++
+			}
+		}
+		if bulk < 5 || bulk > 6 { // one in 33
+			p.Errorf("the older stream sent %d blocks", bulk)
+		}
 	})
 }
 

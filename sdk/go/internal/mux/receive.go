@@ -17,7 +17,7 @@ func (c *Conn) receive() {
 
 		c.mu.Lock()
 		if err == nil && c.err == nil {
-			c.quietTicks, c.silentTicks = 0, 0
+			c.quietTicks, c.silentTicks, c.flow.heardAt = 0, 0, time.Now()
 			if f.Type == frame.Data {
 				err = c.onData(f, page)
 			} else {
@@ -40,6 +40,8 @@ func (c *Conn) receive() {
 }
 
 func (c *Conn) onData(f frame.Frame, page *budget.Page) error {
+	c.flow.received, c.flow.receivedAt = c.flow.received+1, c.flow.heardAt
+	c.flow.count(len(f.Bytes), c.flow.heardAt)
 	s := c.streams[f.Stream]
 	switch {
 	case f.Stream > c.lastOpened:
@@ -52,6 +54,7 @@ func (c *Conn) onData(f frame.Frame, page *budget.Page) error {
 		return nil
 	}
 	s.recv.spent++
+	s.servedAt, s.movedAt = c.flow.received, c.flow.heardAt
 	s.inbox = append(s.inbox, received{Block{f.Bytes, uint32(f.A)}, page})
 	s.reclaimable = false
 	signal(s.changed)
@@ -107,9 +110,11 @@ func (s *Stream) onFrame(f frame.Frame) error {
 		if s.head != nil || s.recv.spent > 0 {
 			return frame.UnexpectedFrame
 		}
-		s.head = f.Bytes
+		s.head, s.servedAt = f.Bytes, s.conn.flow.received
 	case frame.Note:
-		s.note = f.Bytes
+		if !bytes.Equal(s.note, f.Bytes) {
+			s.note, s.movedAt = f.Bytes, s.conn.flow.heardAt
+		}
 	case frame.Want:
 		s.wanted = true
 	case frame.Close:
@@ -151,6 +156,7 @@ func (c *Conn) onPong(number uint64) error {
 	c.pingAnswered = number
 	if !c.pingedAt.IsZero() {
 		c.roundTrip = time.Since(c.pingedAt)
+		c.flow.timed(c.roundTrip)
 		if c.pongedAt.IsZero() || c.roundTrip < c.bestRoundTrip {
 			c.bestRoundTrip = c.roundTrip
 		}

@@ -51,18 +51,15 @@ type Opening struct {
 	// SettledForLess means that the connection was chosen though it is slow. The stream is then
 	// given up only with the downloads.
 	SettledForLess bool
-	// Timeout bounds each wait for the gateway. Any sign of life on the stream starts it anew.
-	Timeout time.Duration
-	// Wait is how long the gateway may be waiting for a write. Until HEAD, it is added to Timeout.
-	Wait time.Duration
+	// Clock bounds the waits for the gateway, and is told for how long the stream moves meanwhile.
+	Clock *Clock
 }
 
 // Stream is one request. Only one goroutine at a time may wait on it, and it must be closed.
 type Stream struct {
 	conn    *Conn
 	request []byte
-	timeout time.Duration
-	wait    time.Duration
+	clock   *Clock
 	unwatch func() bool
 	changed chan struct{}
 	done    chan struct{}
@@ -76,7 +73,9 @@ type Stream struct {
 	awaitsSlot    bool // there was none spare when it was made
 	ended         bool
 	err           error
-	dirty, queued bool // it is in the writer's lists
+	dirty, queued bool      // it is in the writer's lists
+	movedAt       time.Time // when it last had a block or a new note, or was waiting its turn at its end
+	servedAt      uint64    // how many blocks the connection had received when it last got one, or had no credit out
 
 	send    sendWindow
 	outbox  []Block
@@ -106,7 +105,7 @@ type Stream struct {
 // come from the stream's methods.
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
-		conn: c, request: o.Request, timeout: o.Timeout, wait: o.Wait, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
+		conn: c, request: o.Request, clock: o.Clock, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
 		small: o.Small, settledForLess: o.SettledForLess, changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
@@ -283,11 +282,13 @@ func (s *Stream) Recv() (Block, error) {
 	return next.Block, nil
 }
 
-// Reclaim takes back the stream's credit if none has been used since the last call.
+// Reclaim takes back the stream's credit if none has been used since the last call, unless its blocks
+// may only be waiting their turn.
 func (s *Stream) Reclaim() {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	if s.reclaimable && s.recv.available() > 1 && s.reclaimPing == 0 {
+	isQueued := s.awaitsTurn() && s.conn.flow.movingBytes() > 0
+	if s.reclaimable && !isQueued && s.recv.available() > 1 && s.reclaimPing == 0 {
 		s.reclaimDue, s.window = true, 1
 		s.schedule()
 	}
@@ -331,6 +332,7 @@ func (s *Stream) starving() bool { return s.wanted && s.held == 0 }
 
 func (s *Stream) waitForPage() {
 	s.conn.mu.Unlock()
+	defer s.clock.Excuse(time.Now())
 	got := s.conn.memory.Wait(s.done)
 	s.conn.mu.Lock()
 	if got && s.ended {
@@ -342,6 +344,9 @@ func (s *Stream) waitForPage() {
 
 func (s *Stream) grant(pages int) {
 	if pages > 0 {
+		if s.recv.available() == 0 {
+			s.servedAt = s.conn.flow.received
+		}
 		s.held += pages
 		s.grantedAt = time.Now()
 		s.grantDue += uint64(pages)
@@ -356,27 +361,28 @@ func (s *Stream) release(pages int) {
 	}
 }
 
-// await waits, without the lock, until ready or the end of the stream.
+// await waits, without the lock, until ready or the end of the stream. The time does not run out
+// while the stream moves, or waits its turn behind others that do.
 func (s *Stream) await(ready func() bool) {
-	for !s.ended && !ready() {
-		spent := s.send.spent
-		limit := s.timeout
-		if s.head == nil {
-			limit += s.wait
-		}
-		timer := time.NewTimer(limit)
+	for since := time.Now(); !s.ended && !ready(); {
+		timer := time.NewTimer(time.Until(s.clock.Limit()))
 		s.conn.mu.Unlock()
 		select {
 		case <-s.changed:
-			timer.Stop()
-			s.conn.mu.Lock()
 		case <-timer.C:
-			s.conn.mu.Lock()
-			if s.id == 0 {
-				s.cancel(ErrNoSlot, codeCancelled)
-			} else if s.send.spent == spent && !ready() {
-				s.cancel(ErrStalled, codeCancelled)
-			}
+		}
+		timer.Stop()
+		s.conn.mu.Lock()
+		if movedAt := s.lastMoved(); movedAt.After(since) {
+			s.clock.Allow(movedAt.Sub(since))
+			since = movedAt
+		}
+		switch {
+		case time.Now().Before(s.clock.Limit()) || ready():
+		case s.id == 0:
+			s.cancel(ErrNoSlot, codeCancelled)
+		default:
+			s.cancel(ErrStalled, codeCancelled)
 		}
 	}
 }
@@ -403,6 +409,7 @@ func (s *Stream) finish(err error) {
 		return
 	}
 	c := s.conn
+	s.movedAt = s.lastMoved()
 	s.ended, s.err, s.outbox = true, err, nil
 	if s.id == 0 {
 		c.unopened = slices.DeleteFunc(c.unopened, func(other *Stream) bool { return other == s })

@@ -191,34 +191,53 @@ func (s *Stream) addOpen(out *batch) {
 		kind = frame.OpenReserved
 	}
 	out.add(kind, s.id, s.send.granted, s.recv.granted, s.request)
-	for s.canSend() {
-		s.addBlock(out)
+	for now := time.Now(); s.canSend() && c.ahead < maxAhead; c.ahead++ {
+		s.addBlock(out, now)
 	}
+	s.servedAt = c.flow.received
+	s.enqueue()
 	s.addControl(out)
 }
 
 // addBlocks serves new streams first, and lets the older ones take turns.
 func (c *Conn) addBlocks(out *batch) {
-	for len(*out) < writeSize {
-		queue := &c.fresh
-		if len(*queue) == 0 {
-			queue = &c.bulk
-		}
-		if len(*queue) == 0 {
-			return
-		}
+	if len(c.fresh)+len(c.bulk) == 0 {
+		c.ahead = 0
+	}
+	for now := time.Now(); len(*out) < writeSize && len(c.fresh)+len(c.bulk) > 0; {
+		queue := c.nextQueue()
 		s := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
 		if s.queued = false; s.canSend() {
-			s.addBlock(out)
+			s.addBlock(out, now)
 			s.enqueue()
 		}
 	}
 }
 
+// nextQueue chooses whose block leaves next. New streams may send maxAhead in a row. While they have
+// still more, each older one gets a block for so many of theirs, up to half of the link for all (T-41).
+func (c *Conn) nextQueue() *[]*Stream {
+	switch {
+	case len(c.bulk) == 0:
+		c.ahead = 0
+		return &c.fresh
+	case len(c.fresh) == 0:
+		c.ahead = 0
+	case c.ahead < maxAhead:
+		c.ahead++
+		return &c.fresh
+	default:
+		c.ahead -= max(maxAhead/len(c.bulk), 1)
+	}
+	return &c.bulk
+}
+
 func (s *Stream) canSend() bool { return len(s.outbox) > 0 && s.send.available() > 0 }
 
-func (s *Stream) addBlock(out *batch) {
+func (s *Stream) addBlock(out *batch, now time.Time) {
+	s.conn.flow.sentAt, s.movedAt = now, now
+	s.conn.flow.count(len(s.outbox[0].Data), now)
 	out.add(frame.Data, s.id, uint64(s.outbox[0].Checksum), 0, s.outbox[0].Data)
 	s.outbox = s.outbox[1:]
 	s.send.spent++

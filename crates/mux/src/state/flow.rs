@@ -1,0 +1,61 @@
+//! Whether a connection's blocks are moving, so that waiting behind them is not taken for a fault.
+
+use std::time::Duration;
+
+use keelhaul_wire::longest_turn;
+use tokio::time::Instant;
+
+/// Blocks count as moving for this long after the last, plus the connection's slack. Longer allows
+/// for slower links, and excuses a connection for longer after its work has ended.
+const PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Flow {
+    pub(super) sent_at: Option<Instant>,
+    received_at: Option<Instant>,
+    /// How many blocks have arrived. It wraps.
+    pub(super) received: u32,
+    /// In either direction: in the period that began at `period_at`, and in the one before.
+    bytes: [u64; 2],
+    period_at: Instant,
+}
+
+impl Flow {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { sent_at: None, received_at: None, received: 0, bytes: [0; 2], period_at: now }
+    }
+
+    pub(super) fn on_sent(&mut self, bytes: usize, now: Instant) {
+        self.sent_at = Some(now);
+        self.count(bytes, now);
+    }
+
+    pub(super) fn on_received(&mut self, bytes: usize, now: Instant) {
+        (self.received_at, self.received) = (Some(now), self.received.wrapping_add(1));
+        self.count(bytes, now);
+    }
+
+    fn count(&mut self, bytes: usize, now: Instant) {
+        if now >= self.period_at + PERIOD {
+            let last = if now < self.period_at + 2 * PERIOD { self.bytes[0] } else { 0 };
+            (self.bytes, self.period_at) = ([0, last], now);
+        }
+        self.bytes[0] += bytes as u64;
+    }
+
+    /// The bytes of its last second or two, unless no block has crossed lately.
+    pub(super) fn recent_bytes(&self, slack: Duration, now: Instant) -> Option<u64> {
+        let last = self.sent_at.max(self.received_at)?;
+        Self::is_recent(last, slack, now).then(|| self.bytes.iter().sum())
+    }
+
+    pub(super) fn is_recent(at: Instant, slack: Duration, now: Instant) -> bool {
+        now < at + PERIOD + slack
+    }
+
+    /// When a block last arrived, unless so many have `since` that count that each of `streams`
+    /// must have had its turn (T-41).
+    pub(super) fn received_within_turn(&self, since: u32, streams: usize) -> Option<Instant> {
+        self.received_at.filter(|_| self.received.wrapping_sub(since) <= longest_turn(streams))
+    }
+}

@@ -1,0 +1,70 @@
+package mux
+
+import "time"
+
+// These numbers are those of crates/mux/src/state/{flow,liveness}.rs and crates/wire/src/schedule.rs,
+// which say what each trades.
+const (
+	flowPeriod      = time.Second
+	talksWithin     = 150 * time.Millisecond
+	slackRoundTrips = 4
+	longestSample   = 2 * time.Second
+	maxAhead        = 32
+	bulkQuantum     = 8
+)
+
+// flow tells whether a connection's blocks are moving, so that waiting behind them is not taken for a fault.
+type flow struct {
+	heardAt, sentAt, receivedAt time.Time
+	received                    uint64        // blocks
+	bytes, earlierBytes         int           // either way: since periodAt, and in the period before
+	usualRoundTrip              time.Duration // with the queues that the pings met
+	periodAt                    time.Time
+}
+
+func (f *flow) count(bytes int, now time.Time) {
+	if since := now.Sub(f.periodAt); since >= 2*flowPeriod {
+		f.bytes, f.earlierBytes, f.periodAt = 0, 0, now
+	} else if since >= flowPeriod {
+		f.bytes, f.earlierBytes, f.periodAt = 0, f.bytes, now
+	}
+	f.bytes += bytes
+}
+
+func (f *flow) timed(roundTrip time.Duration) {
+	if roundTrip = min(roundTrip, longestSample); f.usualRoundTrip == 0 {
+		f.usualRoundTrip = roundTrip
+	}
+	f.usualRoundTrip += (roundTrip - f.usualRoundTrip) / 8
+}
+
+// slack is how long the link itself may keep the gateway from being heard.
+func (f *flow) slack() time.Duration { return slackRoundTrips * f.usualRoundTrip }
+
+// movingBytes is what has crossed in the last second or two, or 0 unless blocks are moving now.
+func (f *flow) movingBytes() int {
+	if time.Since(later(f.sentAt, f.receivedAt)) >= flowPeriod+f.slack() || time.Since(f.heardAt) >= talksWithin+f.slack() {
+		return 0
+	}
+	return f.bytes + f.earlierBytes
+}
+
+// awaitsTurn reports whether so few blocks have arrived for others, since the stream's last, that its
+// next may be behind them (T-41).
+func (s *Stream) awaitsTurn() bool {
+	return s.recv.available() > 0 && s.conn.flow.received-s.servedAt <= uint64(bulkQuantum*len(s.conn.streams)+2*maxAhead)
+}
+
+// lastMoved is when the stream last moved, or the queue did in which it is only waiting its turn.
+func (s *Stream) lastMoved() time.Time {
+	switch f := &s.conn.flow; {
+	case s.canSend():
+		return later(s.movedAt, f.sentAt)
+	case s.hasBegun() && s.awaitsTurn():
+		return later(s.movedAt, f.receivedAt)
+	}
+	return s.movedAt
+}
+
+// hasBegun reports whether a head or a block has crossed.
+func (s *Stream) hasBegun() bool { return s.head != nil || s.recv.spent > 0 || s.send.spent > 0 }

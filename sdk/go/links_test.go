@@ -1,0 +1,142 @@
+//go:build unix
+
+package keelhaul_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+)
+
+// slowLink carries so many blocks a second each way, which all of its connections share.
+type slowLink struct {
+	rate          time.Duration
+	directions    [2]sync.Mutex
+	opens, hellos atomic.Int64
+	isCut         atomic.Bool // the next block ends its connection
+}
+
+func (l *slowLink) tap(fromClient bool, f *frame.Frame) bool {
+	switch f.Type {
+	case frame.Hello:
+		l.hellos.Add(1)
+	case frame.Open, frame.OpenReserved:
+		l.opens.Add(1)
+	case frame.Data:
+		direction := &l.directions[0]
+		if fromClient {
+			direction = &l.directions[1]
+		}
+		direction.Lock()
+		defer direction.Unlock()
+		time.Sleep(time.Second / l.rate)
+		return !l.isCut.Swap(false)
+	}
+	return true
+}
+
+func (l *slowLink) store(t *testing.T, timeout time.Duration) store {
+	return newStore(t, func(c *keelhaul.Config) {
+		c.Gateways = []string{cluster.Relay(t, c.Gateways[0], l.tap), cluster.Relay(t, c.Gateways[1], l.tap)}
+		c.NoDiscovery, c.Connections, c.Timeout = true, 1, timeout
+	})
+}
+
+func TestP5jSmallTransfersThatShareASlowLinkAreEachMadeOnce(t *testing.T) {
+	t.Parallel()
+	const count = 100
+	link, data := &slowLink{rate: 40}, random(2*block)
+	s := link.store(t, 2*time.Second)
+	s.with().put("a", data)
+	var gets sync.WaitGroup
+	for range count {
+		gets.Go(func() {
+			if got, _, err := s.GetBytes(t.Context(), s.bucket, "a", nil); err != nil || !bytes.Equal(got, data) {
+				t.Error(err)
+			}
+		})
+	}
+	if gets.Wait(); link.opens.Load() != count {
+		t.Errorf("%d attempts", link.opens.Load())
+	}
+}
+
+func TestT54UploadsDoNotTakeTheirOwnQueueForASlowOrSilentGateway(t *testing.T) {
+	t.Parallel()
+	const count = 10
+	link := &slowLink{rate: 30}
+	s := link.store(t, 20*time.Second)
+	var puts sync.WaitGroup
+	for i := range count {
+		puts.Go(func() {
+			if _, err := s.PutBytes(t.Context(), s.bucket, fmt.Sprint(i), random(15*block), nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if puts.Wait(); link.opens.Load() != count {
+		t.Errorf("%d attempts, over %d connections", link.opens.Load(), link.hellos.Load())
+	}
+}
+
+func TestP5jAnUploadThatIsInterruptedWhileItCatchesUpGoesOn(t *testing.T) {
+	t.Parallel()
+	link, data := &slowLink{rate: 50}, random(5*mib)
+	s := link.store(t, 3*time.Second)
+	// The second attempt spends more than the timeout on bytes that the first had sent.
+	for _, at := range []time.Duration{5 * time.Second, 9 * time.Second} {
+		defer time.AfterFunc(at, func() { link.isCut.Store(true) }).Stop()
+	}
+	s.put("a", data)
+	s.with().expect("a", data)
+}
+
+func TestACallThatGetsNoFurtherEndsAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 4 * time.Second
+	var answers atomic.Int32
+	s := newStore(t, through(t, func(fromClient bool, f *frame.Frame) bool {
+		if fromClient || f.Type != frame.Close {
+			return true
+		}
+		// It turns the first attempt down late, and never answers the rest.
+		if f.A, f.Bytes = uint64(keelhaul.ErrUnavailable), nil; answers.Add(1) == 1 {
+			time.Sleep(3 * timeout / 4)
+		} else {
+			f.Type, f.A = frame.Note, 0
+		}
+		return true
+	}), func(c *keelhaul.Config) { c.Timeout = timeout })
+	began := time.Now()
+	_, err := s.Stat(t.Context(), s.bucket, "a", nil)
+	if took := time.Since(began); !errors.Is(err, keelhaul.ErrTimeout) || took > 13*timeout/10 {
+		t.Errorf("after %v: %v", took, err)
+	}
+}
+
+func TestALoneConnectionLeavesAGatewayThatWasSlowWhenItWasDialled(t *testing.T) {
+	t.Parallel()
+	var slow atomic.Pointer[string] // the first to be dialled
+	s := newStore(t, func(c *keelhaul.Config) {
+		relays := make([]string, 2)
+		for i := range relays {
+			relays[i] = cluster.Relay(t, c.Gateways[i], func(fromClient bool, f *frame.Frame) bool {
+				if slow.CompareAndSwap(nil, &relays[i]); f.Type == frame.Pong && !fromClient && slow.Load() == &relays[i] {
+					time.Sleep(300 * time.Millisecond)
+				}
+				return true
+			})
+		}
+		c.Gateways, c.NoDiscovery, c.Connections = relays, true, 1
+	})
+	s.put("a", nil)
+	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, *slow.Load()) })
+}
