@@ -20,32 +20,46 @@ type impossible struct{ error }
 
 func (i impossible) Unwrap() error { return i.error }
 
-// hadNoEffect reports whether an operation that ends with err has definitely failed.
+// word is what the end of a write's last attempt says of its key.
+type word int
+
+const (
+	saysNothing word = iota
+	// saysNever means that no attempt at this request has been committed, and none that an earlier call sent can be.
+	saysNever
+	// saysResult means that the key has this result, which any attempt that is still on its way will meet too (O-17).
+	saysResult
+)
+
+// hadNoEffect reports whether an operation that ends with err has definitely failed. It follows
+// docs/spec/vectors/outcomes.json, which gives the reason for each case.
 func (o *operation) hadNoEffect(err error) bool {
-	var code Code
-	if answer, ok := err.(*verdict); ok {
-		if code = answer.code; code == ErrBucketNotFound && answer.foundNothing {
-			return true
-		}
-		if answer.generation != nil && !o.endsWithBucket() {
-			return false // there is a bucket, and another call with the key may go on in it
-		}
+	word := o.wordOf(err)
+	return word == saysResult || (o.doubt.attempts == 0 && (word == saysNever || !o.doubt.keyIsOld))
+}
+
+func (o *operation) wordOf(err error) word {
+	if _, ok := errors.AsType[impossible](err); ok {
+		return saysNever
 	}
-	switch code {
-	case ErrConditionFailed, ErrNotFound, ErrBucketExists, ErrBucketNotEmpty:
-		return true // the key's result, which a late attempt will meet too (O-17)
-	case ErrKeyReused:
-		return o.doubt.attempts == 0 || !o.doubt.bodyMayChange
+	answer, ok := err.(*verdict)
+	if !ok {
+		return saysNothing
 	}
-	// Earlier calls have named an upload, or bound their key to a bucket, that is now gone (O-72),
-	// or will hear of this refusal when they ask for one (O-74). Any other obstacle may have passed by the time that their attempts arrive.
-	if code == ErrUploadNotFound || (code == ErrBucketNotFound && (o.endsWithBucket() || o.mustBind())) {
-		return o.doubt.attempts == 0 // the key's result was looked for first
+	isChosen := len(o.key.GetId()) > 0 && o.key.IssuedMs == 0
+	switch code := answer.code; {
+	case code == ErrKeyReused && o.doubt.bodyMayChange:
+		return saysNever
+	case code == ErrKeyReused, code == ErrConditionFailed, code == ErrNotFound, code == ErrBucketExists, code == ErrBucketNotEmpty,
+		code == ErrBucketNotFound && answer.foundNothing:
+		return saysResult
+	case code == ErrUploadNotFound,
+		code == ErrBucketNotFound && (o.endsWithBucket() || (isChosen && answer.generation == nil)),
+		code == codeSourceChanged && o.endsWithBucket(),
+		code == ErrInvalid && isChosen:
+		return saysNever
 	}
-	// An invalid request was never valid, unless the trouble is its key's date, by this gateway's clock.
-	_, neverCommitted := errors.AsType[impossible](err)
-	neverCommitted = neverCommitted || (code == ErrInvalid && o.key.GetIssuedMs() == 0)
-	return o.doubt.attempts == 0 && (neverCommitted || !o.doubt.keyIsOld)
+	return saysNothing
 }
 
 // endsWithBucket reports whether the request cannot take effect in a bucket that is made later: it

@@ -75,6 +75,9 @@ const (
 // codeOutcomeUnknown is a gateway's answer when it has lost touch with a shard in the middle of a write.
 const codeOutcomeUnknown Code = 0x0310
 
+// codeSourceChanged answers a write that is based on a version which is no longer current (O-70).
+const codeSourceChanged Code = 0x0235
+
 var codeNames = map[Code]string{
 	ErrBusy:             "busy",
 	ErrDraining:         "the gateway is shutting down",

@@ -2,6 +2,7 @@
 //!
 //! It may have, unless there is proof that it has not. So an attempt counts from the moment that it
 //! has a stream, and a way out of it that nobody thought of leaves the outcome unknown.
+//! `docs/spec/vectors/outcomes.json` has the cases, for this and for every other client.
 
 use keelhaul_model::ErrorKind;
 use keelhaul_model::object::request::Operation as Request;
@@ -16,6 +17,8 @@ pub(crate) struct Doubt {
     attempts: u32,
     /// The request cannot take effect in a bucket that is made later.
     ends_with_bucket: bool,
+    /// Each attempt reads the body anew, so the key's result may be that of an earlier one's bytes.
+    pub(crate) body_may_change: bool,
 }
 
 /// Proof that one attempt had no effect, and never will.
@@ -84,6 +87,7 @@ impl Doubt {
         use ErrorKind as Kind;
         match fault {
             Fault::Answered(error) => match error.kind {
+                Kind::KeyReused if self.body_may_change => Word::Never,
                 // Of all writes, only a copy can end with `NotFound`.
                 Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => Word::Result,
                 Kind::BucketExists | Kind::BucketNotEmpty => Word::Result,
@@ -112,6 +116,8 @@ impl Doubt {
 #[cfg(test)]
 mod tests {
     use ErrorKind::*;
+    use serde::Deserialize;
+    use serde_json::Value;
 
     use super::*;
 
@@ -121,6 +127,68 @@ mod tests {
             .verdict(Fault::Answered(kind.into()), Some(&key));
         assert_eq!(error.cause_kind(), kind);
         error.kind()
+    }
+
+    fn request(name: &str) -> Request {
+        use keelhaul_model::object::Put;
+        match name {
+            "put" | "put again" => Request::Put(Put::default()),
+            "part" => Request::Put(Put { part: Some(Default::default()), ..Put::default() }),
+            "delete" => Request::Delete(Default::default()),
+            "copy" => Request::Copy(Default::default()),
+            "complete" => Request::CompleteMultipart(Default::default()),
+            "abort" => Request::AbortMultipart(Default::default()),
+            "create bucket" => Request::CreateBucket(Default::default()),
+            "delete bucket" => Request::DeleteBucket(Default::default()),
+            _ => panic!("{name} is no request"),
+        }
+    }
+
+    fn fault(ending: &str, case: &Value, codes: &Value) -> Fault {
+        match ending {
+            "lost" => Fault::Lost(String::new()),
+            "impossible" => Fault::Impossible(Error::new(Invalid, "")),
+            name => {
+                let code = keelhaul_mux::Code(codes[name].as_u64().unwrap() as u16);
+                let mut error = keelhaul_model::Error::decode(code, &[]);
+                assert_eq!(format!("{:?}", error.kind), name);
+                error.found_nothing = case["found_nothing"] == true;
+                error.generation = case["generation"].as_u64();
+                Fault::Answered(error)
+            }
+        }
+    }
+
+    fn key(kind: &str) -> Key {
+        let key = if kind == "chosen" { Key::new("job") } else { Key::dated([0; 16], 1, None) };
+        (0..=u8::from(kind == "repeated")).for_each(|_| key.begin_call());
+        key
+    }
+
+    #[test]
+    fn o_14_the_shared_outcomes() {
+        let table = include_str!("../../../docs/spec/vectors/outcomes.json");
+        let table: Value = serde_json::from_str(table).unwrap();
+        for case in table["cases"].as_array().unwrap() {
+            let list = |field: &str| Vec::<String>::deserialize(&case[field]).unwrap();
+            let check = |name: &str, ending: &str, kind: &str, attempts: u32| {
+                let body_may_change = name == "put again";
+                let mut doubt = Doubt { attempts, body_may_change, ..Doubt::default() };
+                doubt.note_request(&request(name));
+                let error = doubt.verdict(fault(ending, case, &table["codes"]), Some(&key(kind)));
+                let is_unknown = list("unknown_with").iter().any(|it| it == kind)
+                    || (attempts > 0 && case["settles"] == false);
+                let what = (name, ending, kind, attempts, &case["why"]);
+                assert_eq!(error.is_outcome_unknown(), is_unknown, "{what:?}");
+            };
+            for name in list("requests") {
+                for ending in list("endings") {
+                    for kind in ["new", "repeated", "chosen"] {
+                        (0..2).for_each(|attempts| check(&name, &ending, kind, attempts));
+                    }
+                }
+            }
+        }
     }
 
     #[test]

@@ -29,7 +29,7 @@ pub(crate) struct Operation {
     pub(crate) retry: Retry,
     id: u64,
     effect: Effect,
-    doubt: Doubt,
+    pub(crate) doubt: Doubt,
     /// This is a put, which can be taken back until its end mark has left.
     is_put: bool,
     /// The first answer about its bucket's generation did not let it go on (O-74).

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_client::{
-    Attempt, AttemptOutcome, Condition, Config, ErrorKind, GetOptions, PutOptions,
+    Attempt, AttemptOutcome, Condition, Config, ErrorKind, GetOptions, Pages, PutOptions, Source,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect, keyed};
 use keelhaul_lab::one_minute::eventually;
@@ -351,6 +351,52 @@ async fn p6_d_o_78_a_put_whose_answer_is_lost_does_not_send_its_bytes_again() {
         let attempts = log.take_attempts();
         assert!(attempts.len() > 1 && bytes_sent(&attempts) == body.len(), "{attempts:?}");
     }
+}
+
+/// A body that can be read again, and that changes whenever the test says.
+struct Changing(watch::Receiver<Bytes>);
+
+impl Source for Changing {
+    fn size(&self) -> Option<u64> {
+        None
+    }
+
+    fn is_replayable(&self) -> bool {
+        true
+    }
+
+    async fn ready(&mut self, offset: u64) -> std::io::Result<u64> {
+        Ok(self.0.borrow().len() as u64 - offset)
+    }
+
+    async fn fill(&mut self, offset: u64, pages: Pages) -> std::io::Result<Pages> {
+        let mut body = self.0.borrow().clone();
+        body.fill(offset, pages).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_b_a_source_that_grew_after_a_lost_answer_is_not_reported_as_unsaved() {
+    let farm = Farm::single().await;
+    farm.put("first", &"x".into()).await;
+    let (address, delay) =
+        relay(Config::load(farm.cluster.client_config()).unwrap().gateways[0].clone()).await;
+    let (client, _) = connect(&farm.cluster, |config| {
+        (config.gateways, config.discover, config.connections) = (vec![address], false, 1);
+    });
+    client.head(BUCKET, "first", None).await.unwrap();
+    let (body, options) = (random_bytes(7, 32 * KIB), sent_at_once(&client).await);
+    let (file, source) = watch::channel(body.slice(..16 * KIB));
+    delay.send_replace(Duration::from_secs(3600));
+    let lose_the_answer = async {
+        eventually("it is saved", async || farm.read("log").await.is_ok()).await;
+        file.send_replace(body.clone());
+        delay.send_replace(Duration::ZERO);
+        client.drop_connections();
+    };
+    let put = client.put(BUCKET, "log", Changing(source), options);
+    let error = tokio::join!(put, lose_the_answer).0.unwrap_err();
+    assert!(error.is_outcome_unknown(), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

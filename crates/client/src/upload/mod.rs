@@ -85,6 +85,7 @@ impl Client {
         let size = source.size();
         let is_key_kept = options.key.is_some();
         let mut operation = Operation::put(self, options.key);
+        operation.doubt.body_may_change = source.is_replayable();
         let mut body = Body::new(source, self, options.resume);
         let mut is_small = false;
         loop {
