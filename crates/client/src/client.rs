@@ -10,10 +10,13 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::download::Downloads;
-use crate::multipart::EXTRA_PARTS_PER_CONNECTION;
 use crate::pool::Pool;
 use crate::retry::{Limits, Retry, SharedBudget};
 use crate::{Config, Error, Key, Observer, Result, memory};
+
+/// Each parallel put may always have one part under way, so that none waits for another. All of a client's
+/// together may have so many more for each connection, or a few dozen puts would take every slot.
+const EXTRA_PARTS_PER_CONNECTION: usize = 16;
 
 /// A handle to a pool of connections to one cluster.
 ///

@@ -58,6 +58,7 @@ mod settings;
 mod source;
 #[cfg(feature = "object_store")]
 pub mod store;
+mod stripe;
 mod timing;
 mod upload;
 mod watch;

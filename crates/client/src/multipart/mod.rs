@@ -11,7 +11,6 @@ use keelhaul_model::limits::{MAX_LIST_PARTS, MAX_PARTS};
 use keelhaul_model::object::request::Operation as Request;
 use keelhaul_model::object::{self, MultipartCreated, PartId, Progress};
 
-pub(crate) use self::parallel::EXTRA_PARTS_PER_CONNECTION;
 use crate::operation::Operation;
 use crate::requests::{Reply, written};
 use crate::{

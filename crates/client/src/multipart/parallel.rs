@@ -22,10 +22,6 @@ const LEAST_BYTES: u64 = 4 * PART_UNIT;
 /// One part flows while another waits for its syncs and its commit.
 const PARTS_PER_CONNECTION: usize = 2;
 
-/// Each put may always have one part under way, so that none waits for another. All of a client's
-/// together may have so many more for each connection, or a few dozen puts would take every slot.
-pub(crate) const EXTRA_PARTS_PER_CONNECTION: usize = 16;
-
 impl Client {
     /// Like [`put`](Self::put), but a large source goes over all the pool's connections at once.
     ///

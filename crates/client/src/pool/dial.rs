@@ -18,8 +18,8 @@ use super::credentials::Credentials;
 use super::gateways::{Address, Gateways};
 use super::load::Load;
 use crate::error::Fault;
+use crate::stripe::StripeSize;
 use crate::timing::ANSWER_TIME;
-use crate::upload::StripeSize;
 use crate::{Config, Error, Result};
 
 /// The name in every gateway's certificate.

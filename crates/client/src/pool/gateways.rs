@@ -5,17 +5,21 @@
 //! is down stays elsewhere and keeps trying to return, which is how a gateway gets its share back
 //! (P6.c) without anything ever moving for another reason.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelhaul_mux::Health;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::Instant;
 
-use super::monitor::COOLDOWNS;
 use crate::timing::MEMBERSHIP_AGE;
 
 /// More than any cluster has. It bounds what a gateway can make us remember.
 const MAX_GATEWAYS: usize = 2048;
+
+/// Each return to a gateway that has not mended delays some requests by about half a second.
+const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(64);
 
 /// A gateway's `host:port`.
 pub(super) type Address = Arc<str>;

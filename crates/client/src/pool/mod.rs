@@ -8,6 +8,7 @@ mod credentials;
 mod detour;
 mod dial;
 mod gateways;
+mod link;
 mod load;
 mod monitor;
 mod route;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_model::ErrorKind;
-use keelhaul_mux::{Budget, ClientStream, Connection, Health, Open};
+use keelhaul_mux::{Budget, ClientStream, Open};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
@@ -28,14 +29,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::detour::Detour;
 use self::dial::Directory;
-use self::gateways::Address;
-use self::load::Load;
+pub(crate) use self::link::Link;
 pub(crate) use self::load::Outstanding;
-use self::monitor::{SILENT_AFTER, Status};
 use self::route::Candidate;
 pub(crate) use self::route::Route;
-use crate::upload::StripeSize;
-use crate::{Config, Error, Key, Observer, Result};
+use crate::stripe::StripeSize;
+use crate::{Config, Error, Observer, Result};
 
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
@@ -75,71 +74,6 @@ struct Subchannel {
     link: Mutex<Option<Arc<Link>>>,
     /// Earlier connections, which take no new streams but are finishing those they have.
     retiring: Mutex<Vec<Arc<Link>>>,
-}
-
-/// A connection that a gateway has welcomed.
-pub(crate) struct Link {
-    connection: Connection,
-    address: Address,
-    /// Its gateway's.
-    health: Arc<Health>,
-    load: Arc<Load>,
-    status: tokio::sync::watch::Sender<Status>,
-    pub(crate) subchannel: usize,
-    /// The gateway's name.
-    pub(crate) gateway: Arc<str>,
-    /// What it showed.
-    token: Arc<str>,
-    welcomed_at: Instant,
-    /// The gateway's clock at that time, in Unix milliseconds.
-    welcomed_ms: u64,
-    /// The catalog's origin at that time (O-73).
-    origin: Option<u64>,
-    /// The gateway was cut off from the cluster at that time (O-79).
-    was_cut_off: bool,
-}
-
-impl Link {
-    fn status(&self) -> Status {
-        *self.status.borrow()
-    }
-
-    /// Whether it is late, and nothing worse.
-    pub(crate) fn is_slow(&self) -> bool {
-        matches!(self.status(), Status::Ejected | Status::Slow)
-    }
-
-    /// Whether a ping has gone unanswered, with nothing else heard, for longer than the link explains.
-    fn is_silent(&self) -> bool {
-        self.connection.silence() >= SILENT_AFTER + self.connection.slack()
-    }
-
-    fn is_good(&self) -> bool {
-        self.status() == Status::Good
-    }
-
-    async fn until(&self, holds: impl Fn(Status) -> bool) {
-        // This cannot fail: `self` holds the sender.
-        let _ = self.status.subscribe().wait_for(|status| holds(*status)).await;
-    }
-
-    async fn open(&self, open: Open, is_small: bool) -> Result<ClientStream, keelhaul_mux::Error> {
-        match is_small {
-            true => self.connection.open_small(open).await,
-            false => self.connection.open(open).await,
-        }
-    }
-
-    /// Counts a small operation in the connection's load.
-    pub(crate) fn begin_small(&self) -> Outstanding {
-        self.load.begin(Instant::now())
-    }
-
-    /// A key that is dated by what the gateway's clock shows at `now`, or a little less.
-    pub(crate) fn make_key(&self, id: [u8; 16], now: std::time::Instant) -> Key {
-        let since = now.saturating_duration_since(self.welcomed_at.into_std());
-        Key::dated(id, self.welcomed_ms.saturating_add(since.as_millis() as u64), self.origin)
-    }
 }
 
 impl Pool {

@@ -11,25 +11,21 @@
 //! A gateway that is cut off from the cluster answers pings promptly, so it has to say so itself.
 
 use std::collections::HashMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_mux::Repeatable;
 use tokio::time::{Instant, sleep};
 
+use super::Pool;
 use super::gateways::Address;
-use super::{Link, Pool};
+use super::link::{Link, Status};
 use crate::timing::{POLL_PERIOD, SETTLE_TIME};
 
 /// A ping is late when it lags by this much more than so many times another gateway's. It is late
 /// again at each check while it stays unanswered. Less would eject gateways for shorter hiccups.
 const LATE_LAG: Duration = Duration::from_millis(50);
 const LATE_RATIO: u32 = 3;
-
-/// How long a ping goes unanswered, with nothing else heard and beyond the link's own slack, before we
-/// look for another gateway. Shorter leaves a dead gateway sooner, and dials more often for one that has only paused.
-pub(super) const SILENT_AFTER: Duration = Duration::from_millis(600);
 
 /// A gateway that lags by less is not worth a new connection.
 const SLOW_LAG: Duration = LATE_LAG.saturating_mul(3);
@@ -42,21 +38,6 @@ const QUEUE_SHARE: u64 = 8;
 
 /// How often a connection that may be slow, and has nothing to be compared with, has another dialled.
 const COMPARE_EVERY: Duration = Duration::from_secs(60);
-
-/// Each return to a gateway that has not mended delays some requests by about half a second.
-pub(super) const COOLDOWNS: RangeInclusive<Duration> =
-    Duration::from_secs(1)..=Duration::from_secs(64);
-
-/// The pool's judgement of a connection. Better is less.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Status {
-    #[default]
-    Good,
-    Ejected,
-    Slow,
-    CutOff,
-    Silent,
-}
 
 pub(super) async fn run(pool: Arc<Pool>) {
     let mut slow_since = HashMap::new();

@@ -5,40 +5,11 @@
 //! wake-ups and requests. Nobody is waiting for the middle of a slow upload.
 
 use std::mem;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_mux::Block;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
-
-/// The size of a burst for a cluster that codes nothing.
-const DEFAULT_STRIPE_BYTES: u32 = 1 << 20;
-
-/// A gateway that names a larger stripe is not believed.
-const MAX_STRIPE_BYTES: u32 = 8 << 20;
-
-/// The size of the cluster's stripes, as a gateway last gave it (O-90).
-pub(crate) struct StripeSize(AtomicU32);
-
-impl Default for StripeSize {
-    fn default() -> Self {
-        Self(DEFAULT_STRIPE_BYTES.into())
-    }
-}
-
-impl StripeSize {
-    pub(crate) fn update(&self, bytes: u32) {
-        if (1..=MAX_STRIPE_BYTES).contains(&bytes) && bytes.is_multiple_of(BLOCK_SIZE as u32) {
-            self.0.store(bytes, Relaxed);
-        }
-    }
-
-    pub(super) fn bytes(&self) -> u64 {
-        self.0.load(Relaxed).into()
-    }
-}
 
 /// The blocks that one attempt has read and not yet sent.
 pub(super) struct Burst {
@@ -136,12 +107,5 @@ mod tests {
             burst.add(blocks(3));
             assert_eq!(burst.take_stripes(7 * BLOCK, STRIPE).len(), expected);
         }
-    }
-
-    #[test]
-    fn o_90_only_a_sensible_stripe_size_is_believed() {
-        let size = StripeSize::default();
-        [3 << 19, 0, 1000, u32::MAX << 14].into_iter().for_each(|bytes| size.update(bytes));
-        assert_eq!(size.bytes(), 3 << 19);
     }
 }

@@ -23,7 +23,6 @@ use prost::Message;
 use tokio::time::{Instant, timeout_at};
 
 use self::backlog::Backlog;
-pub(crate) use self::burst::StripeSize;
 use self::checksum::{RunningChecksum, SourceChanged};
 pub use self::handle::Upload;
 use self::reader::Reader;

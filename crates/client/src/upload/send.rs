@@ -14,13 +14,14 @@ use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use super::backlog::Backlog;
-use super::burst::{Burst, StripeSize};
+use super::burst::Burst;
 use super::outflow::Outflow;
 use super::{Body, Checkpoint, Stop};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::retry::at_least;
+use crate::stripe::StripeSize;
 use crate::timing::{ANSWER_TIME, SETTLE_TIME};
 use crate::{Client, ObjectInfo, Source, memory};
 

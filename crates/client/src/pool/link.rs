@@ -1,0 +1,95 @@
+//! One connection to a gateway, and what the pool thinks of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_mux::{ClientStream, Connection, Health, Open};
+use tokio::time::Instant;
+
+use super::gateways::Address;
+use super::load::{Load, Outstanding};
+use crate::Key;
+
+/// How long a ping goes unanswered, with nothing else heard and beyond the link's own slack, before we
+/// look for another gateway. Shorter leaves a dead gateway sooner, and dials more often for one that has only paused.
+const SILENT_AFTER: Duration = Duration::from_millis(600);
+
+/// The pool's judgement of a connection. Better is less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Status {
+    #[default]
+    Good,
+    Ejected,
+    Slow,
+    CutOff,
+    Silent,
+}
+
+/// A connection that a gateway has welcomed.
+pub(crate) struct Link {
+    pub(super) connection: Connection,
+    pub(super) address: Address,
+    /// Its gateway's.
+    pub(super) health: Arc<Health>,
+    pub(super) load: Arc<Load>,
+    pub(super) status: tokio::sync::watch::Sender<Status>,
+    pub(crate) subchannel: usize,
+    /// The gateway's name.
+    pub(crate) gateway: Arc<str>,
+    /// What it showed.
+    pub(super) token: Arc<str>,
+    pub(super) welcomed_at: Instant,
+    /// The gateway's clock at that time, in Unix milliseconds.
+    pub(super) welcomed_ms: u64,
+    /// The catalog's origin at that time (O-73).
+    pub(super) origin: Option<u64>,
+    /// The gateway was cut off from the cluster at that time (O-79).
+    pub(super) was_cut_off: bool,
+}
+
+impl Link {
+    pub(super) fn status(&self) -> Status {
+        *self.status.borrow()
+    }
+
+    /// Whether it is late, and nothing worse.
+    pub(crate) fn is_slow(&self) -> bool {
+        matches!(self.status(), Status::Ejected | Status::Slow)
+    }
+
+    /// Whether a ping has gone unanswered, with nothing else heard, for longer than the link explains.
+    pub(super) fn is_silent(&self) -> bool {
+        self.connection.silence() >= SILENT_AFTER + self.connection.slack()
+    }
+
+    pub(super) fn is_good(&self) -> bool {
+        self.status() == Status::Good
+    }
+
+    pub(super) async fn until(&self, holds: impl Fn(Status) -> bool) {
+        // This cannot fail: `self` holds the sender.
+        let _ = self.status.subscribe().wait_for(|status| holds(*status)).await;
+    }
+
+    pub(super) async fn open(
+        &self,
+        open: Open,
+        is_small: bool,
+    ) -> Result<ClientStream, keelhaul_mux::Error> {
+        match is_small {
+            true => self.connection.open_small(open).await,
+            false => self.connection.open(open).await,
+        }
+    }
+
+    /// Counts a small operation in the connection's load.
+    pub(crate) fn begin_small(&self) -> Outstanding {
+        self.load.begin(Instant::now())
+    }
+
+    /// A key that is dated by what the gateway's clock shows at `now`, or a little less.
+    pub(crate) fn make_key(&self, id: [u8; 16], now: std::time::Instant) -> Key {
+        let since = now.saturating_duration_since(self.welcomed_at.into_std());
+        Key::dated(id, self.welcomed_ms.saturating_add(since.as_millis() as u64), self.origin)
+    }
+}
