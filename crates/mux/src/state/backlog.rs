@@ -12,7 +12,7 @@ use std::task::Context;
 use keelhaul_wire::StreamId;
 use keelhaul_wire::policy::{BacklogController, Shortage};
 
-use super::entry::Interest;
+use super::entry::{Interest, Turn};
 use super::{State, StreamState};
 use crate::Config;
 
@@ -24,17 +24,6 @@ pub(super) struct Backlog {
     was_blocked: bool,
     /// While the streams take turns, those that wait for one, each at most once.
     line: Option<VecDeque<StreamId>>,
-}
-
-/// Where a stream is in the [`Backlog`]'s turns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Turn {
-    /// It has sent nothing yet, and so goes first, as its blocks would.
-    First,
-    Awaited,
-    Given,
-    /// It has queued a block since it was last given one.
-    Used,
 }
 
 impl Backlog {

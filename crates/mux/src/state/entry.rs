@@ -5,7 +5,6 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use keelhaul_wire::{Connection, StreamId};
 
-use super::backlog::Turn;
 use super::receiver::Receiver;
 use crate::budget::{Account, Block, Charge};
 use crate::{Error, Label, Repeatable, StreamSnapshot};
@@ -20,6 +19,17 @@ pub(super) enum Interest {
     Note,
     Trailer,
     End,
+}
+
+/// Where a stream is in the backlog's turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Turn {
+    /// It has sent nothing yet, and so goes first, as its blocks would.
+    First,
+    Awaited,
+    Given,
+    /// It has queued a block since it was last given one.
+    Used,
 }
 
 /// It lasts until the stream is closed on the wire and the application has let go of it.

@@ -1,6 +1,7 @@
 //! One request, as its two ends see it.
 
 mod client;
+mod forward;
 mod io;
 mod server;
 
