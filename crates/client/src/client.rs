@@ -10,10 +10,13 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::download::Downloads;
-use crate::multipart::EXTRA_PARTS_PER_CONNECTION;
 use crate::pool::Pool;
 use crate::retry::{Limits, Retry, SharedBudget};
 use crate::{Config, Error, Key, Observer, Result, memory};
+
+/// Each parallel put may always have one part under way, so that none waits for another. All of a client's
+/// together may have so many more for each connection, or a few dozen puts would take every slot.
+const EXTRA_PARTS_PER_CONNECTION: usize = 16;
 
 /// A handle to a pool of connections to one cluster.
 ///
@@ -147,7 +150,7 @@ impl Client {
     ///
     /// That covers waiting for a slot, retrying, and a request that goes unanswered. Time spent
     /// in an upload's source, or between reads of a download, never counts, and nor does the
-    /// time that a live gateway spends on a copy.
+    /// time in which a copy advances, or a transfer waits its turn on a busy link.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { limits: Limits { timeout, ..self.limits }, ..self.clone() }

@@ -1,5 +1,6 @@
 //! Keelhaul's vocabulary: names, requests, errors, checksums and the cluster map.
 
+pub mod address;
 pub mod checksum;
 mod cluster_map;
 pub mod column;

@@ -92,9 +92,7 @@ impl Router {
             deadline,
             proof: Default::default(),
         });
-        let now = Instant::now();
-        let halfway = self.context.deadline.map(|end| now + (end - now) / 2);
-        retry.halfway = halfway.filter(|it| *it < deadline);
+        retry.halfway = self.context.halfway().filter(|it| *it < deadline);
         retry
     }
 

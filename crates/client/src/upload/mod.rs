@@ -23,7 +23,6 @@ use prost::Message;
 use tokio::time::{Instant, timeout_at};
 
 use self::backlog::Backlog;
-pub(crate) use self::burst::StripeSize;
 use self::checksum::{RunningChecksum, SourceChanged};
 pub use self::handle::Upload;
 use self::reader::Reader;
@@ -85,6 +84,7 @@ impl Client {
         let size = source.size();
         let is_key_kept = options.key.is_some();
         let mut operation = Operation::put(self, options.key);
+        operation.doubt.body_may_change = source.is_replayable();
         let mut body = Body::new(source, self, options.resume);
         let mut is_small = false;
         loop {

@@ -1,6 +1,7 @@
 //! One request, as its two ends see it.
 
 mod client;
+mod forward;
 mod io;
 mod server;
 
@@ -11,7 +12,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use keelhaul_wire::{Code, StreamId};
 
-pub use self::client::ClientStream;
+pub use self::client::{ClientStream, Place};
 use self::io::Adapter;
 pub use self::server::ServerStream;
 use crate::Error;
