@@ -1,6 +1,5 @@
 //! The cluster map, and choosing a keeper.
 
-use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use keelhaul_model::cluster::{ClusterMap, Group, Topology};
 use keelhaul_model::{Epoch, NodeId};
 use tokio::time::timeout;
 
-use crate::harness::{BUCKET, TIMEOUT, World, new_key};
+use crate::harness::{BUCKET, TIMEOUT, World, is_refused, new_key};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_map_changes_only_by_compare_and_swap() {
@@ -97,22 +96,27 @@ async fn a_map_that_the_root_has_lost_neither_hides_nor_replaces_a_later_change(
     };
     let options = Options { timeout: TIMEOUT, map_poll: 100 * TIMEOUT, takes_older_maps: true };
     let (keeper, gateway) = (world.gateway_that_never_polls(), world.gateway_with(options));
-    world.shards.change_folder(0, |folder| {
-        let copy =
-            Command::new("cp").arg("-r").arg(folder).arg(folder.with_extension("old")).status();
-        assert!(copy.unwrap().success());
-    });
+    world.shards.take_copy(0);
     let first = keeper.refresh_map().await.unwrap();
     let lost = keeper.update_map(with_quorum(&first, 7)).await.unwrap();
     gateway.refresh_map().await.unwrap();
     gateway.update_map(with_quorum(&lost, 8)).await.unwrap();
-    world.shards.change_folder(0, |folder| {
-        std::fs::remove_dir_all(folder).unwrap();
-        std::fs::rename(folder.with_extension("old"), folder).unwrap();
-    });
+    let latest = gateway.refresh_map().await.unwrap();
 
-    let real = world.gateway().update_map(with_quorum(&first, 2)).await.unwrap();
-    assert!(keeper.update_map(with_quorum(&lost, 9)).await.is_err(), "the change is erased");
-    assert_eq!(keeper.refresh_map().await.unwrap(), real);
+    world.shards.exchange_with_copy(0);
+    world.gateway().update_map(with_quorum(&first, 2)).await.unwrap();
+    assert!(is_refused(keeper.update_map(with_quorum(&lost, 9))).await, "the change is erased");
+    world.until_stopped(0).await;
+    assert!(is_refused(gateway.refresh_map()).await);
+    assert!(is_refused(world.gateway().refresh_map()).await);
+    world.shards.exchange_with_copy(0);
+    assert_eq!(keeper.refresh_map().await.unwrap(), latest);
+
+    // No mark says anything of a root that is created anew.
+    world.shards.wipe(0);
+    let founder = world.gateway();
+    let first = founder.create_map(world.map()).await.unwrap();
+    let real = founder.update_map(with_quorum(&first, 2)).await.unwrap();
+    assert!(keeper.update_map(with_quorum(&latest, 9)).await.is_err(), "the change is erased");
     assert_eq!(gateway.refresh_map().await.unwrap(), real);
 }

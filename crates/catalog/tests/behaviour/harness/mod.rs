@@ -21,6 +21,7 @@ use keelhaul_model::GroupId;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Chunk, ChunkId, Extent, Layout, UploadId};
 use keelhaul_model::cluster::{ClusterMap, Topology};
+use keelhaul_model::note::{Order, Phase};
 pub(crate) use keelhaul_model::now_ms;
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, Deleted, IdempotencyKey, Written};
@@ -119,6 +120,14 @@ impl World {
         }
     }
 
+    /// Waits until a process that has seen more of `shard` has shown that to it.
+    pub(crate) async fn until_stopped(&self, shard: usize) {
+        let client = self.shards.connect().shard(&self.shards.map()[shard]);
+        let standing = async || client.order(Order::default(), attempt()).await.ok();
+        let is_stopped = async || standing().await.filter(|it| it.phase() == Phase::Stopped);
+        eventually_some("the shard stops", is_stopped).await;
+    }
+
     pub(crate) async fn clock(&self, shard: usize) -> Clock {
         self.read(shard, Query::keys(["any".into()])).await.clock
     }
@@ -138,6 +147,11 @@ impl World {
         let read = async || client.read(query.clone(), attempt()).await.ok();
         eventually_some("the shard answers", read).await
     }
+}
+
+/// Whether `call` fails, or is still being turned away after many attempts.
+pub(crate) async fn is_refused<T>(call: impl Future<Output = Result<T, Error>>) -> bool {
+    !matches!(tokio::time::timeout(Duration::from_secs(1), call).await, Ok(Ok(_)))
 }
 
 /// For one attempt on a shard.

@@ -1,7 +1,8 @@
 //! Real shards on loopback. Each member has a thread of its own, so that a test can pause or end it.
 
 use std::net::{SocketAddr, TcpListener};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -37,6 +38,7 @@ pub(crate) struct Shards {
     /// An address of our own, so that no other program's connection takes one of our ports.
     host: String,
     tls: Mutex<Arc<rustls::ClientConfig>>,
+    generation: AtomicU64,
     folder: tempfile::TempDir,
 }
 
@@ -50,8 +52,15 @@ impl Shards {
         let tls = tls::client_config(&trust, Some(&identity.unwrap())).unwrap();
         let host = format!("127.{}.{}.2", rand::random::<u8>(), rand::random::<u8>());
         let folder = tempfile::tempdir().unwrap();
-        let mut shards =
-            Self { members: Vec::new(), size, authority, host, tls: tls.into(), folder };
+        let mut shards = Self {
+            members: Vec::new(),
+            size,
+            authority,
+            host,
+            tls: tls.into(),
+            generation: 0.into(),
+            folder,
+        };
         (0..count).for_each(|_| shards.add(|_| {}));
         shards
     }
@@ -117,6 +126,25 @@ impl Shards {
         self.connect_to(0..self.size)
     }
 
+    /// Copies the folder of the only member of `shard`.
+    pub(crate) fn take_copy(&self, shard: usize) {
+        self.change_folder(shard, |folder| {
+            let copy = folder.with_extension("copy");
+            let _ = std::fs::remove_dir_all(&copy);
+            assert!(Command::new("cp").arg("-a").arg(folder).arg(copy).status().unwrap().success());
+        });
+    }
+
+    /// Has that member run on the copy, and keeps its folder as the copy.
+    pub(crate) fn exchange_with_copy(&self, shard: usize) {
+        self.change_folder(shard, |folder| {
+            let [copy, aside] = ["copy", "aside"].map(|it| folder.with_extension(it));
+            for (from, to) in [(folder, &*aside), (&copy, folder), (&aside, &copy)] {
+                std::fs::rename(from, to).unwrap();
+            }
+        });
+    }
+
     pub(crate) fn members(&self, shard: usize) -> &[Member] {
         &self.members[shard]
     }
@@ -136,6 +164,7 @@ impl Shards {
         let member = &self.members[shard][0];
         member.kill();
         let mut config = member.config.clone();
+        config.node.generation = self.generation.load(SeqCst);
         edit(&mut config);
         *member.process.lock() = Process::start(config, &self.tls.lock());
     }
@@ -150,12 +179,12 @@ impl Shards {
 
     /// Creates every shard anew in `generation`. Only connections that are made from now on reach it.
     pub(crate) fn renew(&self, generation: u64) {
+        self.generation.store(generation, SeqCst);
         let earlier = self.tls.lock().clone();
         *self.tls.lock() = tls::Dialect::Node(generation).for_client(earlier);
         for shard in 0..self.members.len() {
             self.restart(shard, |config| {
                 assert!(keelhaul_shard::wait_until_closed(config, CLOSING));
-                config.node.generation = generation;
                 keelhaul_shard::create(config).unwrap();
             });
         }
