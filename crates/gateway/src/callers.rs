@@ -11,6 +11,7 @@ use keelhaul_model::cluster::NodeRequest;
 use keelhaul_model::cluster::node_request::Operation;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Budget, Code, Hello, Probe, ServerStream, Service};
+use keelhaul_node::gateway::HELLO;
 use keelhaul_node::{Peer, Role};
 use prost::Message;
 
@@ -31,7 +32,7 @@ impl Service for Callers {
     type Session = Caller;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Caller>, (Code, Bytes)> {
-        let certificate = hello.certificate.as_ref().filter(|_| hello.payload.is_empty());
+        let certificate = hello.certificate.as_ref().filter(|_| hello.payload == HELLO);
         if let Some(Ok(Peer { role: role @ (Role::Keeper | Role::Gateway), name })) =
             certificate.map(Peer::from_certificate)
         {

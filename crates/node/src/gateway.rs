@@ -10,12 +10,15 @@ use prost::Message;
 use crate::Role;
 use crate::document::stream_error;
 
-/// Dials `gateway`, and gives its answer. The hello is empty, since the certificate says who calls.
+/// It is no valid hello of a client's. The caller's certificate says which node it is.
+pub const HELLO: &[u8] = b"\0node";
+
+/// Dials `gateway`, and gives its answer.
 pub async fn ask(dialer: &Dialer, gateway: &Gateway, operation: Operation) -> Result<Bytes, Error> {
     let server_name = Role::Gateway.node_dns_name(&gateway.name);
     let request = NodeRequest { operation: Some(operation) }.encode_to_vec();
     let exchange = async {
-        let (connection, _) = dialer.dial(&gateway.address, &server_name, Bytes::new()).await?;
+        let (connection, _) = dialer.dial(&gateway.address, &server_name, HELLO.into()).await?;
         let open = Open { end: Some(Bytes::new()), ..Open::new(request) };
         connection.open(open).await?.answer().await
     };

@@ -14,6 +14,7 @@ use keelhaul_model::cluster::{NodeRequest, Revocation};
 use keelhaul_model::object::{Hello, Request, request};
 use keelhaul_mux::tls::{self, ClientConfig, Identity, Trust};
 use keelhaul_mux::{Budget, Dialer};
+use keelhaul_node::gateway::HELLO;
 use keelhaul_node::pki::Authority;
 use keelhaul_node::{Role, files};
 use prost::Message;
@@ -87,7 +88,7 @@ async fn s_2_only_a_keeper_can_question_a_gateway_and_only_a_gateway_can_tell_it
     let address = &Config::load(farm.cluster.client_config()).unwrap().gateways[0];
     let ask = async |tls, operation: &Operation| {
         let dialer = Dialer { tls, budget: Budget::new(1 << 24), config: Default::default() };
-        let (connection, _) = dialer.dial(address, &Role::Gateway.dns_name(), "".into()).await?;
+        let (connection, _) = dialer.dial(address, &Role::Gateway.dns_name(), HELLO.into()).await?;
         let request = NodeRequest { operation: Some(operation.clone()) }.encode_to_vec();
         connection.open(keelhaul_mux::Open::new(request)).await?.answer().await
     };
@@ -111,7 +112,7 @@ async fn s_2_only_a_keeper_can_question_a_gateway_and_only_a_gateway_can_tell_it
             config: Default::default(),
         };
         let (connection, _) =
-            dialer.dial(address, &Role::Gateway.dns_name(), "".into()).await.unwrap();
+            dialer.dial(address, &Role::Gateway.dns_name(), HELLO.into()).await.unwrap();
         let list = Request {
             operation: Some(request::Operation::ListBuckets(Default::default())),
             ..Request::default()
@@ -150,8 +151,7 @@ async fn inner_nodes_take_no_token_and_no_certificate_of_another_authority_or_ro
     );
     // A certificate is no token, and a storage node cannot pass for a gateway.
     assert!(is_admitted(&cluster, &client, "gateway-0", Role::Gateway, &hello).await);
-    let no_token = Hello { label: "keeper".into(), ..Hello::default() }.encode_to_vec();
-    assert!(!is_admitted(&cluster, &keeper, "gateway-0", Role::Gateway, &no_token).await);
+    assert!(!is_admitted(&cluster, &keeper, "gateway-0", Role::Gateway, &[]).await);
     assert!(!is_admitted(&cluster, &keeper, "storage-0", Role::Gateway, &[]).await);
 }
 

@@ -10,9 +10,10 @@ use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{files_under, http_get};
 use keelhaul_model::chunk::{Chunk, Layout, Scheme};
 use keelhaul_model::cluster::{ClusterMap, Group, Keeper, StorageNode, Topology};
+use keelhaul_model::note::{Order, Witness, WitnessList};
 use keelhaul_model::object::Hello;
 use keelhaul_model::units::{Size, Time};
-use keelhaul_model::{Epoch, NodeId};
+use keelhaul_model::{Epoch, NodeId, ShardId};
 use keelhaul_model::{Priority, chunk};
 use keelhaul_mux::Budget;
 use keelhaul_mux::{Credit, Open};
@@ -139,19 +140,17 @@ impl Cluster {
         let inspector =
             Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
         let catalog = Catalog::connect(endpoints.clone(), &inspector.client_tls());
-        let mut map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect(), plan.keepers);
-        if plan.scheme.is_coded() {
-            let members = (0..plan.scheme.pieces() as u32).map(NodeId).collect();
-            map.scheme = plan.scheme.into();
-            let coded = Group { members, scheme: map.scheme, ..map.groups[0].clone() };
-            map.groups.push(coded);
+        let entries = nodes.iter().map(|(_, entry)| entry.clone()).collect();
+        let map = with_scheme(map_of(entries, plan.keepers), plan.scheme);
+        let mut witnesses = Vec::new();
+        for (storage, StorageNode { name, domain, .. }) in nodes {
+            // The shard's notes go round the relays, so that a test stops only the gateway's links.
+            witnesses.push(Witness { name, domain, address: storage.address().to_string() });
+            let maps = std::future::ready(storage_map.subscribe());
+            tokio::spawn(storage.serve(maps, Shutdown::new()));
         }
+        enlist(&catalog, witnesses).await;
         storage_map.send_replace(catalog.create_map(map).await.unwrap());
-        for (storage, _) in nodes {
-            tokio::spawn(
-                storage.serve(std::future::ready(storage_map.subscribe()), Shutdown::new()),
-            );
-        }
 
         let signer = Signer::generate().unwrap();
         let token_key = dir.path().join("token.pub");
@@ -295,6 +294,22 @@ async fn scrape(address: SocketAddr, series: &str) -> Option<f64> {
     let page = get.await.unwrap().unwrap();
     let prefix = format!("keelhaul_{series} ");
     page.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
+}
+
+async fn enlist(catalog: &Catalog, nodes: Vec<Witness>) {
+    let order = Order { witnesses: Some(WitnessList { nodes, epoch: 1 }), ..Order::default() };
+    let standing = async || catalog.order(ShardId(0), order.clone(), HOUR).await.unwrap();
+    eventually("the shard has witnesses", async || standing().await.witnesses.is_some()).await;
+}
+
+fn with_scheme(mut map: ClusterMap, scheme: Scheme) -> ClusterMap {
+    if scheme.is_coded() {
+        let members = (0..scheme.pieces() as u32).map(NodeId).collect();
+        map.scheme = scheme.into();
+        let coded = Group { members, scheme: map.scheme, ..map.groups[0].clone() };
+        map.groups.push(coded);
+    }
+    map
 }
 
 fn map_of(storage_nodes: Vec<StorageNode>, keepers: Vec<Keeper>) -> ClusterMap {
