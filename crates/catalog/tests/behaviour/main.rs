@@ -15,7 +15,7 @@ mod harness;
 mod lists;
 mod moves;
 mod multipart;
-// mod old_sources;
+mod old_sources;
 mod overload;
 mod receipts;
 mod restores;

@@ -1,16 +1,15 @@
-//! The source of a move is put on a copy from before that, and is accepted as it is.
+//! The source of a move is put on a copy from before that. It stops, and the catalog is recovered.
 
-use std::fs;
-use std::process::Command;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keelhaul_catalog::{Error, Step};
+use keelhaul_catalog::Step;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, RangeMove};
 
-use crate::harness::{BUCKET, Gateway, Shards, World, new_key};
+use crate::harness::{BUCKET, Gateway, Pause, Shards, World, is_refused, new_key, sample_rows};
 use crate::moves::{advance_to, edit_map, finish, names};
+use crate::salvage::{salvage, survivors};
 
 /// It begins with the partitions from 8 on.
 const SOURCE: usize = 1;
@@ -68,38 +67,64 @@ async fn carry_out(keeper: &Gateway, partition: u8, destination: usize) {
     finish(keeper).await;
 }
 
-fn take_copy(world: &World, shard: usize) {
-    world.shards.change_folder(shard, |folder| {
-        let copy =
-            Command::new("cp").arg("-a").arg(folder).arg(folder.with_extension("copy")).status();
-        assert!(copy.unwrap().success());
-    });
+/// No shard here has witnesses, so it is the keeper's mark that stops the source.
+async fn put_old_source_in_place(world: &World) {
+    world.shards.exchange_with_copy(SOURCE);
+    world.until_stopped(SOURCE).await;
 }
 
-fn put_copy_back(world: &World, shard: usize) {
-    world.shards.change_folder(shard, |folder| {
-        fs::remove_dir_all(folder).unwrap();
-        fs::rename(folder.with_extension("copy"), folder).unwrap();
-    });
+/// Gives a keeper of the new generation, in which the source has the partitions from 5 to 9.
+async fn recover(world: &World) -> Gateway {
+    world.restore(salvage(world).await).await.0
 }
 
-/// Pardons the source, and waits until a gateway has checked it against the map.
-async fn accept_source(world: &World) {
-    let (keeper, gateway, id) = (world.gateway(), world.gateway_with_marks(), ShardId(1));
-    let reign = keeper.watermarks().reign(id).await.unwrap();
-    // If the answer is lost, the repeat only pardons it once more.
-    keeper.watermarks().accept(id, reign, 0, 1, &[]).await.unwrap();
-    gateway.map().await;
-    gateway.watermarks().read(id, &[]).await.unwrap();
+/// The mover sleeps at `pause` through `meanwhile`, and wakes once the source is on its copy.
+async fn wake_to_an_old_source(
+    world: &World,
+    mover: &Gateway,
+    mut pause: Pause,
+    meanwhile: impl Future,
+) {
+    let mut step = std::pin::pin!(mover.moves().advance());
+    let asleep = async {
+        pause.reached().await;
+        meanwhile.await;
+        put_old_source_in_place(world).await;
+    };
+    tokio::select! {
+        step = &mut step => panic!("it has not slept: {step:?}"),
+        () = asleep => {}
+    }
+    pause.wake();
+    is_refused(step).await;
+}
+
+/// The new generation has every name, and keeps them through a move.
+async fn assert_recovery_loses_nothing(world: &World) {
+    let keeper = recover(world).await;
+    assert_nothing_is_lost(world, "name").await;
+    put_all(&keeper, "later").await;
+    carry_out(&keeper, 12, SOURCE).await;
+    assert_nothing_is_lost(world, "name").await;
+    assert_nothing_is_lost(world, "later").await;
+}
+
+/// No name is said not to exist, and a recovery would first tell of the loss.
+async fn assert_loss_is_reported(world: &World, prefix: &str) {
+    let (reader, names) = (world.gateway_with_timeout(Duration::from_secs(3)), names(prefix));
+    let found = join_all(names.iter().map(|name| reader.objects().get(BUCKET, name))).await;
+    assert!(!found.contains(&Ok(None)), "objects from before the copy are denied");
+    assert!(found.iter().any(Result::is_err));
+    assert!(survivors(world).await.shards_that_lack_ranges().any(|it| it == ShardId(1)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_h_an_old_source_serves_the_keys_that_it_kept_and_never_those_that_left() {
+async fn p1_h_an_old_source_gives_back_the_keys_that_it_kept_and_never_those_that_left() {
     let (world, keeper) = start().await;
     let before = stored(&world, SOURCE).await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     let stale = world.gateway_that_never_polls();
-    stale.map().await;
+    stale.version("any").await;
     carry_out(&keeper, 12, SPARE).await;
     let kept = stored(&world, SOURCE).await;
     assert!(0 < kept && kept < before);
@@ -107,12 +132,13 @@ async fn p1_h_an_old_source_serves_the_keys_that_it_kept_and_never_those_that_le
         keeper.remove(&name, new_key()).await.unwrap();
     }
 
-    put_copy_back(&world, SOURCE);
-    accept_source(&world).await;
+    put_old_source_in_place(&world).await;
+    let keeper = recover(&world).await;
     assert_eq!(found(&world, "name").await, kept, "only the source has lost its deletes");
-    assert_eq!(stored(&world, SOURCE).await, before, "they may be the last copy");
-    put_all(&stale, "later").await;
+    let put = async |name: String| is_refused(stale.put(&name, new_key(), "x")).await;
+    assert!(!join_all(names("stale").into_iter().map(put)).await.contains(&false));
 
+    put_all(&keeper, "later").await;
     carry_out(&keeper, 12, SOURCE).await;
     assert_eq!(found(&world, "name").await, kept, "deleted objects have come back");
     assert_nothing_is_lost(&world, "later").await;
@@ -121,27 +147,18 @@ async fn p1_h_an_old_source_serves_the_keys_that_it_kept_and_never_those_that_le
 /// The mover was about to call off an earlier move of the same range.
 async fn wake_a_mover_when_the_next_move_is(step: Step) {
     let (world, keeper) = start().await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     plan(&keeper, 12, SPARE).await;
     edit_map(&keeper, |map| map.shards[SPARE].leaving = true).await;
-    let (sleeper, stale) = (world.gateway(), world.gateway_that_never_polls());
-    stale.map().await;
-    let mut pause = sleeper.tap.pause_after(0);
+    let sleeper = world.gateway();
     let meanwhile = async {
-        pause.reached().await;
         finish(&keeper).await;
         edit_map(&keeper, |map| map.shards[SPARE].leaving = false).await;
         plan(&keeper, 12, SPARE).await;
         advance_to(&keeper, step).await;
-        put_copy_back(&world, SOURCE);
-        accept_source(&world).await;
-        pause.wake();
     };
-    tokio::join!(sleeper.moves().advance(), meanwhile).0.unwrap();
-
-    put_all(&stale, "later").await;
-    finish(&keeper).await;
-    assert_nothing_is_lost(&world, "later").await;
+    wake_to_an_old_source(&world, &sleeper, sleeper.tap.pause_after(0), meanwhile).await;
+    assert_recovery_loses_nothing(&world).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -157,19 +174,16 @@ async fn p1_h_a_mover_that_wakes_does_not_call_off_a_later_move_on_an_old_source
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_h_an_old_source_has_all_its_keys_once_the_move_is_given_up_and_another_is_planned() {
     let (world, keeper) = start().await;
-    [0, SOURCE, SPARE].into_iter().for_each(|shard| take_copy(&world, shard));
+    [0, SOURCE, SPARE].into_iter().for_each(|shard| world.shards.take_copy(shard));
     carry_out(&keeper, 12, SPARE).await;
-    put_copy_back(&world, SOURCE);
-    accept_source(&world).await;
+    put_old_source_in_place(&world).await;
 
-    // With no storage node to remember the move, that gives it up.
-    [0, SPARE].into_iter().for_each(|shard| put_copy_back(&world, shard));
-    let keeper = world.gateway();
-    plan(&keeper, 10, SPARE).await;
-    accept_source(&world).await;
-    assert_nothing_is_lost(&world, "name").await;
-    finish(&keeper).await;
-    assert_nothing_is_lost(&world, "name").await;
+    // With nobody to remember the move, that gives it up.
+    drop(keeper);
+    [0, SPARE].into_iter().for_each(|shard| world.shards.exchange_with_copy(shard));
+    // The keeper's last poll may yet have stopped the root.
+    let _ = tokio::time::timeout(Duration::from_secs(2), plan(&world.gateway(), 10, SPARE)).await;
+    assert_recovery_loses_nothing(&world).await;
 }
 
 /// The copy is from after the source gave a range up, and before it removed its rows.
@@ -178,18 +192,22 @@ async fn p1_h_a_mover_that_wakes_does_not_sweep_a_range_that_has_come_back_to_an
     let (world, keeper) = start().await;
     plan(&keeper, 12, SPARE).await;
     advance_to(&keeper, Step::Published).await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     let sleeper = world.gateway();
     let mut pause = sleeper.tap.pause_after(0);
     let meanwhile = async {
         pause.reached().await;
         finish(&keeper).await;
-        put_copy_back(&world, SOURCE);
-        accept_source(&world).await;
-        carry_out(&keeper, 12, SOURCE).await;
+        put_old_source_in_place(&world).await;
+        carry_out(&recover(&world).await, 12, SOURCE).await;
         pause.wake();
+        tokio::time::sleep(Duration::from_secs(1)).await;
     };
-    tokio::join!(sleeper.moves().advance(), meanwhile).0.unwrap();
+    let wake = async {
+        let _ = sleeper.moves().advance().await;
+        std::future::pending().await
+    };
+    tokio::select! { () = meanwhile => {}, () = wake => {} }
     assert_nothing_is_lost(&world, "name").await;
 }
 
@@ -198,19 +216,18 @@ async fn p1_h_a_mover_that_wakes_does_not_sweep_a_range_that_has_come_back_to_an
 async fn p1_h_a_copy_from_while_a_range_was_away_does_not_serve_it_empty() {
     let (world, keeper) = start().await;
     carry_out(&keeper, 8, SPARE).await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     carry_out(&keeper, 8, SOURCE).await;
-    put_copy_back(&world, SOURCE);
-    accept_source(&world).await;
-    let probe = keeper.probe_ranges(ShardId(1), Duration::from_secs(1)).await;
-    assert!(matches!(probe, Err(Error::Unavailable(_))), "{probe:?}");
+    put_old_source_in_place(&world).await;
+    assert!(keeper.probe_ranges(ShardId(1), Duration::from_secs(1)).await.is_err());
+    assert_loss_is_reported(&world, "name").await;
 }
 
-/// The source has forgotten that it gave the range up, so it lets the move be called off.
+/// The source has forgotten that it gave the range up, so it would let the move be called off.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_h_a_mover_that_wakes_does_not_publish_a_move_that_an_old_source_has_called_off() {
+async fn p1_h_an_old_source_does_not_call_off_a_move_that_a_sleeping_mover_publishes() {
     let (world, keeper) = start().await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     plan(&keeper, 12, SPARE).await;
     advance_to(&keeper, Step::Activated).await;
     edit_map(&keeper, |map| map.shards[SPARE].leaving = true).await;
@@ -218,15 +235,12 @@ async fn p1_h_a_mover_that_wakes_does_not_publish_a_move_that_an_old_source_has_
     let mut pause = sleeper.tap.pause_after(0);
     let meanwhile = async {
         pause.reached().await;
-        put_copy_back(&world, SOURCE);
-        accept_source(&world).await;
-        advance_to(&keeper, Step::CalledOff).await;
-        put_all(&keeper, "later").await;
+        put_old_source_in_place(&world).await;
+        assert!(is_refused(world.gateway().moves().advance()).await);
         pause.wake();
     };
     tokio::join!(sleeper.moves().advance(), meanwhile).0.unwrap();
-    finish(&keeper).await;
-    assert_nothing_is_lost(&world, "later").await;
+    assert_recovery_loses_nothing(&world).await;
 }
 
 /// The mover was about to make the first delivery of the move that brought the range back.
@@ -235,60 +249,57 @@ async fn p1_h_a_mover_that_wakes_does_not_clear_the_rows_of_an_old_copy() {
     let (world, keeper) = start().await;
     carry_out(&keeper, 12, SPARE).await;
     carry_out(&keeper, 12, SOURCE).await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     carry_out(&keeper, 12, SPARE).await;
     plan(&keeper, 12, SOURCE).await;
     advance_to(&keeper, Step::Marked).await;
     let sleeper = world.gateway();
-    let mut pause = sleeper.tap.pause_at_scan_of(b'c');
-    let mut before = 0;
-    let meanwhile = async {
-        pause.reached().await;
-        finish(&keeper).await;
-        put_copy_back(&world, SOURCE);
-        accept_source(&world).await;
-        before = stored(&world, SOURCE).await;
-        pause.wake();
-    };
-    let step = tokio::join!(sleeper.moves().advance(), meanwhile).0;
-    assert_eq!(stored(&world, SOURCE).await, before, "rows are gone after {step:?}");
+    let pause = sleeper.tap.pause_at_scan_of(b'c');
+    wake_to_an_old_source(&world, &sleeper, pause, finish(&keeper)).await;
+    assert_recovery_loses_nothing(&world).await;
 }
 
-/// How many of the names are said not to exist. The others may be out of reach.
-async fn denied(world: &World, prefix: &str) -> usize {
-    let (reader, names) = (world.gateway_with_timeout(Duration::from_secs(3)), names(prefix));
-    let found = join_all(names.iter().map(|name| reader.objects().get(BUCKET, name))).await;
-    found.iter().filter(|it| matches!(it, Ok(None))).count()
-}
-
-/// The sweep waits for as long as a member of the destination is down.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_h_a_copy_from_before_a_sweep_does_not_deny_objects_that_are_older_than_it() {
     let (world, keeper) = start().await;
     plan(&keeper, 8, SPARE).await;
     advance_to(&keeper, Step::Published).await;
     put_all(&keeper, "away").await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     finish(&keeper).await;
     carry_out(&keeper, 8, SOURCE).await;
-    put_copy_back(&world, SOURCE);
-    accept_source(&world).await;
-    assert_eq!(denied(&world, "away").await, 0, "objects from before the copy are denied");
+    put_old_source_in_place(&world).await;
+    assert_loss_is_reported(&world, "away").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_h_a_copy_with_a_vacated_guard_does_not_deny_objects_that_are_older_than_it() {
+async fn p1_h_a_copy_from_after_a_recovery_does_not_deny_objects_that_are_older_than_it() {
     let (world, keeper) = start().await;
     carry_out(&keeper, 12, SPARE).await;
     carry_out(&keeper, 12, SOURCE).await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     carry_out(&keeper, 12, SPARE).await;
-    put_copy_back(&world, SOURCE);
-    accept_source(&world).await;
+    put_old_source_in_place(&world).await;
+    let keeper = recover(&world).await;
     put_all(&keeper, "away").await;
-    take_copy(&world, SOURCE);
+    world.shards.take_copy(SOURCE);
     carry_out(&keeper, 12, SOURCE).await;
-    put_copy_back(&world, SOURCE);
-    accept_source(&world).await;
-    assert_eq!(denied(&world, "away").await, 0, "objects from before the copy are denied");
+    put_old_source_in_place(&world).await;
+    assert_loss_is_reported(&world, "away").await;
+}
+
+/// A source of format 1 whose loss was accepted kept the rows of the keys that had left.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_stale_rows_on_a_shard_that_has_ranges_make_way_for_the_keys_that_arrive() {
+    let mut shards = Shards::start(1, 1);
+    let rows = || sample_rows(16, names("deleted").into_iter()).into_iter();
+    // Those of the partitions that the root begins with.
+    shards.add(|store| store.load(rows().filter(|(key, _)| key[0] == b'o' && key[1] < 8)).unwrap());
+    let world = World::on(shards).await;
+    let keeper = world.gateway();
+    assert!(stored(&world, SOURCE).await > 0);
+    put_all(&keeper, "name").await;
+    carry_out(&keeper, 0, SOURCE).await;
+    assert_eq!(stored(&world, SOURCE).await, names("name").len());
+    assert_nothing_is_lost(&world, "name").await;
 }

@@ -10,11 +10,11 @@ use keelhaul_catalog::{Backup, BucketName, Error, Progress, Salvage, Step, Write
 use crate::harness::{BUCKET, Gateway, World, key, new_key, request};
 use crate::moves::{advance_to, begin, finish, names};
 
-async fn survivors(world: &World) -> Salvage {
+pub(crate) async fn survivors(world: &World) -> Salvage {
     Salvage::of(&world.shards.visit_all().await).await.unwrap().expect("a map")
 }
 
-async fn salvage(world: &World) -> Vec<u8> {
+pub(crate) async fn salvage(world: &World) -> Vec<u8> {
     let mut file = Vec::new();
     survivors(world).await.write(&mut file, &Progress::default()).await.unwrap();
     file

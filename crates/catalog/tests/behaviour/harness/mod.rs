@@ -27,7 +27,7 @@ use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{Condition, Deleted, IdempotencyKey, Written};
 use keelhaul_queue::{RequestContext, Tenant};
 pub(crate) use shards::Shards;
-pub(crate) use tap::{Counts, Tap};
+pub(crate) use tap::{Counts, Pause, Tap};
 use tokio::time::Instant;
 
 pub(crate) const BUCKET: BucketName<'static> = BucketName { tenant: "farm", name: "media" };

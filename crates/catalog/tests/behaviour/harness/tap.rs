@@ -201,4 +201,8 @@ impl ShardClient for Tapped<dyn ShardClient> {
     fn reaches_leader(&self) -> bool {
         self.inner.reaches_leader()
     }
+
+    fn remind(&self) {
+        self.inner.remind();
+    }
 }
