@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import re
 import os
 import random
 import shutil
@@ -319,14 +320,14 @@ def longest_times():
 
 
 def restore(farm, backup):
-    """The runbook's steps."""
+    """The steps of `catalog restore`, which needs empty shards."""
     farm.command("down")
     members = list(farm.nodes("catalog"))
     for name in members:
         farm.set_aside(name, "data.old")
         farm.create(name)
     farm.start(*members)
-    done = run("catalog", "restore", backup, "--keeper-config", keeper_config(farm))
+    done = run("catalog", "restore", backup, "--keeper-config", keeper_config(farm), within=90)
     farm.command("up", "--detach")
     return done
 
@@ -358,7 +359,7 @@ def restore_of_a_backup_from_before_growth():
 
 @scenario
 def restore_regretted():
-    """The runbook says that one can go back to `data.old` while collection is held."""
+    """While collection is held, members on `data.old` can be salvaged, under their own generation."""
     farm = Cluster()
     record = Record(farm)
     back_up(farm, "backup")
@@ -370,7 +371,10 @@ def restore_regretted():
     farm.command("down")
     for name in farm.nodes("catalog"):
         farm.put_back(name, "data.old")
-    farm.command("up", "--detach")
+    configs = [farm.home(name) / "config.toml" for name in farm.nodes("catalog")]
+    for config in configs:
+        config.write_text(re.sub(r"generation = \d+", "generation = 0", config.read_text()))
+    expect(run("recover", farm.dir, "--yes", within=90).returncode == 0, "it cannot be salvaged")
     farm.is_healthy(30)
     with record.load() as answered:
         time.sleep(30)

@@ -23,7 +23,6 @@ from harness import (
     is_running,
     note,
     run,
-    spawn,
     until,
     write_toml,
 )
@@ -201,18 +200,20 @@ class ThreeChanges(Machines):
 
 
 class Restore(Machines):
-    """Members move by a restore into new shards. After a cut, the operator stops all nodes again."""
+    """Members move by a recovery into new shards. After a cut, the operator runs it again."""
 
     def members(self):
         members = [it for it in self.nodes.values() if it["role"] == "catalog"]
         return [Path(it["machine"], "nodes", it["name"]) for it in members]
 
-    def catalog(self, verb, **options):
-        config = self.dir / "nodes/keeper-1/config.toml"
-        return run("catalog", verb, "catalog.backup", "--keeper-config", config, **options)
+    def recover(self, within):
+        return run("recover", self.dir, "--yes", within=within)
 
-    def back_up(self):
-        assert self.catalog("backup").returncode == 0
+    def begin_to_retire(self):
+        self.recover(within=random.Random(os.environ["AUDIT_SEED"]).uniform(0.02, 0.3))
+
+    def retire(self):
+        expect(b"Install the new configs" in self.recover(within=10).stderr, "nothing is salvaged")
 
     def generate(self):
         self.on_each("down")
@@ -223,8 +224,6 @@ class Restore(Machines):
     def create(self, homes):
         self.on_each("down")
         for home in homes:
-            if (home / "data").exists():
-                (home / "data").rename(home / "data.old")
             assert run("catalog", "--config", home / "config.toml", "--create").returncode == 0
 
     def create_some_members(self):
@@ -233,20 +232,9 @@ class Restore(Machines):
     def create_other_members(self):
         self.create(self.members()[3:])
 
-    def load(self, within):
-        self.on_each("down")
-        members = [spawn("catalog", "--config", it / "config.toml") for it in self.members()]
-        done = self.catalog("restore", within=within)
-        for member in members:
-            member.kill()
-            member.wait()
-        return done.returncode == 0
-
-    def begin_to_restore(self):
-        self.is_done = self.load(within=random.Random(os.environ["AUDIT_SEED"]).uniform(0.5, 1.5))
-
-    def restore(self):
-        expect(self.is_done or self.load(within=PATIENCE_S), "the restore cannot be finished")
+    def load(self):
+        self.on_each("up", "--detach")
+        expect(self.recover(within=PATIENCE_S).returncode == 0, "the recovery cannot be finished")
 
     def resume_collection(self):
         self.is_healthy()
@@ -254,12 +242,12 @@ class Restore(Machines):
 
     def wipe(self):
         self.on_each("down", "--force")
-        for folder in [*Path().glob("m?/nodes/*/data.old"), *self.left_out()]:
-            shutil.rmtree(folder)
+        for folder in [*Path().glob("m?/nodes/*/data/kept"), *self.left_out()]:
+            shutil.rmtree(folder, ignore_errors=True)
         self.start_new_nodes()
 
-    STEPS = (back_up, generate, create_some_members, create_other_members, begin_to_restore)
-    STEPS += (restore, Machines.start_new_nodes, resume_collection, wipe)
+    STEPS = (begin_to_retire, retire, generate, create_some_members, create_other_members)
+    STEPS += (load, resume_collection, wipe)
 
 
 def kill_node(home):

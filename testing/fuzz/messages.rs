@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use keelhaul_catalog::transport::recovery;
 use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_model::{Error, chunk, object};
 use keelhaul_mux::Code;
@@ -54,6 +55,8 @@ pub fn message(input: &[u8]) {
         reread::<protocol::Response>,
         reread_among_members,
         |bytes| drop(Error::decode(Code::BUSY, bytes).encode()),
+        reread::<recovery::Request>,
+        reread::<recovery::Account>,
     ];
     if let Some((&kind, bytes)) = input.split_first() {
         READERS[usize::from(kind) % READERS.len()](bytes);

@@ -90,6 +90,14 @@ impl Ledger {
         self.add(roster);
     }
 
+    /// Strikes off the members that a new generation, which has `roster`, does without. A storage node
+    /// that the roster lacks may still have chunks.
+    pub(crate) fn confirm_members(&mut self, roster: &Roster) {
+        let members = self.posts.extract_if(.., |_, post| post.shard().is_some());
+        self.removed.extend(members.map(|(address, _)| address));
+        self.add(roster);
+    }
+
     /// Enters a node that an old map or note names, unless it is known.
     pub(crate) fn hear_of(&mut self, address: &str, name: &str, duty: Duty) {
         if !self.has_removed(address) {

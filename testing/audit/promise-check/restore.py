@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import subprocess
 import time
 
 import judge
@@ -43,6 +44,11 @@ class Restore:
         (sleeper := nemesis.pick("gateway")).signal(signal.SIGSTOP)
         others = [it for it in farm.all() if it is not sleeper]
         for node in others:
+            node.start()
+        command = [farm.program, "recover", farm.dir, "--yes", "--backup", self.file[0]]
+        recovery = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        assert any("Install the new configs" in line for line in recovery.stderr)
+        for node in others:
             node.kill()
         for node in farm.all("catalog"):
             # A restore refuses a member whose clock is over a minute ahead. Other clocks stay wrong.
@@ -50,16 +56,19 @@ class Restore:
                 del node.environment["WALL_SHIFT_S"]
             node.data.rename(node.earlier_life)
             shell(*node.command("--create"))
-            node.start()
-        shell(farm.program, "catalog", "restore", *self.file)
         for node in others:
             node.start()
+        said = recovery.communicate(timeout=300)[1]
+        assert recovery.returncode == 0, said
         if not until(lambda: farm.run("mb", f"kh://{LATER}", "--feed").returncode == 0, 60):
             return nemesis.claim(
                 [101], False, "a bucket that the backup lacks cannot be made again"
             )
         sleeper.signal(signal.SIGCONT)
         asyncio.run(self.compare(nemesis, sleeper))
+        # It serves again only with the new generation's config.
+        sleeper.kill()
+        sleeper.start()
         # What was replaced since the backup has lost its bytes, and the runbook has it deleted.
         farm.run("rm", "-r", f"kh://{self.scene['bucket']}/hot/")
 

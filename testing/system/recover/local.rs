@@ -124,3 +124,22 @@ async fn the_single_process_server_is_recovered_too() {
     farm.cluster.start_server(&[]);
     assert_eq!(count(&mut farm, 0..10, KIB).await, 10);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_is_regretted_is_undone_with_its_salvage() {
+    let mut farm = farm(3, 1).await;
+    let (backup, keeper) = (format!("{}/backup", farm.dir()), "nodes/keeper-0/config.toml");
+    farm.cluster.run(&[
+        "catalog",
+        "backup",
+        &backup,
+        "--keeper-config",
+        &format!("{}/{keeper}", farm.dir()),
+    ]);
+    save(&farm, 0..20, KIB).await;
+    let said = farm.cluster.recover(&["--backup", &backup]);
+    assert_eq!(count(&mut farm, 0..20, KIB).await, 0);
+    let salvage = said.split_whitespace().find(|word| word.contains("salvage-")).unwrap();
+    farm.cluster.recover(&["--backup", salvage.trim_end_matches('.')]);
+    assert_eq!(count(&mut farm, 0..20, KIB).await, 20);
+}

@@ -127,4 +127,6 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
     fs::copy(owners.join("client.toml"), cluster.client_config()).unwrap();
     cluster.wait_healthy();
     assert!((25..75).contains(&count(&mut farm, 0..100, KIB).await), "shard 0 has about half");
+    let plan = refusal(&mut recover(&farm.cluster, &owners, &[]));
+    assert!(plan.contains("No confirmed write") && !plan.contains("catalog-1"), "{plan}");
 }

@@ -117,6 +117,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         let roster = deploy::roster(dir)?.unwrap_or(roster);
         let file = open(pending.backup.as_ref().unwrap_or(&salvage))?;
         recovery.load(pending.generation, &roster, file, retired).await?;
+        Ledger::edit(dir, |ledger| ledger.confirm_members(&roster))?;
         pending.save(dir, Stage::Loaded)?;
     }
 

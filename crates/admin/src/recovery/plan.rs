@@ -7,11 +7,12 @@ use anyhow::{bail, ensure};
 use keelhaul_catalog::Salvage;
 use keelhaul_catalog::transport::recovery::Visit;
 use keelhaul_model::note::{Author, Mark, Note};
+use keelhaul_model::now_ms;
 use keelhaul_model::units::Time;
 use keelhaul_node::Role;
 
-use super::Recovery;
 use super::survey::{Copy, Survey};
+use super::{Recovery, Source};
 use crate::ledger::Post;
 use crate::printable;
 
@@ -37,6 +38,8 @@ pub(super) enum Loss {
     Writes,
     /// A key range that was moved to it, or that it had from the start.
     Range,
+    /// Everything since an earlier recovery.
+    Generation,
     All,
 }
 
@@ -50,69 +53,70 @@ impl Plan {
         recovery: &Recovery,
         survey: &Survey,
     ) -> anyhow::Result<(Self, Option<Salvage>)> {
-        let mut lines = Vec::new();
-        for (address, why) in
-            survey.answers.iter().filter_map(|it| Some((it.0, it.1.as_ref().err()?)))
-        {
-            lines.push(format!(
-                "{} does not answer at {address}: {why}",
-                survey.ledger.posts[address].name
-            ));
-        }
-        lines.extend(
-            survey
-                .unreadable
-                .iter()
-                .map(|(name, why)| format!("{name} has nothing to salvage: {why}")),
-        );
+        let mut lines = silences(survey);
         let replaces_token_key = check_abandoned(recovery, survey, &lines)?;
 
         let is_used = |address: &String| !recovery.abandons(address, &survey.ledger.posts[address]);
-        let used = survey.answers.iter().filter(|it| is_used(it.0)).flat_map(|it| it.1);
-        let generation =
-            used.map(|it| it.account.tenure.generation).fold(survey.ledger.generation, u64::max);
-        let is_current = |it: &Visit| it.account.tenure.generation == generation;
-        let best = best_copies(
-            survey
-                .copies
-                .iter()
-                .filter(|it| is_used(it.0) && is_current(&it.1.member))
-                .map(|it| it.1),
-        );
+        let copies = survey.copies.iter().filter(|it| is_used(it.0) && it.1.tip.write > 0);
+        let readable = copies.clone().map(|it| it.0.clone()).collect();
+        // The shards of two generations are never mixed.
+        let of = |it: &Visit| it.account.tenure.generation;
+        let generation = copies.clone().map(|it| of(&it.1.member)).max().unwrap_or(0);
+        let best = best_copies(copies.map(|it| it.1).filter(|it| of(&it.member) == generation));
         let salvage = Salvage::of(&Vec::from_iter(best.iter().map(|it| it.member.clone()))).await?;
 
-        let notes = survey
-            .notes(is_current)
-            .filter_map(|it| Some((it.author.as_ref()?, it.note.as_ref()?)));
+        let notes = survey.notes(|it| of(it) == generation);
+        let notes = notes.filter_map(|it| Some((it.author.as_ref()?, it.note.as_ref()?)));
         let is_removed = |it: &Author| it.members.values().all(|it| survey.ledger.has_removed(it));
         let mut losses = losses(&best, &Vec::from_iter(notes.filter(|it| !is_removed(it.0))));
+        let mut lose = |shard, loss: Loss| {
+            losses.insert(shard, loss.max(*losses.get(&shard).unwrap_or(&loss)))
+        };
         for shard in salvage.iter().flat_map(Salvage::shards_that_lack_ranges) {
-            let loss = losses.entry(shard.0).or_insert(Loss::Range);
-            *loss = Loss::Range.max(*loss);
+            lose(shard.0, Loss::Range);
         }
+        let latest =
+            survey.answers.values().flatten().map(of).fold(survey.ledger.generation, u64::max);
+        if generation < latest {
+            best.iter().for_each(|it| _ = lose(it.author().shard, Loss::Generation));
+        }
+
         match (&recovery.backup, &salvage) {
-            (Some(backup), _) => {
-                let age = keelhaul_model::now_ms()
-                    .saturating_sub(backup.map.keeper.restored.unwrap_or_default().backup_ms);
-                let (age, objects) = (Time::secs(age / 1000), backup.objects);
-                lines.push(format!("Every shard goes back to the backup, which has {objects} objects and is {age} old. All later writes are lost."));
+            (Some(Source { map, objects, .. }), _) => {
+                let age_ms =
+                    now_ms().saturating_sub(map.keeper.restored.unwrap_or_default().backup_ms);
+                lines.push(format!(
+                    "Every shard goes back to the backup, which has {objects} objects and is {} old. \
+                     All later writes are lost.",
+                    Time::secs(age_ms / 1000)
+                ));
             }
             (None, Some(salvage)) => lines.extend(describe(&best, &losses, salvage).await?),
             (None, None) => bail!(
-                "{}no member of the root shard has a cluster map, so the buckets are lost. Put a member's \
-                 folder back, or give a backup with --backup",
-                lines.iter().map(|line| format!("{line}\n")).collect::<String>()
+                "{}no member of the root shard has a cluster map, so the buckets are lost. Put a \
+                 member's folder back, or give a backup with --backup",
+                lines.iter().fold(String::new(), |all, line| all + line + "\n")
             ),
         }
         if replaces_token_key {
-            lines.push("The token key will be replaced, since abandoned members may still serve. Every client needs a new token.".into());
+            let why = "since abandoned members may still serve";
+            lines.push(format!(
+                "The token key will be replaced, {why}. Every client needs a new token."
+            ));
         }
-        let readable = survey.copies.keys().filter(|it| is_used(it)).cloned().collect();
-        Ok((
-            Self { replaces_token_key, has_catalog: salvage.is_some(), readable, losses, lines },
-            salvage,
-        ))
+        let has_catalog = salvage.is_some();
+        Ok((Self { replaces_token_key, has_catalog, readable, losses, lines }, salvage))
     }
+}
+
+fn silences(survey: &Survey) -> Vec<String> {
+    let silence = |(address, post): (&String, &Post)| {
+        let why = survey.answers[address].as_ref().err()?;
+        Some(format!("{} does not answer at {address}: {why}", post.name))
+    };
+    let unreadable =
+        survey.unreadable.iter().map(|(name, why)| format!("{name} cannot be read: {why}"));
+    survey.ledger.posts.iter().filter_map(silence).chain(unreadable).collect()
 }
 
 impl fmt::Display for Plan {
@@ -159,8 +163,7 @@ fn check_abandoned(
 
 /// The copy with the latest reign and write of each creation of each shard, with the latest last.
 fn best_copies<'a>(copies: impl Iterator<Item = &'a Copy>) -> Vec<&'a Copy> {
-    let (mut copies, mut best) =
-        (Vec::from_iter(copies.filter(|it| it.tip.write > 0)), Vec::<&Copy>::new());
+    let (mut copies, mut best) = (Vec::from_iter(copies), Vec::<&Copy>::new());
     copies.sort_by_key(|it| it.tip);
     for copy in copies.into_iter().rev() {
         if !best.iter().any(|it| it.author().is_same_creation(copy.author())) {
@@ -201,14 +204,22 @@ async fn describe(
     for shard in
         BTreeSet::from_iter(best.iter().map(|it| it.author().shard).chain(losses.keys().copied()))
     {
-        let copy = best.iter().rfind(|it| it.author().shard == shard);
-        let from = copy.map_or("no member", |it| &it.member.account.name);
-        lines.push(match losses.get(&shard).filter(|_| copy.is_some()) {
-            None if copy.is_some() => format!("shard {shard}: kept, as {from} has it"),
-            Some(Loss::Tail) => format!("shard {shard}: its best copy, on {from}, lacks the last few writes, which may have been confirmed"),
-            Some(Loss::Writes) => format!("shard {shard}: its best copy, on {from}, lacks confirmed writes"),
-            Some(Loss::Range) => format!("shard {shard}: its best copy, on {from}, lacks a key range, with its confirmed writes"),
-            None | Some(Loss::All) => format!("shard {shard}: no copy is left, so the cluster lacks all its writes"),
+        let Some(copy) = best.iter().rfind(|it| it.author().shard == shard) else {
+            lines.push(format!(
+                "shard {shard}: no copy is left, so the cluster lacks all its writes"
+            ));
+            continue;
+        };
+        let lack = losses.get(&shard).map(|loss| match loss {
+            Loss::Tail => "the last few writes, which may have been confirmed",
+            Loss::Writes | Loss::All => "confirmed writes",
+            Loss::Range => "a key range, with its confirmed writes",
+            Loss::Generation => "all the confirmed writes since the last recovery",
+        });
+        let from = &copy.member.account.name;
+        lines.push(match lack {
+            Some(lack) => format!("shard {shard}: its best copy, on {from}, lacks {lack}"),
+            None => format!("shard {shard}: kept, as {from} has it"),
         });
     }
     if let (count, Some(first)) = salvage.orphans().await? {
