@@ -224,7 +224,9 @@ class Restore(Machines):
     def create(self, homes):
         self.on_each("down")
         for home in homes:
-            assert run("catalog", "--config", home / "config.toml", "--create").returncode == 0
+            done = run("catalog", "--config", home / "config.toml", "--create")
+            # After a cut, a member may have been filled by those that had been created.
+            assert done.returncode == 0 or b"not empty" in done.stderr
 
     def create_some_members(self):
         self.create(self.members()[:3])
