@@ -27,7 +27,6 @@ step of the table, which [has been fixed since](full-budget-refuses-appends.md).
 node of 256 MiB, or 16 to 32 GiB in them, where it had 262,144 of any size. From 600 MiB on it can have more than
 before.
 
-**Still open.** An upload that has only paused must not be ended, by promises 70 and 75. Of 16,000 on nodes of 32 MiB, 460 were.
-[Its test](../../testing/known-bugs/promises/paused-uploads-fill-the-table-of-open-chunks.py) is expected to fail.
+**Later.** Uploads that had only paused could fill the table, which has [a fix of its own](paused-uploads-fill-the-open-chunks.md).
 
 **Topic:** In the keeper and storage.

@@ -42,6 +42,10 @@ const MAX_APPENDS: usize = 4;
 /// storage is, the larger its requests are, and an idle stream's blocks still leave at once.
 const WORTH_AN_APPEND: usize = 32;
 
+/// A chunk is sealed so soon after one of its nodes has been short of room for open chunks. Longer
+/// makes fewer small chunks, and keeps the uploads that wait for that room waiting.
+const CROWDED_CHUNK_AGE: Duration = Duration::from_millis(250);
+
 /// How many groups a whole chunk is offered to, and how often a seal is tried.
 const MAX_TRIES: usize = 3;
 
@@ -95,7 +99,7 @@ impl Destination {
                 append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
             let seals = nodes.into_iter().map(|node| {
                 let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
-                (node.clone(), async move { node.write(&step, append, blocks).await })
+                (node.clone(), async move { node.append(&step, append, blocks, false).await })
             });
             let rule = SealRule { group, quorum: topology.quorum(), late_timeout: STALL };
             let Err(error) = self.storage.seal(rule, seals).await else {
@@ -287,11 +291,17 @@ impl OpenChunk {
         is_blocked: impl FnOnce() -> bool,
         context: &mut Context<'_>,
     ) -> Result<bool, Error> {
-        self.cut_short |= self.too_old.as_mut().poll(context).is_ready();
         let Destination { storage, patience, .. } = &*self.destination;
         let explain = |error| storage.topology().explain(self.chunk.group, error);
         let progressed =
             self.copies.drive(storage, patience, is_blocked, context).map_err(explain)?;
+        if self.nodes.iter().any(|node| node.is_crowded()) {
+            let soon = Instant::now() + CROWDED_CHUNK_AGE;
+            if soon < self.too_old.deadline() {
+                self.too_old.as_mut().reset(soon);
+            }
+        }
+        self.cut_short |= self.too_old.as_mut().poll(context).is_ready();
         // Blocks wait for company only while some can come.
         let in_flight = self.copies.in_flight();
         let is_futile = self.copies.is_held_up() && in_flight < MAX_APPENDS;
@@ -397,7 +407,7 @@ async fn seal_after(
     request: Operation,
 ) -> Result<(), Error> {
     caught_up.await?;
-    node.write(&scope, request, Vec::new()).await
+    node.seal(&scope, request).await
 }
 
 fn grow(chunk: &mut Chunk, blocks: &[Block]) {

@@ -127,12 +127,12 @@ impl Copies {
         if self.in_flight() == 0 {
             self.busy_since = Instant::now();
         }
-        for Member { node, appends, .. } in &mut self.members {
-            let (node, scope) = (node.clone(), scope.clone());
+        for Member { node, appends, answered, .. } in &mut self.members {
+            let (node, scope, is_new) = (node.clone(), scope.clone(), *answered == 0);
             let ((append, blocks), guard) = (append_for(node.id), guard.clone());
             appends.get_or_insert_default().push(Box::pin(async move {
                 let _guard = guard;
-                node.write(&scope, append, blocks).await
+                node.append(&scope, append, blocks, is_new).await
             }));
         }
     }

@@ -7,17 +7,20 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::chunk::Appended;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind, NodeId, Priority};
 use keelhaul_mux::{Block, ClientStream, Cooldown, Credit, Health, Latency, Open};
-use keelhaul_queue::FairQueue;
+use keelhaul_queue::{FairQueue, Permit};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use prost::Message;
+use tokio::time::{Instant, sleep};
 
 use crate::link::{Link, Linker};
 use crate::scope::RequestScope;
-use crate::timers::{RECHECK, REQUEST_TIMEOUT, STALL};
+use crate::timers::{POLL, RECHECK, REQUEST_TIMEOUT, STALL};
+use crate::waits::Call;
 
 /// For writes on each link. This is a part of a link's 1,024 slots: when the disk is behind, writes
 /// would otherwise take them all, and reads that the cache could serve would wait for the disk too.
@@ -58,6 +61,8 @@ pub(crate) struct Node {
     pub(crate) reported_down: AtomicBool,
     /// Repair cannot fill it, so a chunk that it misses stays short until its group has moved.
     pub(crate) reported_stalled: AtomicBool,
+    /// By its latest answer, its table of open chunks is short of room.
+    is_crowded: AtomicBool,
     /// Small operations have a link to themselves, so they never wait behind bulk for a stream
     /// slot, for credit, or in either end's socket buffer.
     small_link: Arc<Link>,
@@ -69,6 +74,9 @@ pub(crate) struct Node {
     pub(crate) write_queue: FairQueue,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
     seal_queue: FairQueue,
+    /// An append that opens a chunk keeps its place here while the node has no room for it. So every
+    /// node lets chunks in in much the same order, and none fills up with chunks that the others lack.
+    opening_queue: FairQueue,
     bulk_writes: Mutex<BulkWrites>,
 }
 
@@ -95,12 +103,14 @@ impl Node {
             full: Cooldown::default(),
             reported_down: AtomicBool::new(false),
             reported_stalled: AtomicBool::new(false),
+            is_crowded: AtomicBool::new(false),
             small_link: link(false),
             bulk_link: link(true),
             writes_in_flight: AtomicU32::new(0),
             read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
             write_queue: FairQueue::new([WRITE_PERMITS; 2]),
             seal_queue: FairQueue::new([WRITE_PERMITS]),
+            opening_queue: FairQueue::new([WRITE_PERMITS; 2]),
             bulk_writes: Mutex::default(),
         }
     }
@@ -144,6 +154,10 @@ impl Node {
         self.failed_a_write();
     }
 
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Relaxed)
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.full.is_active(Instant::now())
     }
@@ -185,28 +199,73 @@ impl Node {
         stream.answer().await.map_err(|error| self.error(error))
     }
 
-    /// A [`call`](Self::call) that counts towards the node's load.
-    pub(crate) async fn write(
+    /// Sends a seal that has no blocks.
+    pub(crate) async fn seal(
+        &self,
+        scope: &RequestScope,
+        operation: Operation,
+    ) -> Result<(), Error> {
+        let write = Write::begin(self, scope);
+        let _permit = self.queue_write(scope, &[]).await?;
+        self.send_write(scope, operation, Vec::new()).await.map(|()| write.succeed())
+    }
+
+    /// Sends blocks, and waits if the node has no room in its table of open chunks. It keeps them until
+    /// the answer only if a refusal is likely: if the node is crowded, or if the chunk `is_new` and
+    /// so has yet to hear.
+    pub(crate) async fn append(
+        &self,
+        scope: &RequestScope,
+        operation: Operation,
+        body: Vec<Block>,
+        is_new: bool,
+    ) -> Result<(), Error> {
+        let write = Write::begin(self, scope);
+        let _place = match is_new {
+            true => Some(self.opening_queue.acquire(&scope.context, weight(&body)).await),
+            false => None,
+        };
+        let mut give_up_at = None;
+        loop {
+            let permit = self.queue_write(scope, &body).await?;
+            if !is_new && !self.is_crowded() && give_up_at.is_none() {
+                return self.send_write(scope, operation, body).await.map(|()| write.succeed());
+            }
+            match self.send_write(scope, operation.clone(), body.clone()).await {
+                Err(error) if error.kind == ErrorKind::Busy => {
+                    self.is_crowded.store(true, Relaxed);
+                    let now = Instant::now();
+                    if now >= *give_up_at.get_or_insert(now + REQUEST_TIMEOUT) {
+                        return Err(error);
+                    }
+                }
+                answer => return answer.map(|()| write.succeed()),
+            }
+            // The appends that pass meanwhile let their chunks be sealed, which makes the room.
+            drop(permit);
+            sleep(POLL).await;
+        }
+    }
+
+    async fn queue_write(&self, scope: &RequestScope, body: &[Block]) -> Result<Permit, Error> {
+        let is_bulk_seal = body.is_empty() && !scope.context.priority.is_small();
+        let queue = if is_bulk_seal { &self.seal_queue } else { &self.write_queue };
+        let permit = queue.acquire(&scope.context, weight(body)).await;
+        if scope.context.is_expired() {
+            return Err(Error::new(ErrorKind::TimedOut, format!("in the queue for {}", self.name)));
+        }
+        Ok(permit)
+    }
+
+    async fn send_write(
         &self,
         scope: &RequestScope,
         operation: Operation,
         body: Vec<Block>,
     ) -> Result<(), Error> {
-        let priority = scope.context.priority;
-        let _call = scope.waits.call(self.id);
-        let _in_flight = InFlight::new(self, priority);
-        let started = Instant::now();
-        let weight = 1 + body.len() as u32 / BLOCKS_PER_PERMIT;
-        let is_bulk_seal = body.is_empty() && !priority.is_small();
-        let queue = if is_bulk_seal { &self.seal_queue } else { &self.write_queue };
-        let _permit = queue.acquire(&scope.context, weight).await;
-        if scope.context.is_expired() {
-            return Err(Error::new(ErrorKind::TimedOut, format!("in the queue for {}", self.name)));
-        }
-        self.call(scope, operation, body).await?;
-        if !priority.is_small() {
-            self.bulk_writes.lock().latency.record(started.elapsed());
-        }
+        let answer = self.call(scope, operation, body).await?;
+        let is_crowded = Appended::decode(answer).is_ok_and(|answer| answer.is_crowded);
+        self.is_crowded.store(is_crowded, Relaxed);
         Ok(())
     }
 
@@ -224,26 +283,38 @@ impl Node {
     }
 }
 
-/// Counts a write towards its node's load, until it ends or is given up.
-struct InFlight<'a> {
-    node: &'a Node,
-    is_bulk: bool,
+fn weight(body: &[Block]) -> u32 {
+    1 + body.len() as u32 / BLOCKS_PER_PERMIT
 }
 
-impl<'a> InFlight<'a> {
-    fn new(node: &'a Node, priority: Priority) -> Self {
+/// Counts a write towards its node's load, until it ends or is given up.
+struct Write<'a> {
+    node: &'a Node,
+    is_bulk: bool,
+    started: Instant,
+    _call: Call<'a>,
+}
+
+impl<'a> Write<'a> {
+    fn begin(node: &'a Node, scope: &'a RequestScope) -> Self {
         node.writes_in_flight.fetch_add(1, Relaxed);
-        let is_bulk = !priority.is_small();
+        let is_bulk = !scope.context.priority.is_small();
         if is_bulk {
             let writes = &mut *node.bulk_writes.lock();
             writes.in_flight += 1;
             writes.idle_time += writes.idle_since.take().map_or(Duration::ZERO, |it| it.elapsed());
         }
-        Self { node, is_bulk }
+        Self { node, is_bulk, started: Instant::now(), _call: scope.waits.call(node.id) }
+    }
+
+    fn succeed(self) {
+        if self.is_bulk {
+            self.node.bulk_writes.lock().latency.record(self.started.elapsed());
+        }
     }
 }
 
-impl Drop for InFlight<'_> {
+impl Drop for Write<'_> {
     fn drop(&mut self) {
         self.node.writes_in_flight.fetch_sub(1, Relaxed);
         if self.is_bulk {

@@ -42,6 +42,7 @@ pub(crate) struct Plan {
     /// Of the first so many storage nodes. The others have no limit.
     pub(crate) capacities: Vec<Size>,
     pub(crate) memory: Size,
+    pub(crate) storage_memory: Size,
     pub(crate) max_chunk_age: Time,
     pub(crate) replica_lag: Time,
     pub(crate) keepers: Vec<Keeper>,
@@ -55,6 +56,7 @@ impl Default for Plan {
             scheme: Scheme::Copies,
             capacities: Vec::new(),
             memory,
+            storage_memory: Size::mib(256),
             max_chunk_age,
             replica_lag: Time::secs(2),
             keepers: Vec::new(),
@@ -124,6 +126,7 @@ impl Cluster {
                 dir.path().join(&name),
             );
             config.node.metrics = Some(storage_metrics[id as usize]);
+            config.node.memory = Some(plan.storage_memory);
             config.capacity = plan.capacities.get(id as usize).copied();
             let storage = Storage::start(config).await.unwrap();
             let relay = Relay::to(storage.address()).await;

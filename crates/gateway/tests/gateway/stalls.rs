@@ -6,8 +6,9 @@ use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::units::Size;
 use keelhaul_mux::Credit;
+use keelhaul_node::token::Claims;
 
-use crate::cluster::{Cluster, Plan};
+use crate::cluster::{Cluster, HOUR, Plan, TENANT};
 use crate::peer::{MIB, get, put, random_bytes, sum};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -43,6 +44,32 @@ async fn p5_g_every_stream_gets_through_a_budget_far_smaller_than_their_demand()
         peer.expect(&number.to_string(), &body).await;
     };
     join_all((0..128).map(round_trip)).await;
+}
+
+/// A budget of 4 MiB, which only a node that is started in this way may have, has room for 1,900.
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_more_uploads_may_pause_than_storage_nodes_can_keep_open() {
+    const CONNECTIONS: usize = 30;
+    const STREAMS: usize = 100;
+    let plan = Plan { storage_memory: Size::mib(4), ..Plan::default() };
+    let (cluster, _) = Cluster::start(plan).await;
+    let (claims, body) = (Claims::unrestricted(TENANT, "test", HOUR), random_bytes(BLOCK_SIZE + 1));
+    let peers = join_all((0..CONNECTIONS).map(|_| cluster.connect(&claims))).await;
+    let begin = async |number: usize| {
+        let mut upload = peers[number % CONNECTIONS].begin(put(&number.to_string())).await;
+        upload.send(&body[..BLOCK_SIZE]).await;
+        upload
+    };
+    let mut uploads = join_all((0..CONNECTIONS * STREAMS).map(begin)).await;
+    cluster.await_uploaded(uploads.len() * BLOCK_SIZE).await;
+    let is_free = async || cluster.metric("memory_held_bytes").await == 0.0;
+    eventually("no page is held", is_free).await;
+    for upload in &mut uploads {
+        upload.send(&body[BLOCK_SIZE..]).await;
+    }
+    let ends = join_all(uploads.iter().map(|upload| upload.end())).await;
+    assert_eq!(ends.iter().find(|end| end.is_err()), None);
+    peers[0].expect("2999", &body).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

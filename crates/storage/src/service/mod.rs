@@ -153,7 +153,10 @@ impl StorageService {
         stream: &ServerStream,
     ) -> Result<Bytes, Error> {
         let done = match operation {
-            Operation::Append(append) => self.append(append, context, stream).await,
+            Operation::Append(append) => {
+                self.append(append, context, stream).await?;
+                return Ok(self.appended());
+            }
             Operation::Read(read) => self.read(read, context, stream).await,
             Operation::Abandon(abandon) => {
                 self.store.abandon_for_good(Draft::by_writer(abandon.id.try_into()?));

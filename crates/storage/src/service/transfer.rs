@@ -1,7 +1,8 @@
 //! Appends and reads.
 
+use bytes::Bytes;
 use keelhaul_model::checksum::BlockPosition;
-use keelhaul_model::chunk::{Append, Read, RowSums};
+use keelhaul_model::chunk::{Append, Appended, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block, Page, ServerStream};
@@ -70,6 +71,11 @@ impl StorageService {
             self.store.seal(draft, label, *epoch, context).await?;
         }
         Ok(())
+    }
+
+    /// The answer to an append that has succeeded.
+    pub(super) fn appended(&self) -> Bytes {
+        Appended { is_crowded: self.store.is_crowded() }.encode_to_vec().into()
     }
 
     /// The blocks that have arrived: at least one, until the body has ended.

@@ -86,7 +86,11 @@ impl Appender {
         let count = blocks.count() as u32;
         let permit = self.room.acquire(context, count).await;
         let Core { space, open, heap, .. } = &*self.core;
-        space.take(u64::from(count) * SLOT_BYTES).inspect_err(|e| self.core.note_failure(e))?;
+        let bytes = u64::from(count) * SLOT_BYTES;
+        space.take(bytes).inspect_err(|error| self.core.note_failure(error))?;
+        // First, or each try of an append that waits for room in the table would write its blocks.
+        let reserved = open.reserve(draft, context.tenant, position, count as usize);
+        reserved.inspect_err(|_| space.release(bytes))?;
 
         let first = self.buffer(blocks, permit)?;
         let slots = (0..count).map(|index| HeapSlot(first.0 + u64::from(index)));

@@ -68,6 +68,39 @@ struct Table {
 }
 
 impl Table {
+    fn reserve(
+        &mut self,
+        draft: Draft,
+        tenant: Tenant,
+        position: BlockPosition,
+        count: usize,
+    ) -> Result<&mut OpenChunk, Error> {
+        let touched = Instant::now();
+        let Table { chunks, memory, abandoned, .. } = self;
+        let held = chunks.get(&draft).map_or(0, |chunk| chunk.blocks.len());
+        let places = places_for(held + count);
+        let chunk = match chunks.entry(draft) {
+            Entry::Occupied(chunk) => chunk.into_mut(),
+            Entry::Vacant(_) if abandoned.iter().any(|drafts| drafts.contains(&draft)) => {
+                return Err(Error::Incomplete);
+            }
+            Entry::Vacant(entry) => {
+                memory.take(tenant, chunk_bytes(places), true)?;
+                entry.insert(OpenChunk { tenant, position, blocks: Vec::new(), places, touched })
+            }
+        };
+        if chunk.position != position {
+            return Err(Error::Invalid("the chunk was begun with another salt or origin"));
+        }
+        if places > chunk.places {
+            memory.take(chunk.tenant, chunk_bytes(places) - chunk_bytes(chunk.places), false)?;
+            chunk.places = places;
+        }
+        chunk.blocks.reserve_exact(chunk.places - held);
+        chunk.touched = touched;
+        Ok(chunk)
+    }
+
     fn remove(&mut self, draft: Draft) -> Option<OpenChunk> {
         let chunk = self.chunks.remove(&draft)?;
         self.memory.give_back(chunk.tenant, chunk_bytes(chunk.places));
@@ -120,6 +153,12 @@ impl Memory {
     }
 }
 
+/// A chunk's places grow by an eighth at most, so that chunks which grow in step cannot take the room
+/// that a crowded table has left all at once.
+fn places_for(blocks: usize) -> usize {
+    blocks.next_multiple_of((blocks.next_power_of_two() / 16).max(1))
+}
+
 fn chunk_bytes(places: usize) -> u64 {
     ENTRY_BYTES + (places * size_of::<HeapBlock>()) as u64
 }
@@ -157,6 +196,23 @@ impl OpenChunks {
         self.table.lock().chunks.len()
     }
 
+    /// Whether writers should seal their chunks early. They hear of it long before any is refused.
+    pub(super) fn is_crowded(&self) -> bool {
+        let memory = &self.table.lock().memory;
+        memory.bytes > STEPS / 2 * memory.step_bytes
+    }
+
+    /// Opens a chunk if need be, and makes room in it for `count` more blocks.
+    pub(super) fn reserve(
+        &self,
+        draft: Draft,
+        tenant: Tenant,
+        position: BlockPosition,
+        count: usize,
+    ) -> Result<(), Error> {
+        self.table.lock().reserve(draft, tenant, position, count).map(drop)
+    }
+
     /// Adds blocks to a chunk, in place of any with the same numbers. If it fails, their slots are
     /// still the caller's.
     pub(super) fn add(
@@ -167,29 +223,8 @@ impl OpenChunks {
         position: BlockPosition,
         blocks: impl ExactSizeIterator<Item = HeapBlock>,
     ) -> Result<(), Error> {
-        let touched = Instant::now();
-        let Table { chunks, memory, abandoned, .. } = &mut *self.table.lock();
-        let held = chunks.get(&draft).map_or(0, |chunk| chunk.blocks.len());
-        let places = (held + blocks.len()).next_power_of_two();
-        let chunk = match chunks.entry(draft) {
-            Entry::Occupied(chunk) => chunk.into_mut(),
-            Entry::Vacant(_) if abandoned.iter().any(|drafts| drafts.contains(&draft)) => {
-                return Err(Error::Incomplete);
-            }
-            Entry::Vacant(entry) => {
-                memory.take(tenant, chunk_bytes(places), true)?;
-                entry.insert(OpenChunk { tenant, position, blocks: Vec::new(), places, touched })
-            }
-        };
-        if chunk.position != position {
-            return Err(Error::Invalid("the chunk was begun with another salt or origin"));
-        }
-        if places > chunk.places {
-            memory.take(chunk.tenant, chunk_bytes(places) - chunk_bytes(chunk.places), false)?;
-            chunk.places = places;
-        }
-        chunk.blocks.reserve_exact(chunk.places - held);
-        chunk.touched = touched;
+        let mut table = self.table.lock();
+        let chunk = table.reserve(draft, tenant, position, blocks.len())?;
         for block in blocks {
             match chunk.blocks.binary_search_by_key(&block.number, |block| block.number) {
                 Ok(place) => heap.free([std::mem::replace(&mut chunk.blocks[place], block).slot]),

@@ -71,6 +71,11 @@ impl Store {
         self.appender.append(draft, position, first_block, &blocks, context).await
     }
 
+    /// Whether the table of open chunks is short of room.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.core.open.is_crowded()
+    }
+
     pub(crate) fn abandon(&self, draft: Draft) {
         self.core.open.forget(&self.core.heap, draft);
     }
