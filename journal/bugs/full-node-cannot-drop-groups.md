@@ -19,8 +19,17 @@ started with that record. A power cut between the two halves was not tried.
 **Cost.** None. It does not help on a file system that copies on write, or at the moment when the
 superblock outgrows its pages.
 
-**Still open.** On btrfs, a full node kept all 300 of its chunks after its drain, against promise 29.
-[Its test](../../testing/known-bugs/promises/full-node-on-btrfs-cannot-drop-groups.py) is expected to fail, and gives no verdict without `mkfs.btrfs`.
-The other case has not been shown. By reading, a node must have saved the epochs of some hundreds of groups for it, and it holds 24 at a time.
+**On btrfs** a full node still kept all 300 of its chunks after its drain, since there even an overwrite needs a free block.
+So do the entries that mark chunks as deleted, and the catalog's marks. The folder now has eight files of *ballast*, which together
+take a 1,024th of the store, from 1 to 64 MiB. When any write but that of a new chunk finds no room, one is removed and the
+write is tried again. That also covers a superblock that outgrows its pages. They are made again within a minute of there being room.
+
+They are eight, and not one, because whatever filled the disk may take the freed room too. They hold noise, because zeros would
+be compressed, and are separate files, because btrfs frees no part of an extent. Turning copy-on-write off for the folder
+would work only on btrfs, and only for new files.
+
+With the ballast, the same node on a real btrfs was emptied. The test is
+`p1_e_a_full_disk_that_copies_on_write_drops_groups_and_keeps_its_ballast_from_new_chunks`, on the simulated disk.
+A program that takes every freed block at once, eight times, still stops deletions until it gives room back.
 
 **Topic:** In the keeper and storage.

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
 use crate::config::default_scrub_rate;
+use crate::disk::BallastedDisk;
 use crate::service::StorageService;
 use crate::store::{Error, Store};
 
@@ -71,6 +72,18 @@ pub(crate) async fn tidy(store: &Store, config: &Config) {
             }
         };
         sleep(rest).await;
+    }
+}
+
+/// Never returns.
+pub(crate) async fn keep_ballast(store: &Store, disk: BallastedDisk) {
+    /// Shorter has it back sooner after the disk was full.
+    const EVERY: Duration = Duration::from_secs(60);
+    loop {
+        if let Err(error) = store.fill_ballast(disk.clone()).await {
+            tracing::warn!(%error, "cannot set room aside for when the disk is full");
+        }
+        sleep(EVERY).await;
     }
 }
 

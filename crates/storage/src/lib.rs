@@ -34,7 +34,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 pub use crate::config::Config;
-use crate::disk::{Disk, FolderLock, LocalDisk};
+use crate::disk::{BallastedDisk, Disk, FolderLock, LocalDisk};
 use crate::service::StorageService;
 pub use crate::store::{OpenError, Tuning};
 use crate::store::{Options, Store};
@@ -94,6 +94,8 @@ pub struct Storage {
     store: Arc<Store>,
     /// Where its maps come from, unless its caller brings them.
     catalog: Option<Catalog>,
+    /// Its data folder, unless its caller brought a disk.
+    folder: Option<BallastedDisk>,
     /// Last, so that it outlives the store.
     lock: Option<FolderLock>,
 }
@@ -108,11 +110,12 @@ impl Storage {
         let path = config.data_dir.clone();
         let open = move || {
             let lock = FolderLock::take(&path)?.ok_or(OpenError::InUse)?;
-            Ok((lock, LocalDisk::new(&path)?))
+            Ok((lock, BallastedDisk::new(Arc::new(LocalDisk::new(&path)?), store::is_data_file)))
         };
         let (lock, disk) = on_folder(&config, move || store::patiently(|_| open())).await?;
+        let folder = Some(disk.clone());
         let storage = Self::start_on(config, node, Arc::new(disk), Tuning::default()).await?;
-        Ok(Self { lock: Some(lock), ..storage })
+        Ok(Self { folder, lock: Some(lock), ..storage })
     }
 
     /// Formats or recovers `disk`, in place of the config's data folder.
@@ -134,6 +137,7 @@ impl Storage {
             address,
             store: Arc::new(store),
             catalog: None,
+            folder: None,
             lock: None,
         })
     }
@@ -213,11 +217,13 @@ impl Storage {
         let path = self.config.data_dir.to_path_buf();
         let gone = self.lock.as_ref().map(|lock| lock.until_gone(&path, store::SUPERBLOCK));
         let (store, stop) = (Arc::clone(&self.store), shutdown.child_token());
+        let ballast = self.folder.clone().map(|disk| chores::keep_ballast(&store, disk));
         let mut serving = pin!(self.serve(catalog.watch_map(), stop.clone()));
         let error = tokio::select! {
             () = &mut serving => return Ok(()),
             Some(()) = OptionFuture::from(gone) => Error::FolderGone(path),
             () = chores::until_files_are_lost(&store) => Error::FilesGone(path),
+            Some(()) = OptionFuture::from(ballast) => unreachable!("it never returns"),
         };
         stop.cancel();
         serving.await;

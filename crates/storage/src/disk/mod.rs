@@ -8,6 +8,7 @@
 //! - After a sync fails, reads may show bytes that will never reach the disk, however many later
 //!   syncs succeed.
 
+mod ballast;
 mod local;
 mod read_only;
 #[cfg(any(test, fuzzing))]
@@ -19,6 +20,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use ballast::BallastedDisk;
 pub(crate) use local::{FolderLock, LocalDisk};
 pub(crate) use read_only::ReadOnlyDisk;
 pub(crate) use timed::TimedDisk;

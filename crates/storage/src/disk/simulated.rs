@@ -44,6 +44,7 @@ struct State {
     stalled: Option<&'static str>,
     stalls_closes: bool,
     is_read_only: bool,
+    copies_on_write: bool,
     waiting: usize,
     syncs: u64,
     bytes_read: u64,
@@ -74,6 +75,7 @@ impl SimulatedDisk {
             stalled: None,
             stalls_closes: false,
             is_read_only: false,
+            copies_on_write: false,
             waiting: 0,
             syncs: 0,
             bytes_read: 0,
@@ -145,6 +147,11 @@ impl SimulatedDisk {
     /// From now on no file can be opened for writing.
     pub(crate) fn turn_read_only(&self) {
         self.state().is_read_only = true;
+    }
+
+    /// From now on an overwrite needs free room too, as on btrfs.
+    pub(crate) fn copy_on_write(&self) {
+        self.state().copies_on_write = true;
     }
 
     pub(crate) fn set_capacity(&self, bytes: u64) {
@@ -344,8 +351,8 @@ impl File for SimulatedFile {
         }
         let range = offset as usize..offset as usize + bytes.len();
         let touched = sectors(range.clone());
-        let needed =
-            touched.len() - state.inodes[self.inode].allocated.range(touched.clone()).count();
+        let reused = state.inodes[self.inode].allocated.range(touched.clone()).count();
+        let needed = touched.len() - if state.copies_on_write { 0 } else { reused };
         if needed > 0 && state.used_bytes() + (needed * SECTOR) as u64 > state.capacity {
             return Err(Errno::NOSPC.into());
         }

@@ -54,6 +54,11 @@ impl FileId {
     }
 }
 
+/// Whether a file of this name holds chunks.
+pub(crate) fn is_data_file(name: &str) -> bool {
+    FileId::parse(name).is_some()
+}
+
 pub(super) struct Files {
     pub(super) disk: Arc<dyn Disk>,
     next_number: AtomicU32,

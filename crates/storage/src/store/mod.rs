@@ -79,6 +79,7 @@ use self::commit_queue::CommitQueue;
 use self::epochs::Epochs;
 pub(crate) use self::error::Error;
 pub use self::error::OpenError;
+pub(crate) use self::files::is_data_file;
 use self::files::{FileId, Files, Kind};
 use self::heap::Heap;
 use self::index::{Index, Sealed};

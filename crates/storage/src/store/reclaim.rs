@@ -15,6 +15,7 @@ use super::record::{self, Record};
 use super::salvage::is_damage;
 use super::segment::{ENTRY_BYTES, SegmentWriter};
 use super::{Core, Error, Store};
+use crate::disk::BallastedDisk;
 use keelhaul_model::ColumnId;
 
 /// Padding adds up to 6% to the heap's live bytes.
@@ -48,6 +49,15 @@ impl Store {
             let heap = Reclaimer(core).reclaim_heap();
             let segments = Reclaimer(core).compact();
             Ok(heap? | segments?)
+        })
+        .await
+    }
+
+    pub(crate) async fn fill_ballast(&self, disk: BallastedDisk) -> Result<(), Error> {
+        self.blocking(move |core| {
+            let _alone = core.alone()?;
+            core.check_writable()?;
+            Ok(disk.fill(core.space.used())?)
         })
         .await
     }

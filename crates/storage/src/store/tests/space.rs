@@ -210,6 +210,38 @@ async fn p1_e_a_disk_with_no_free_block_drops_a_group_and_keeps_its_epoch() {
 }
 
 #[tokio::test]
+async fn p1_e_a_full_disk_that_copies_on_write_drops_groups_and_keeps_its_ballast_from_new_chunks()
+{
+    let disk = SimulatedDisk::new(0);
+    let ballasted = crate::disk::BallastedDisk::new(Arc::new(disk.clone()), is_data_file);
+    let store = ready(Store::open(Arc::new(ballasted.clone()), &options(TINY_FILES)).unwrap());
+    store.fill_ballast(ballasted.clone()).await.unwrap();
+    disk.copy_on_write();
+    let ballast = || disk.names().unwrap().iter().filter(|name| name.starts_with('.')).count();
+    let (whole, mut samples) = (ballast(), [1, 2, 3].map(|number| Sample::new(number, 20 * KIB)));
+    for (sample, column) in samples.iter_mut().zip(0..2) {
+        sample.label.column = ColumnId(column);
+        sample.put(&store, Epoch(1)).await.unwrap();
+    }
+    disk.set_capacity(disk.used_bytes());
+    assert!(matches!(samples[2].put(&store, Epoch(1)).await, Err(Error::Full)));
+    assert_eq!(ballast(), whole);
+
+    // The other program takes what each has left over.
+    store.upkeep().drop_group(ColumnId(0), Epoch(2)).await.unwrap();
+    disk.set_capacity(disk.used_bytes());
+    samples[1].remove(&store).await.unwrap();
+    assert_eq!(ballast(), whole - 2);
+
+    disk.set_capacity(1 << 30);
+    store.fill_ballast(ballasted).await.unwrap();
+    assert_eq!(ballast(), whole);
+    let store = cut_power(&disk, store);
+    assert_eq!(store.upkeep().status().chunks, 0);
+    assert!(store.check_epoch(&samples[0].label, Epoch(1)).is_err());
+}
+
+#[tokio::test]
 async fn p1_e_garbage_goes_before_the_disk_is_full() {
     // With garbage of 15% of the live bytes, this disk would be full.
     let disk = SimulatedDisk::new(0);
