@@ -23,7 +23,13 @@ program.
 **Cost.** On a full shard, a delete of nothing and a failed condition get `Unavailable`. So does a
 change that makes a bucket's settings larger, such as revoking a URL, while the root shard is full.
 
-**Still open.** That a full shard's orphans stay is against promise 29.
-[Its test](../../testing/known-bugs/promises/full-shard-keeps-abandoned-bytes.py) is expected to fail.
+**Abandoned bytes.** That fix also stopped a full shard from noting suspects, so the bytes of its abandoned uploads stayed
+until it had room. Each range may now note 1,024 suspects while its shard is full, half of them at most for small chunks,
+since every refused put leaves one. Its guard counts them. The count starts again when a fence that is younger than those
+notes is purged, or when the shard has room, so the rows stay bounded and every orphan gets its turn.
+
+To widen the guard's span of expired uploads would need no row at all. But it would end every older upload of the range,
+and one upload with a date in the future would end all new ones. The test is
+`p1_e_a_full_shard_notes_a_fixed_number_of_orphans_and_more_once_their_fences_are_purged`.
 
 **Topic:** In the catalog.

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use keelhaul_catalog::{BucketName, Error};
 use keelhaul_lab::one_minute::eventually_some;
+use keelhaul_model::chunk::{Chunk, ChunkId};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::units::Size;
 use keelhaul_model::{ErrorKind, Outcome};
@@ -68,8 +70,31 @@ async fn p1_e_nothing_that_a_tenant_sends_makes_a_full_shard_fuller() {
     settings.documents.insert("policy".into(), b"public".into());
     assert_eq!(gateway.buckets().replace_settings(BUCKET, settings).await, Err(Error::Full));
     assert_eq!(gateway.put("saved", key("k"), "bytes").await, saved);
+    assert_eq!(world.rows(0, 0..0x7f).await, before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_e_a_full_shard_notes_a_fixed_number_of_orphans_and_more_once_their_fences_are_purged() {
+    let world = World::on(Shards::start(1, 1)).await;
+    world.shards.restart(0, |config| config.quota = Some(Size(1)));
+    let gateway = world.gateway();
+    eventually_some("it is full", async || gateway.put("filler", new_key(), "x").await.err()).await;
     let orphan = gateway.upload("refused", new_key(), "bytes").await;
     let (owner, chunk) = (orphan.write.owner(), orphan.layout.extents[0].chunk.unwrap());
-    gateway.collector().suspect(&owner, chunk).await.unwrap();
+    let (collector, id) = (gateway.collector(), chunk.id.unwrap());
+    let suspect = async |sequences: std::ops::Range<u32>, size| {
+        let chunk = |sequence| Chunk { id: Some(ChunkId { sequence, ..id }), size, ..chunk };
+        try_join_all(sequences.map(|it| collector.suspect(&owner, chunk(it)))).await.unwrap();
+        gateway.notes().await.len()
+    };
+    assert_eq!(suspect(0..600, 5).await, 512);
+    assert_eq!(suspect(600..1200, 1 << 20).await, 1024);
+
+    collector.collect(&gateway.notes().await, &[id.upload.unwrap()]).await.unwrap();
+    let before = world.rows(0, 0..0x7f).await;
+    assert_eq!(suspect(1200..1300, 1 << 20).await, 0);
     assert_eq!(world.rows(0, 0..0x7f).await, before);
+    let is_purged = async || (gateway.purge_brief().await.fences > 0).then_some(());
+    eventually_some("the fence is purged", is_purged).await;
+    assert_eq!(suspect(1200..1300, 5).await, 100);
 }

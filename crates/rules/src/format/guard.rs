@@ -52,6 +52,21 @@ pub struct Guard {
     /// Set if the catalog has been restored from a backup.
     #[prost(message, optional, tag = "20")]
     pub restored: Option<Restored>,
+    /// Set once suspects have been noted while the shard was full.
+    #[prost(message, optional, tag = "30")]
+    pub overdraft: Option<Overdraft>,
+}
+
+/// The notes of suspects that a full shard has taken, whose rows or fences may still be there.
+#[derive(Clone, Copy, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub struct Overdraft {
+    /// How many.
+    #[prost(uint32, tag = "1")]
+    pub notes: u32,
+    /// The stamp of the last.
+    #[prost(message, required, tag = "2")]
+    pub last_ms: Stamp,
 }
 
 /// Keeps out of the catalog the chunks that may have been lost where no audit would see it (P1.h).

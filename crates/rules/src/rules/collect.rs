@@ -2,12 +2,19 @@
 
 use keelhaul_model::chunk::{Extent, Layout, UploadId};
 use keelhaul_model::defect::Defect;
+use keelhaul_model::limits::SMALL_BYTES;
 
 use super::view::View;
 use crate::format::commands::{Collect, SetAuditFence, Suspect};
+use crate::format::guard::Overdraft;
 use crate::format::keys::{NamePosition, Note};
 use crate::format::records::{Fence, GarbageRecord};
 use crate::format::replies::Reply;
+
+/// How many suspects each range of a full shard may note. Each later becomes a fence, so with the
+/// longest names they take about 2 MiB of the shard's reserve. Only half may be small chunks, since
+/// each put that the shard refuses leaves one.
+const OVERDRAFT_NOTES: u32 = 1024;
 
 pub(super) fn is_fenced(view: &mut View<'_>, at: &NamePosition, upload: UploadId) -> bool {
     view.guard.expired_uploads.contains(upload.started_ms) || view.has(&at.fence(upload))
@@ -46,8 +53,8 @@ pub(super) fn discard(view: &mut View<'_>, at: &NamePosition, note: Note, layout
 
 pub(super) fn suspect(view: &mut View<'_>, Suspect { position, chunk }: &Suspect) -> Reply {
     let key = position.garbage(Note::Suspect(chunk.id.unwrap_or_default()));
-    // Each put that a full shard refuses leaves an orphan. A later sweep finds those again.
-    if !view.has(&key) && !view.context.is_full {
+    // A later sweep finds again those that get no note.
+    if !view.has(&key) && take_room_for_note(view, chunk.size) {
         let extents = vec![Extent { chunk: Some(*chunk), ..Extent::default() }];
         let (layout, stamp_ms) = (Layout { extents, ..Layout::default() }, view.stamp_ms());
         view.put(
@@ -56,6 +63,24 @@ pub(super) fn suspect(view: &mut View<'_>, Suspect { position, chunk }: &Suspect
         );
     }
     Reply::DONE
+}
+
+/// A full shard must still free the bytes of abandoned uploads, and must not grow without bound.
+fn take_room_for_note(view: &mut View<'_>, chunk_bytes: u32) -> bool {
+    if !view.context.is_full {
+        if view.guard.overdraft.take().is_some() {
+            view.save_guard();
+        }
+        return true;
+    }
+    let notes = view.guard.overdraft.unwrap_or_default().notes + 1;
+    let is_small = u64::from(chunk_bytes) <= SMALL_BYTES;
+    let has_room = notes <= if is_small { OVERDRAFT_NOTES / 2 } else { OVERDRAFT_NOTES };
+    if has_room {
+        view.guard.overdraft = Some(Overdraft { notes, last_ms: view.stamp_ms() });
+        view.save_guard();
+    }
+    has_room
 }
 
 pub(super) fn collect(view: &mut View<'_>, command: Collect) -> Reply {

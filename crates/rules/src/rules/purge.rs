@@ -105,7 +105,11 @@ impl Purgeable {
             }
             Self::Tombstone(tombstone) => guard.floor = guard.floor.max(tombstone.version),
             Self::Fence(fence) if fence.brief => {}
-            Self::Fence(fence) => guard.expired_uploads.insert(fence.started_ms, wall_ms),
+            Self::Fence(fence) => {
+                guard.expired_uploads.insert(fence.started_ms, wall_ms);
+                // It is younger than the overdraft's notes, so their fences are going too.
+                guard.overdraft.take_if(|overdraft| overdraft.last_ms <= fence.stamp_ms);
+            }
         }
     }
 }
