@@ -27,7 +27,7 @@ each but X5 and X16.
 | X3 | [A crowded machine](bugs/one-restored-machine-loses-a-saved-write.md) is refused, and five members survive [an old disk and an empty one](bugs/two-bad-disks-of-five.md). | Two old disks, or two bad disks of three. That entry shows why no fix is possible. |
 | X5 | A member that is restored with its memory [is noticed](bugs/member-restored-with-its-memory-votes.md) wherever another has heard from it since its snapshot. | That entry shows why no fix is possible otherwise. |
 | X13 | A write [honours its key or refuses it](bugs/idempotency-key-not-honoured.md), and the copy of a part refuses it. | With no key, a repeat is byte for byte a new request, and promise 3 is about keys. |
-| X20 | A storage node's [index](bugs/index-outgrows-the-budget.md), [open chunks](bugs/open-chunks-outgrow-the-budget.md) and [write buffers](bugs/disk-engine-outgrows-the-budget.md) are in its budget. So are [a member's write buffers](bugs/member-outgrows-its-budget.md), [its cache](bugs/members-cache-is-outside-its-budget.md), and [what it holds while a range moves](bugs/range-move-outgrows-a-members-budget.md). | The program and the allocator's slack come on top, as do about 2 bytes for each object in a member's store. The check counts promise 73 as broken inside this exception, and [a test](../testing/known-bugs/promises/member-holds-more-than-its-budget.py) shows it. |
+| X20 | A storage node's [index](bugs/index-outgrows-the-budget.md), [open chunks](bugs/open-chunks-outgrow-the-budget.md) and [write buffers](bugs/disk-engine-outgrows-the-budget.md) are in its budget. So are [a member's write buffers](bugs/member-outgrows-its-budget.md), [its cache](bugs/members-cache-is-outside-its-budget.md), and [what it holds while a range moves](bugs/range-move-outgrows-a-members-budget.md). | The program and the allocator's slack come on top, [except in a catalog member](bugs/members-program-is-outside-its-budget.md). |
 | X22 | A shard of three rides out [a clean restart or a failed sync](bugs/three-down-after-one-restart.md) beside a dead member. | After a crash it waits, since that disk may be an old copy. To serve then would break promise 10. |
 | X24 | The audit [waits for the uploads that are under way](bugs/late-commit-escapes-the-audit.md). | [Damage that nothing has read](../testing/known-bugs/promises/unread-damage-leaves-the-status-healthy.py) cannot be known. The uploads that it cannot wait for are [fenced](bugs/audit-misses-some-late-commits.md), and so is [a commit that outlives its gateway](bugs/commit-outlives-its-gateway.md). |
 | X25 | A shard that has gone back [is noticed](bugs/old-shard-goes-unnoticed.md) while a gateway that confirmed a lost write still runs, or [a storage node has its mark](bugs/old-shard-passes-once-its-witnesses-restart.md). | That entry says what is left if neither is so. It is a known issue. |

@@ -410,7 +410,7 @@ def waiters_on_a_large_gateway():
 def watches_through_many_gateways():
     """Each gateway is within its budget, and all of them lean on one catalog member."""
     budget_mib = 32
-    farm = Cluster("--gateways=4", settings=[f"catalog.node.memory={budget_mib}MiB"])
+    farm = Cluster("--gateways=4", settings=[f"catalog.node.memory={48 + budget_mib}MiB"])
     record = Record(farm, objects=12)
     token = farm.token("rude", "all:*")
     connect(farm, token).call("create_bucket", {1: "b", 2: key(), 3: 1})

@@ -13,6 +13,14 @@ use crate::member::{MemberId, Settings};
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
 const FORMAT: u32 = 1;
 
+/// What a member's process holds beside its budget: 30 MiB of code, its threads, and its allocators'
+/// slack.
+pub const PROGRAM_MEMORY: Size = Size::mib(48);
+const LEAST_MEMORY: Size = Size::mib(64);
+
+/// What raft-engine keeps for each entry of the log, in a list that may be half empty.
+const LOG_INDEX_BYTES: u64 = 96;
+
 /// A member has up to this many [buffers](Config::buffer_bytes) for its store's latest writes, one
 /// more for the end of its log, and one for a leader's overlay.
 pub(crate) const STORE_BUFFERS: u8 = 4;
@@ -38,8 +46,9 @@ pub struct Config {
     /// wait, such as `grace`, may last two steps longer than was asked for. Default: 1 second.
     #[serde(default = "millis::<1000>")]
     pub clock_period: Time,
-    /// The part of `node.memory` that is for blocks of the store that were read lately. Default:
-    /// what its write buffers leave of three eighths of that, from a 64th of it up to 256 MiB.
+    /// The part of `node.memory` that is for blocks of the store, its indexes and its filters that
+    /// were read lately. Default: what the write buffers and the log's index leave of three eighths
+    /// of the budget.
     pub cache: Option<Size>,
     /// Once the store is this large, or its disk is nearly full, the shard refuses new objects.
     /// Default: no limit but the disk.
@@ -95,6 +104,21 @@ impl Config {
         Self::new(node, ShardId(0), data_dir, vec![member])
     }
 
+    /// The config for a member that has a process to itself, whose `node.memory` must also pay for
+    /// the program (P5.l).
+    pub fn less_program(mut self) -> Result<Self, Error> {
+        let memory =
+            self.node.memory.unwrap_or_else(|| machine::default_budget().max(LEAST_MEMORY));
+        if memory < LEAST_MEMORY {
+            return Err(Error::Config(format!(
+                "`node.memory` is too small: a catalog member needs {LEAST_MEMORY}, of which its \
+                 program takes {PROGRAM_MEMORY}"
+            )));
+        }
+        self.node.memory = Some(Size(memory.0 - PROGRAM_MEMORY.0));
+        Ok(self)
+    }
+
     /// Checks what the types cannot.
     pub fn check(&self) -> Result<(), Error> {
         self.settings().map(drop)
@@ -138,19 +162,27 @@ impl Config {
     /// The size of each of a member's buffers, which are a part of its budget. A restart replays up
     /// to two from the log, so larger would be slower to start. Smaller make more files to compact.
     pub(crate) fn buffer_bytes(&self) -> u64 {
-        (self.budget_bytes() / 16).clamp(64 << 10, 16 << 20)
+        (self.budget_bytes() / 24).clamp(64 << 10, 16 << 20)
+    }
+
+    /// How many entries of the log may be kept for a member that is away.
+    pub(crate) fn log_entries(&self) -> u64 {
+        self.budget_bytes() / 24 / LOG_INDEX_BYTES
     }
 
     /// A larger default would leave no slots to a member whose links take a quarter of its budget.
     pub(crate) fn cache_bytes(&self) -> u64 {
-        let budget = self.budget_bytes();
-        let left = (budget / 8 * 3).saturating_sub(BUFFERS * self.buffer_bytes());
-        self.cache.map_or(left.max(budget / 64).min(256 << 20), |cache| cache.0)
+        let left = (self.budget_bytes() / 8 * 3).saturating_sub(self.writing_bytes());
+        self.cache.map_or(left, |cache| cache.0)
     }
 
-    /// What its buffers and its cache take of its budget (P5.l).
+    /// What its buffers, its log's index and its cache take of its budget (P5.l).
     pub(crate) fn set_aside_bytes(&self) -> u64 {
-        self.cache_bytes().saturating_add(BUFFERS * self.buffer_bytes())
+        self.cache_bytes().saturating_add(self.writing_bytes())
+    }
+
+    fn writing_bytes(&self) -> u64 {
+        BUFFERS * self.buffer_bytes() + self.log_entries() * LOG_INDEX_BYTES
     }
 
     fn budget_bytes(&self) -> u64 {

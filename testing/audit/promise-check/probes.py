@@ -517,7 +517,8 @@ async def fill_a_small_member(nemesis):
     budget_mib, cache_mib, slack_mib = 32, 8, 32
     farm, member, prefix = nemesis.farm, nemesis.pick("catalog"), new_prefix()
     settings = farm.settings
-    small = {"node": {"threads": 2, "memory": f"{budget_mib}MiB"}, "cache": f"{cache_mib}MiB"}
+    memory = f"{48 + budget_mib}MiB"
+    small = {"node": {"threads": 2, "memory": memory}, "cache": f"{cache_mib}MiB"}
     farm.settings = settings | {"catalog": small}
     farm.generate()
     member.kill()

@@ -57,7 +57,7 @@ impl Member {
         files.iter().for_each(|it| flip_at(it, offset(it.metadata().unwrap().len() as usize)));
     }
 
-    fn most_memory_kib(&self) -> u64 {
+    pub(crate) fn most_memory_kib(&self) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid())).unwrap();
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         line.trim_end_matches("kB").trim().parse().unwrap()

@@ -97,6 +97,24 @@ async fn p1_c_a_member_that_was_away_for_long_is_refilled_and_all_restart() {
     assert!(shard.members.iter().all(|member| member.count("disk_failures") == 0));
 }
 
+/// The log stays far under its limit in bytes, but 64 MiB have room for the index of only 7,281 entries.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p5_l_the_log_is_kept_for_a_member_that_is_away_only_while_its_index_fits() {
+    let mut shard = Shard::plan(3, "clock_period = '200ms'");
+    for member in &mut shard.members {
+        member.create();
+        let mut command = member.command();
+        command.arg("--set=node.memory=64MiB");
+        member.start_as(command);
+    }
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    shard.kill(&order[2..]);
+    ledger.save(7400).await;
+    shard.trim_logs().await;
+    shard.bring_back(&order[2..]).await;
+    assert_eq!(shard.members[order[2]].count("refills"), 1);
+}
+
 /// Five members, since two have bad disks.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_f_a_damaged_store_is_not_copied() {

@@ -251,7 +251,7 @@ async fn p5_l_a_member_stays_within_its_budget_and_its_cache() {
     for member in &mut shard.members {
         member.create();
         let mut command = member.command();
-        command.args(["--set=node.memory=32MiB", "--set=node.threads=2"]);
+        command.args(["--set=node.memory=80MiB", "--set=node.threads=2"]);
         member.start_as(command);
     }
     // With a member away, the others keep the whole log.
@@ -261,6 +261,8 @@ async fn p5_l_a_member_stays_within_its_budget_and_its_cache() {
         for &index in &order[..2] {
             let mib = held_mib(&shard.members[index]);
             assert!(mib <= allowed, "a member holds {mib} MiB during {during}");
+            let mib = shard.members[index].most_memory_kib() >> 10;
+            assert!(mib <= 80, "with its program, a member has held {mib} MiB during {during}");
         }
     };
     for _ in 0..100 {
@@ -287,7 +289,7 @@ async fn p5_l_a_members_cache_is_a_part_of_its_budget() {
     // What has just been freed would count for a second, and more so on a faster machine.
     member.environment.push(("_RJEM_MALLOC_CONF", "dirty_decay_ms:0".into()));
     let mut command = member.command();
-    command.args(["--set=node.memory=32MiB", "--set=node.threads=2"]);
+    command.args(["--set=node.memory=80MiB", "--set=node.threads=2"]);
     member.start_as(command);
     let (ledger, client) = (Ledger::new(&shard), shard.client());
     for page in 0..128 {
@@ -315,7 +317,7 @@ async fn p5_l_a_member_stays_within_its_budget_during_the_deliveries_of_a_move()
         // What has just been freed would count for a second, and more so on a faster machine.
         member.environment.push(("_RJEM_MALLOC_CONF", "dirty_decay_ms:0".into()));
         let mut command = member.command();
-        command.args(["--set=node.memory=32MiB", "--set=node.threads=2"]);
+        command.args(["--set=node.memory=80MiB", "--set=node.threads=2"]);
         member.start_as(command);
     }
     let (ledger, client) = (Ledger::new(&shard), shard.client());
@@ -329,6 +331,15 @@ async fn p5_l_a_member_stays_within_its_budget_during_the_deliveries_of_a_move()
     let kib = eventually_some("the keys are exported", export).await.file.len() >> 10;
     assert!(kib < 1024, "a file has {kib} KiB, and its receiver holds several copies");
     ledger.verify(&shard).await;
+}
+
+#[test]
+fn p5_l_a_member_refuses_a_budget_that_its_program_would_exceed() {
+    let shard = Shard::plan(1, "");
+    let mut command = shard.members[0].command();
+    command.args(["--check", "--set=node.memory=63MiB"]).stderr(std::process::Stdio::piped());
+    let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(said.contains("a catalog member needs 64MiB"), "{said}");
 }
 
 fn held_mib(member: &Member) -> u64 {

@@ -7,7 +7,7 @@ use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
 use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
-use keelhaul_shard::MemberConfig;
+use keelhaul_shard::{MemberConfig, PROGRAM_MEMORY};
 use toml::{Table, Value};
 
 use super::{Node, Topology};
@@ -46,7 +46,9 @@ fn check(node: &Node, text: &str) -> anyhow::Result<()> {
         }
         Role::Storage => config::parse::<keelhaul_storage::Config>(text, name, &[])?.check()?,
         Role::Keeper => drop(config::parse::<keelhaul_keeper::Config>(text, name, &[])?),
-        Role::Catalog => config::parse::<keelhaul_shard::Config>(text, name, &[])?.check()?,
+        Role::Catalog => {
+            config::parse::<keelhaul_shard::Config>(text, name, &[])?.less_program()?.check()?
+        }
         Role::S3 => drop(config::parse::<keelhaul_s3::ConfigFile>(text, name, &[])?),
     }
     Ok(())
@@ -163,7 +165,6 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
         Role::Gateway => Size::gib(1),
         // Its index has up to half of its budget, so more lets it hold more chunks.
         Role::Storage => share.max(Size::mib(32)),
-        // Only what it has beyond 256 MiB gives it a cache of any size.
         Role::Catalog => Size::mib(512),
         _ => Size::mib(256),
     };
@@ -175,7 +176,8 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
         Role::Catalog => topology.nodes.len(),
         _ => 0,
     };
-    Some(share.max(Size(4 * keelhaul_mux::CONNECTION_BYTES * peers as u64)))
+    let share = share.0.max(4 * keelhaul_mux::CONNECTION_BYTES * peers as u64);
+    Some(Size(share + if node.role == Role::Catalog { PROGRAM_MEMORY.0 } else { 0 }))
 }
 
 /// The nodes of one role split their machine's cores. Roles overlap, since they are seldom all

@@ -65,7 +65,7 @@ pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
 }
 
 pub(crate) fn catalog(args: &Args, create: bool) -> anyhow::Result<()> {
-    let config: keelhaul_shard::Config = config::load(&args.config, &args.set)?;
+    let config = config::load::<keelhaul_shard::Config>(&args.config, &args.set)?.less_program()?;
     if create {
         keelhaul_shard::create(&config)?;
         return Ok(());

@@ -15,8 +15,9 @@ use keelhaul_mux::{ClientStream, ServerStream};
 use prost::Message;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
-    BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, ErrorKind, LogLevel, Options,
-    ReadOptions, ReadTier, SstFileWriter, WriteBatch, WriteOptions,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DB,
+    DBCompressionType, DBRawIterator, ErrorKind, LogLevel, Options, ReadOptions, ReadTier,
+    SstFileWriter, WriteBatch, WriteOptions,
 };
 
 use super::store_files::StoreFiles;
@@ -219,6 +220,13 @@ impl RocksStore {
         self.ingest(&path)
     }
 
+    /// The memory in which its files' blocks are kept, in the cache or outside it.
+    #[cfg(test)]
+    pub(super) fn reading_bytes(&self) -> u64 {
+        let figure = |name| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
+        figure("rocksdb.block-cache-usage") + figure("rocksdb.estimate-table-readers-mem")
+    }
+
     fn write(&self, batch: WriteBatch) -> Result<(), DiskError> {
         let mut options = WriteOptions::default();
         options.disable_wal(true);
@@ -412,10 +420,18 @@ fn read_applied(db: &DB, tier: ReadTier) -> Result<Applied, DiskError> {
 }
 
 fn options(memory: Memory) -> Options {
-    // Indexes and filters stay in memory, outside the cache, so a key costs one read at the most.
     let mut tables = BlockBasedOptions::default();
     tables.set_block_cache(&Cache::new_lru_cache(memory.cache_bytes as usize));
     tables.set_block_size(8 << 10);
+    // Indexes and filters grow with the store, so they are in the cache too (P5.l), in parts that
+    // are cheap to read again. A file's list of parts stays there. So do the index and filter of an
+    // older file that has no parts, which would be read whole for every key.
+    tables.set_cache_index_and_filter_blocks(true);
+    tables.set_cache_index_and_filter_blocks_with_high_priority(true);
+    tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    tables.set_partition_filters(true);
+    tables.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
+    tables.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
     // A commit looks for several keys that are nearly always absent. Ribbon filters take less
     // memory than Bloom filters and more time to build, so they are for the files that last.
     tables.set_hybrid_ribbon_filter(10.0, 3);

@@ -126,6 +126,27 @@ fn p4_a_a_key_that_is_only_on_the_disk_is_neither_absent_nor_empty() {
 }
 
 #[test]
+fn p5_l_the_stores_index_and_filters_keep_to_its_cache_and_hide_no_key() {
+    const KEYS: u32 = 999_999;
+    let (_path, folder) = new_folder();
+    let memory = Memory { cache_bytes: 256 << 10, ..Memory::UNSERVED };
+    let store = RocksStore::open_current(&folder, memory, false).unwrap();
+    store.load((0..KEYS).map(|number| (key(number), Bytes::from("value")))).unwrap();
+    for number in (0..KEYS).step_by(97) {
+        for tier in [Tier::Memory, Tier::Disk] {
+            match store.get_from(tier, &key(number)) {
+                Ok(value) => assert_eq!(value.as_deref(), Some(&b"value"[..])),
+                Err(error) => {
+                    assert!(matches!(error, ReadError::NotInMemory) && tier == Tier::Memory)
+                }
+            }
+        }
+    }
+    let bytes = store.reading_bytes();
+    assert!(bytes <= memory.cache_bytes * 5 / 4, "its files take {bytes} bytes of memory");
+}
+
+#[test]
 fn p1_a_only_what_is_in_the_stores_files_counts_as_flushed() {
     let (_path, folder) = new_folder();
     let mut store = open_store(&folder).unwrap();

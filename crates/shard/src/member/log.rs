@@ -166,6 +166,11 @@ impl<L> Log<L> {
         too_old.map_or(0, |(last, _)| *last)
     }
 
+    /// How far the log must be trimmed to have `count` entries.
+    pub(super) fn index_before_last(&self, count: u64) -> u64 {
+        self.last_index.saturating_sub(count)
+    }
+
     pub(super) fn take_failure(&self) -> Result<(), DiskError> {
         self.failure.take().map_or(Ok(()), Err)
     }

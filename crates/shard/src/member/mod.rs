@@ -378,12 +378,13 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     }
 
     fn index_to_trim(&mut self) -> u64 {
-        let (raft, DiskUsage { log_limit, log_ceiling, .. }) =
+        let (raft, DiskUsage { log_limit, log_ceiling, log_entries, .. }) =
             (&mut self.consensus.raft, self.usage);
         // The ceiling is made for this member's disk, and another's may be smaller.
         let log_ceiling = if self.health.is_any_full() { log_limit } else { log_ceiling };
         let answers = |id| id == self.settings.id || self.health.has_heard(id);
         let [too_old, far_too_old] = [log_limit, log_ceiling].map(|it| raft.log().index_within(it));
+        let too_old = too_old.max(log_entries.map_or(0, |it| raft.log().index_before_last(it)));
         raft.replicated_to(|_| true).max(too_old).min(raft.replicated_to(answers).max(far_too_old))
     }
 }

@@ -178,6 +178,8 @@ pub struct DiskUsage {
     /// The same for a member that answers, and so is catching up. A copy is of no use to it without
     /// all that was logged meanwhile.
     pub log_ceiling: u64,
+    /// How many entries to keep for one that is away, however small they are. Each takes memory.
+    pub log_entries: Option<u64>,
     /// The disk or the quota is nearly used up.
     pub is_full: bool,
 }

@@ -99,7 +99,8 @@ impl<E: Engine> Run<E> {
         let log_ceiling =
             (CEILING_FACTOR * bytes.max(log_limit)).min((on_disk + self.log.bytes()) / 2);
         let log_ceiling = log_ceiling.max(log_limit);
-        Ok(DiskUsage { flushed, log_limit, log_ceiling, is_full: room == 0 })
+        let log_entries = Some(self.server.config.log_entries());
+        Ok(DiskUsage { flushed, log_limit, log_ceiling, log_entries, is_full: room == 0 })
     }
 
     /// Reads the log and the store again and again, so that damage is found while the other members

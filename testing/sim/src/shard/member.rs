@@ -376,6 +376,7 @@ impl World {
             flushed: disk.borrow().store.applied.position.index,
             log_limit: self.conditions.log_limit,
             log_ceiling: self.conditions.log_limit.saturating_mul(2),
+            log_entries: None,
             is_full: self.now < self.members[seat].full_until,
         };
         self.tell(seat, Input::Measured(usage));
