@@ -1,6 +1,6 @@
 //! The gateway's config file.
 
-use keelhaul_model::units::Time;
+use keelhaul_model::units::{Size, Time};
 use keelhaul_node::{CatalogConfig, ConfigPath};
 use serde::Deserialize;
 
@@ -24,6 +24,10 @@ pub struct Config {
     /// How long a slow upload's bytes may wait before they are sealed and checkpointed.
     #[serde(default = "max_chunk_age")]
     pub max_chunk_age: Time,
+    /// How many bytes of replaced or deleted versions each tenant's downloads and copies may keep
+    /// beyond the keeper's `grace`.
+    #[serde(default = "max_pinned")]
+    pub max_pinned: Size,
     /// How long open streams get to end after a request to shut down.
     #[serde(default = "drain_timeout")]
     pub drain_timeout: Time,
@@ -43,6 +47,7 @@ impl Config {
             max_streams: max_streams(),
             replica_lag: replica_lag(),
             max_chunk_age: max_chunk_age(),
+            max_pinned: max_pinned(),
             drain_timeout: drain_timeout(),
             stall_after: stall_after(),
         }
@@ -89,6 +94,10 @@ fn replica_lag() -> Time {
 
 fn max_chunk_age() -> Time {
     Time(keelhaul_chunks::Config::default().max_chunk_age)
+}
+
+fn max_pinned() -> Size {
+    Size::gib(64)
 }
 
 fn drain_timeout() -> Time {

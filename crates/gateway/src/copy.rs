@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::Checkpoints;
+use crate::renewal::Reading;
 use crate::unnamed::Naming;
 use crate::validate;
 
@@ -74,7 +75,12 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         }
         Some(Object { info, layout }) => {
             let sum = BodySum { size: info.size, checksum: info.checksum };
-            let (layout, naming) = rewrite(call, &write, id, layout, sum).await?;
+            let reading = Reading::of(source_bucket, name, &info);
+            let (layout, naming) = tokio::select! {
+                biased;
+                rewritten = rewrite(call, &write, id, layout, sum) => rewritten?,
+                never = reading.keep(call) => never,
+            };
             let (metadata, tag) = (copy.metadata.or(info.metadata), copy.tag.or(info.tag));
             // An attempt that has been overtaken never commits, and may wait for a client.
             let mut naming = Some(naming);

@@ -8,7 +8,7 @@ use keelhaul_catalog::{Object, holds};
 use keelhaul_chunks::Reader;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::object::range::{Bounded, Kind};
-use keelhaul_model::object::{self, Condition, Get, GetStart};
+use keelhaul_model::object::{Condition, Get, GetStart};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, Version};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
@@ -17,6 +17,7 @@ use prost::Message;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::cpu_queue::Step;
+use crate::renewal::Reading;
 
 /// While one read is in flight, another is worth its request only for this many blocks, or for all
 /// that it could have: a small range may lie across two cells.
@@ -30,17 +31,15 @@ const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
     let find = || find(call, (&get.bucket, &get.name), get.version, get.condition);
-    let start = Box::pin(Download::start(call, call.work(find).await?, get.range));
-    let mut download = start.await?;
-    download.run().await?;
-    Ok(Bytes::new())
+    let start = Box::pin(Download::start(call, call.work(find).await?, &get));
+    let (mut download, reading) = start.await?;
+    download.run_on(&reading).await
 }
 
 /// Sends an object that has been found already.
-pub(crate) async fn send(call: Call<'_>, object: Object, range: Option<object::Range>) -> Answer {
-    let mut download = Box::pin(Download::start(call, object, range)).await?;
-    download.run().await?;
-    Ok(Bytes::new())
+pub(crate) async fn send(call: Call<'_>, object: Object, get: &Get) -> Answer {
+    let (mut download, reading) = Box::pin(Download::start(call, object, get)).await?;
+    download.run_on(&reading).await
 }
 
 /// The object that a read means, if it exists and meets the read's condition (O-34, O-35).
@@ -99,10 +98,10 @@ impl<'a> Download<'a> {
     async fn start(
         call: Call<'a>,
         object: Object,
-        range: Option<object::Range>,
-    ) -> Result<Self, Error> {
+        get: &'a Get,
+    ) -> Result<(Self, Reading<'a>), Error> {
         let Object { info, layout } = object;
-        let Range { start, end } = select(range.and_then(|range| range.kind), info.size)?;
+        let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
         // The description is held decoded until the head is made, and then as the head.
         call.hold(3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout))?;
         // A small part of a large object is a small operation.
@@ -115,6 +114,8 @@ impl<'a> Download<'a> {
         let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
         call.activity.located(account);
         let reader = Reader::new(storage, layout, start..end, account).await?;
+        let bucket = call.0.session.object(Verb::Read, &get.bucket, &get.name)?;
+        let reading = Reading::of(bucket, &get.name, &info);
         let first = reader.position();
         let head = GetStart {
             object: Some(info),
@@ -123,7 +124,18 @@ impl<'a> Download<'a> {
             first_block_offset: first.offset,
             salt: first.salt,
         };
-        Ok(Self { call, reader, head: Some(encode(&head)), is_small, paid_to: first.offset, end })
+        let head = Some(encode(&head));
+        Ok((Self { call, reader, head, is_small, paid_to: first.offset, end }, reading))
+    }
+
+    /// Sends the body, and keeps its version from being collected meanwhile.
+    async fn run_on(&mut self, reading: &Reading<'_>) -> Answer {
+        let call = self.call;
+        tokio::select! {
+            biased;
+            result = self.run() => result.map(|()| Bytes::new()),
+            never = reading.keep(call) => never,
+        }
     }
 
     /// Returns when the body has left. If it is small and memory is not short, it is enough that all

@@ -26,10 +26,12 @@ mod multipart;
 mod names;
 mod observe;
 mod own_memory;
+mod pins;
 mod policy;
 mod probe;
 mod put;
 mod reach;
+mod renewal;
 mod revoking;
 mod service;
 mod session;
@@ -127,6 +129,7 @@ pub async fn run(
         welcomes: Welcomes::default(),
         memory,
         next_report: NextReport::default(),
+        pins: pins::Pins::new(config.max_pinned.0),
         lifecycle_changes: FairQueue::new([1]),
         observer: Observer::new(config.stall_after.0),
         access,

@@ -17,6 +17,7 @@ use crate::connections::Observer;
 use crate::cpu_queue::CpuQueue;
 use crate::metrics::Metrics;
 use crate::own_memory::OwnMemory;
+use crate::pins::Pins;
 use crate::probe::Prober;
 use crate::reach::Reachability;
 use crate::unnamed::UnnamedChunks;
@@ -31,6 +32,7 @@ pub(crate) struct Gateway {
     pub(crate) welcomes: Welcomes,
     pub(crate) memory: OwnMemory,
     pub(crate) next_report: NextReport,
+    pub(crate) pins: Pins,
     pub(crate) lifecycle_changes: FairQueue,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,

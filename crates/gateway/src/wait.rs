@@ -22,7 +22,7 @@ use crate::{get, validate};
 pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
     let object = Box::pin(wait_for_object(call, &get)).await?;
     get::check(get.condition, &object)?;
-    Box::pin(get::send(call, object, get.range)).await
+    Box::pin(get::send(call, object, &get)).await
 }
 
 async fn wait_for_object(call: Call<'_>, get: &Get) -> Result<Object, Error> {

@@ -78,6 +78,28 @@ fn p4_d_a_replaced_version_lasts_for_the_grace_time_and_then_its_space_is_free()
 }
 
 #[test]
+fn p4_d_a_paused_download_keeps_its_version_within_its_tenants_limit() {
+    let builder = Cluster::builder().storage(3).set("keeper.grace=4s");
+    let cluster = Harness::start(builder.set("gateway.max_pinned=25MiB"));
+    let (client, runtime) = (&cluster.client, &cluster.runtime);
+    // Both are longer than what a client reads ahead.
+    let [within, beyond] = [("within", 24), ("beyond", 26)].map(|(name, mib)| {
+        runtime.block_on(async {
+            let body = random_bytes(1, mib * MIB);
+            client.put(BUCKET, name, body, PutOptions::default()).await.unwrap();
+            let download = client.get(BUCKET, name, GetOptions::default()).await.unwrap();
+            client.delete(BUCKET, name, Default::default()).await.unwrap();
+            download
+        })
+    });
+    cluster.wait_status("the later version has gone", |it| held_bytes(it) <= 3 * 24 * MIB as u64);
+
+    assert!(runtime.block_on(within.bytes()).unwrap() == random_bytes(1, 24 * MIB));
+    assert_eq!(runtime.block_on(beyond.bytes()).unwrap_err().kind(), ErrorKind::VersionGone);
+    cluster.wait_status("a version that nobody reads has gone", |it| held_bytes(it) == 0);
+}
+
+#[test]
 fn p2_f_an_upload_whose_parts_were_all_sent_twice_does_not_stop_collection() {
     const PARTS: u32 = 10_000;
     let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.grace=1s"));

@@ -14,7 +14,7 @@ use super::list::{self, AgedPage};
 use super::request::request_digest;
 use super::router::Destination;
 use super::routes::Range;
-use crate::format::commands::{self, Action, Intent, WriteStep};
+use crate::format::commands::{self, Action, Intent, RenewVersion, WriteStep};
 use crate::format::keys::{self, Note};
 use crate::format::records::{BucketState, GarbageRecord, Record};
 use crate::format::replies::Reply;
@@ -70,6 +70,21 @@ impl Objects<'_> {
         version: Version,
     ) -> Result<Object> {
         self.find(bucket, name, Some(version), None).await?.ok_or(Error::VersionGone)
+    }
+
+    /// Keeps a replaced or deleted version for another `grace`, unless that has passed already.
+    pub async fn renew_version(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        version: Version,
+    ) -> Result<()> {
+        let buckets = self.0.buckets();
+        let retry = &mut buckets.router.retry();
+        let (_, position) = buckets.locate(bucket, name, retry).await?;
+        let renew = RenewVersion { position: position.clone(), version: version.0 };
+        let at = Destination::At(position.as_bytes());
+        buckets.router.execute(at, Action::RenewVersion(renew), retry).await?.is_done().map(drop)
     }
 
     /// One page of a tenant's bucket. It fails if any shard that might contribute does.

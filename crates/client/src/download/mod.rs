@@ -61,7 +61,7 @@ impl Client {
 ///
 /// All its bytes are of one version, and each is verified before it is handed over. It can be
 /// read as slowly as the application likes, and dropping it cancels it. If the object is replaced
-/// or deleted meanwhile, it has the cluster's grace time to finish, then fails.
+/// or deleted meanwhile, its gateway keeps that version for it, within the tenant's limit.
 pub struct Download {
     fetcher: Fetcher,
     cursor: Cursor,

@@ -5,6 +5,7 @@ mod bloom_filter;
 mod collect;
 mod dates;
 mod expiry;
+mod grace;
 mod group_repair;
 mod multipart;
 mod place;
@@ -61,6 +62,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
 async fn run_on_catalog(keeper: &Arc<Keeper>) {
     tokio::join!(
         run(keeper, collect::Collect),
+        run(keeper, grace::AnnounceGrace),
         run(keeper, collect::Expire),
         run(keeper, multipart::Multiparts),
         run(keeper, collect::Purge),

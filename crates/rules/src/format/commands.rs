@@ -27,7 +27,7 @@ pub struct Command {
     pub sent_ms: u64,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30"
     )]
     pub action: Option<Action>,
 }
@@ -63,6 +63,8 @@ pub enum Action {
     Suspect(Suspect),
     #[prost(message, tag = "14")]
     Collect(Collect),
+    #[prost(message, tag = "30")]
+    RenewVersion(RenewVersion),
     #[prost(message, tag = "15")]
     ExpireCheckpoint(ExpireCheckpoint),
     #[prost(message, tag = "16")]
@@ -330,6 +332,15 @@ pub struct Suspect {
     pub position: NamePosition,
     #[prost(message, required, tag = "2")]
     pub chunk: Chunk,
+}
+
+/// Has a replaced or deleted version count as just replaced, if it has not been collected.
+#[derive(Clone, PartialEq, Message)]
+pub struct RenewVersion {
+    #[prost(message, required, tag = "1")]
+    pub position: NamePosition,
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
 }
 
 /// Fences uploads of one name, and removes garbage notes. It reads nothing.

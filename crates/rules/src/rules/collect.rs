@@ -1,11 +1,13 @@
 //! Fences and garbage notes.
 
+use keelhaul_model::Version;
 use keelhaul_model::chunk::{Extent, Layout, UploadId};
 use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::SMALL_BYTES;
 
 use super::view::View;
-use crate::format::commands::{Collect, SetAuditFence, Suspect};
+use crate::Result;
+use crate::format::commands::{Collect, RenewVersion, SetAuditFence, Suspect};
 use crate::format::guard::Overdraft;
 use crate::format::keys::{NamePosition, Note};
 use crate::format::records::{Fence, GarbageRecord};
@@ -49,6 +51,15 @@ pub(super) fn discard(view: &mut View<'_>, at: &NamePosition, note: Note, layout
         let stamp_ms = view.stamp_ms();
         view.put(at.garbage(note), &GarbageRecord { stamp_ms, layout, ..GarbageRecord::default() });
     }
+}
+
+pub(super) fn renew_version(view: &mut View<'_>, renew: &RenewVersion) -> Result<Reply> {
+    let key = renew.position.garbage(Note::Version(Version(renew.version)));
+    if let Some(note) = view.get::<GarbageRecord>(&key)? {
+        let stamp_ms = view.stamp_ms();
+        view.put(key, &GarbageRecord { stamp_ms, ..note });
+    }
+    Ok(Reply::DONE)
 }
 
 pub(super) fn suspect(view: &mut View<'_>, Suspect { position, chunk }: &Suspect) -> Reply {

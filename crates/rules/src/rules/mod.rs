@@ -93,6 +93,7 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::NoteRefusal(note) => buckets::note_refusal(view, &note),
         Action::Suspect(suspect) => Ok(collect::suspect(view, &suspect)),
         Action::Collect(collect) => Ok(collect::collect(view, collect)),
+        Action::RenewVersion(renew) => collect::renew_version(view, &renew),
         Action::ExpireCheckpoint(expire) => checkpoints::expire(view, &expire),
         Action::ExpireMultipart(expire) => multipart::expire(view, &expire),
         Action::ClearParts(clear) => multipart::clear_parts(view, &clear),

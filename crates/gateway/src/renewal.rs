@@ -1,0 +1,85 @@
+//! Keeps the version that a download or a copy reads, however long that takes (P4.d).
+//!
+//! A replaced version is collected when its garbage note is `grace` old. So a long read looks from
+//! time to time whether its version has been replaced, and from then on renews the note.
+
+use std::time::Duration;
+
+use keelhaul_catalog::BucketName;
+use keelhaul_model::object::ObjectInfo;
+use keelhaul_model::{Error, Outcome, Version};
+use keelhaul_mux::Charge;
+use keelhaul_queue::RequestContext;
+use tokio::time::{Instant, sleep};
+
+use crate::call::Call;
+use crate::pins::Pin;
+use crate::timers::CHECK_EVERY;
+
+/// A read looks so many times in each `grace`. That leaves time for an election, or for its client to
+/// move to another gateway, and more would cost the catalog more reads.
+const LOOKS_IN_GRACE: u32 = 4;
+/// However long `grace` is, since an operator may shorten it.
+const LONGEST_PERIOD: Duration = Duration::from_secs(30);
+
+/// What a pin takes beside two copies of its names.
+const PIN_BYTES: usize = 256;
+
+/// The version that a request reads.
+pub(crate) struct Reading<'a> {
+    bucket: BucketName<'a>,
+    name: &'a str,
+    version: Version,
+    size: u64,
+}
+
+type Held<'a> = Option<Box<(Pin<'a>, Charge)>>;
+
+impl<'a> Reading<'a> {
+    pub(crate) fn of(bucket: BucketName<'a>, name: &'a str, info: &ObjectInfo) -> Self {
+        Self { bucket, name, version: Version(info.version), size: info.size }
+    }
+
+    /// Never returns. Run it beside the read.
+    pub(crate) async fn keep<T>(&self, call: Call<'_>) -> T {
+        let (mut held, mut pause) = (None, period(call));
+        loop {
+            sleep(pause).await;
+            let renewed = Box::pin(call.work(|| self.renew(call, &mut held))).await;
+            let may_pass = renewed.is_err_and(|error| error.outcome() != Outcome::Failed);
+            pause = if may_pass { (period(call) / 8).max(CHECK_EVERY) } else { period(call) };
+        }
+    }
+
+    async fn renew<'b>(&self, call: Call<'b>, held: &mut Held<'b>) -> Result<(), Error> {
+        let Self { bucket, name, version, size } = *self;
+        let context = RequestContext { deadline: None, ..*call.context };
+        let catalog = call.0.gateway.catalog.for_request(context);
+        if held.is_none() {
+            let current = catalog.objects().get(bucket, name).await?;
+            if current.is_some_and(|object| object.info.version == version.0) {
+                return Ok(());
+            }
+            let charge = call.charge((PIN_BYTES + 2 * (bucket.name.len() + name.len())) as u64)?;
+            let key = (bucket.name.to_owned(), name.to_owned(), version.0);
+            let pin = call.0.gateway.pins.pin(context.tenant, key, size);
+            *held = pin.map(|pin| Box::new((pin, charge)));
+        }
+        if let Some((pin, _)) = held.as_deref()
+            && !pin.was_renewed_within(period(call) / 2)
+        {
+            let sent_at = Instant::now();
+            catalog.objects().renew_version(bucket, name, version).await?;
+            pin.note_renewal(sent_at);
+        }
+        Ok(())
+    }
+}
+
+fn period(call: Call<'_>) -> Duration {
+    match call.gateway.maps.borrow().grace_ms {
+        // The first keeper may be about to name any.
+        0 => 5 * CHECK_EVERY,
+        ms => (Duration::from_millis(ms) / LOOKS_IN_GRACE).clamp(CHECK_EVERY, LONGEST_PERIOD),
+    }
+}
