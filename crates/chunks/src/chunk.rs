@@ -65,7 +65,8 @@ pub(crate) struct Destination {
     pub(crate) storage: StorageClient,
     pub(crate) upload: Upload,
     next_sequence: AtomicU32,
-    patience: Mutex<Patience>,
+    /// Most uploads never need it, and every parked one pays for this field.
+    patience: Mutex<Option<Box<Patience>>>,
 }
 
 impl Destination {

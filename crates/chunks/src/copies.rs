@@ -40,9 +40,10 @@ pub(crate) struct Copies {
     /// How many of them set the pace. A coded chunk's quorum would not do for that: it is all but
     /// one, so two that hang would hide each other.
     majority: u8,
-    /// Set while a member has answered fewer appends than the majority has: how many it must have
-    /// answered, and by when.
-    catch_up: Option<(u32, Pin<Box<Sleep>>)>,
+    /// Set while a member has answered fewer appends than the majority has: by when it must have
+    /// answered `catch_up_to` of them.
+    catch_up: Option<Pin<Box<Sleep>>>,
+    catch_up_to: u32,
     /// When the appends that the majority is working on were started, roughly.
     busy_since: Instant,
     holdup: Option<Box<Holdup>>,
@@ -81,8 +82,17 @@ impl Copies {
         // Every parked upload has these, so they are kept small.
         let [quorum, majority] =
             [quorum, quorum.min(nodes.len() / 2 + 1)].map(|it| it.try_into().unwrap_or(u8::MAX));
-        let (catch_up, holdup, is_degraded) = Default::default();
-        Self { members, quorum, majority, catch_up, busy_since: now, holdup, is_degraded }
+        let (catch_up, catch_up_to, holdup, is_degraded) = Default::default();
+        Self {
+            members,
+            quorum,
+            majority,
+            catch_up,
+            catch_up_to,
+            busy_since: now,
+            holdup,
+            is_degraded,
+        }
     }
 
     /// Whether a replica has failed, or fallen behind.
@@ -141,7 +151,7 @@ impl Copies {
     pub(crate) fn drive(
         &mut self,
         storage: &StorageClient,
-        patience: &Mutex<Patience>,
+        patience: &Mutex<Option<Box<Patience>>>,
         is_blocked: impl FnOnce() -> bool,
         context: &mut Context<'_>,
     ) -> Result<bool, Error> {
@@ -166,7 +176,7 @@ impl Copies {
             }
         {
             self.is_degraded = true;
-            self.leave_behind(&laggards, storage, &mut patience.lock());
+            self.leave_behind(&laggards, storage, patience.lock().get_or_insert_default());
         }
         Ok(self.in_flight() < before)
     }
@@ -187,14 +197,15 @@ impl Copies {
         let has_majority =
             |count: &u32| counts().filter(|other| other >= count).count() >= self.majority.into();
         let (least, by_majority) = (counts().min(), counts().filter(has_majority).max());
-        if self.catch_up.take_if(|(target, _)| Some(*target) <= least).is_some() {
+        if self.catch_up.take_if(|_| Some(self.catch_up_to) <= least).is_some() {
             self.busy_since = Instant::now();
         }
         if let Some(target) = by_majority.filter(|_| by_majority > least) {
-            let (target, deadline) = self.catch_up.get_or_insert_with(|| {
-                (target, Box::pin(sleep(lag.max(2 * self.busy_since.elapsed()))))
+            let deadline = self.catch_up.get_or_insert_with(|| {
+                self.catch_up_to = target;
+                Box::pin(sleep(lag.max(2 * self.busy_since.elapsed())))
             });
-            let laggards = self.members.iter().filter(|member| member.answered < *target);
+            let laggards = self.members.iter().filter(|member| member.answered < self.catch_up_to);
             return deadline.as_mut().poll(context).map(|()| laggards.map(Member::id).collect());
         }
         Poll::Pending
@@ -204,7 +215,7 @@ impl Copies {
     fn poll_holdup(
         &mut self,
         lag: Duration,
-        patience: &Mutex<Patience>,
+        patience: &Mutex<Option<Box<Patience>>>,
         is_blocked: impl FnOnce() -> bool,
         context: &mut Context<'_>,
     ) -> Poll<Vec<NodeId>> {
@@ -216,7 +227,8 @@ impl Copies {
         if !(is_uneven || earlier.is_some()) || !is_blocked() {
             return Poll::Pending;
         }
-        let (now, patience) = (Instant::now(), &mut *patience.lock());
+        let (now, mut patience) = (Instant::now(), patience.lock());
+        let patience = patience.get_or_insert_default();
         if let Some(Holdup { laggards, witness: (witness, idle_time), .. }) = earlier.as_deref() {
             let delay = witness.idle_time(now).saturating_sub(*idle_time);
             laggards.iter().for_each(|&node| patience.charge(node, delay, now));

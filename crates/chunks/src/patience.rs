@@ -56,6 +56,7 @@ impl Patience {
     fn debt(&mut self, node: NodeId, now: Instant) -> &mut Debt {
         self.0.retain(|it| it.node == node || it.was_left(now) || !it.owed_at(now).is_zero());
         let index = self.0.iter().position(|debt| debt.node == node).unwrap_or_else(|| {
+            self.0.reserve_exact(1);
             self.0.push(Debt { node, owed: Duration::ZERO, as_of: now, left_at: None });
             self.0.len() - 1
         });

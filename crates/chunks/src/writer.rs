@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures::future::BoxFuture;
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::{Chunk, Layout};
-use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
+use keelhaul_model::limits::{MAX_TRANSFER_BLOCKS, SMALL_BYTES};
 use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block};
 
@@ -300,9 +300,10 @@ impl Writer {
             self.saved = saved?;
             progressed = true;
         }
-        let is_full = self.room() == 0;
+        // A few blocks cannot be held up often enough for the waits to be worth adding up.
+        let (is_long, is_full) = (self.size >= SMALL_BYTES, self.room() == 0);
         if let Some(open) = &mut self.open {
-            progressed |= open.drive(|| is_full || is_waiting(), context)?;
+            progressed |= open.drive(|| is_long && (is_full || is_waiting()), context)?;
         }
         if self.coding.is_some() {
             progressed |= self.drive_coding(context)?;
