@@ -119,14 +119,13 @@ impl Cluster {
         let storage_map = watch::Sender::new(Arc::new(ClusterMap::default()));
         let (mut nodes, mut relays) = (Vec::new(), Vec::new());
         let storage_metrics = Vec::from_iter((0..plan.storage_nodes).map(|_| free_address()));
-        for id in 0..plan.storage_nodes {
+        for (id, &metrics) in (0..plan.storage_nodes).zip(&storage_metrics) {
             let name = format!("storage-{id}");
             let mut config = keelhaul_storage::Config::new(
                 provision(Role::Storage, &name),
                 dir.path().join(&name),
             );
-            config.node.metrics = Some(storage_metrics[id as usize]);
-            config.node.memory = Some(plan.storage_memory);
+            (config.node.metrics, config.node.memory) = (Some(metrics), Some(plan.storage_memory));
             config.capacity = plan.capacities.get(id as usize).copied();
             let storage = Storage::start(config).await.unwrap();
             let relay = Relay::to(storage.address()).await;
@@ -142,12 +141,7 @@ impl Cluster {
         let inspector =
             Node::start(&provision(Role::Keeper, "keeper"), Role::Keeper).await.unwrap();
         let catalog = Catalog::connect(endpoints.clone(), &inspector.client_tls());
-        let mut map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect(), plan.keepers);
-        if plan.scheme.is_coded() {
-            let members = (0..plan.scheme.pieces() as u32).map(NodeId).collect();
-            map.scheme = plan.scheme.into();
-            map.groups.push(Group { members, scheme: map.scheme, ..map.groups[0].clone() });
-        }
+        let map = map_of(nodes.iter().map(|(_, entry)| entry.clone()).collect(), &plan);
         storage_map.send_replace(catalog.create_map(map).await.unwrap());
         for (storage, _) in nodes {
             tokio::spawn(
@@ -299,7 +293,7 @@ async fn scrape(address: SocketAddr, series: &str) -> Option<f64> {
     page.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
 }
 
-fn map_of(storage_nodes: Vec<StorageNode>, keepers: Vec<Keeper>) -> ClusterMap {
+fn map_of(storage_nodes: Vec<StorageNode>, plan: &Plan) -> ClusterMap {
     let count = storage_nodes.len() as u32;
     let mut groups = Vec::new();
     for a in 0..count {
@@ -312,9 +306,15 @@ fn map_of(storage_nodes: Vec<StorageNode>, keepers: Vec<Keeper>) -> ClusterMap {
             groups.extend((b + 1..count).map(group));
         }
     }
+    let scheme = plan.scheme.into();
+    if plan.scheme.is_coded() {
+        let members = (0..plan.scheme.pieces() as u32).map(NodeId).collect();
+        groups.push(Group { members, scheme, ..groups[0].clone() });
+    }
     let cluster_id = "test".to_owned();
     ClusterMap {
-        keepers,
+        scheme,
+        keepers: plan.keepers.clone(),
         cluster_id,
         storage_nodes,
         groups,
