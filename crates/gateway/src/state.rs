@@ -18,6 +18,7 @@ use crate::cpu_queue::CpuQueue;
 use crate::metrics::Metrics;
 use crate::next_report::NextReport;
 use crate::own_memory::OwnMemory;
+use crate::pins::Pins;
 use crate::probe::Prober;
 use crate::reach::Reachability;
 use crate::unnamed::UnnamedChunks;
@@ -33,6 +34,7 @@ pub(crate) struct Gateway {
     pub(crate) welcomes: Welcomes,
     pub(crate) memory: OwnMemory,
     pub(crate) next_report: NextReport,
+    pub(crate) pins: Pins,
     pub(crate) lifecycle_changes: FairQueue,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,

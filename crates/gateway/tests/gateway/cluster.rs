@@ -43,6 +43,7 @@ pub(crate) struct Plan {
     /// Of the first so many storage nodes. The others have no limit.
     pub(crate) capacities: Vec<Size>,
     pub(crate) memory: Size,
+    pub(crate) storage_memory: Size,
     pub(crate) max_chunk_age: Time,
     pub(crate) replica_lag: Time,
     pub(crate) keepers: Vec<Keeper>,
@@ -56,6 +57,7 @@ impl Default for Plan {
             scheme: Scheme::Copies,
             capacities: Vec::new(),
             memory,
+            storage_memory: Size::mib(256),
             max_chunk_age,
             replica_lag: Time::secs(2),
             keepers: Vec::new(),
@@ -118,13 +120,13 @@ impl Cluster {
         let storage_map = watch::Sender::new(Arc::new(ClusterMap::default()));
         let (mut nodes, mut relays) = (Vec::new(), Vec::new());
         let storage_metrics = Vec::from_iter((0..plan.storage_nodes).map(|_| free_address()));
-        for id in 0..plan.storage_nodes {
+        for (id, &metrics) in (0..plan.storage_nodes).zip(&storage_metrics) {
             let name = format!("storage-{id}");
             let mut config = keelhaul_storage::Config::new(
                 provision(Role::Storage, &name),
                 dir.path().join(&name),
             );
-            config.node.metrics = Some(storage_metrics[id as usize]);
+            (config.node.metrics, config.node.memory) = (Some(metrics), Some(plan.storage_memory));
             config.capacity = plan.capacities.get(id as usize).copied();
             let storage = Storage::start(config).await.unwrap();
             let relay = Relay::to(storage.address()).await;

@@ -5,6 +5,7 @@ mod bloom_filter;
 mod collect;
 mod dates;
 mod expiry;
+mod grace;
 mod group_repair;
 mod multipart;
 mod place;
@@ -42,6 +43,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),
+        run(keeper, grace::AnnounceGrace),
         run(keeper, collect::Expire),
         run(keeper, multipart::Multiparts),
         run(keeper, collect::Purge),
