@@ -18,4 +18,9 @@ times, and never denied.
 **Cost.** `Open` of a missing name takes one more request. The driver knows that function by name. If a name was both an
 object and a folder, a failed look still opened the folder, which was [mended later](go-cdk-open-takes-an-object-for-a-folder.md).
 
+**Why the stack is still read.** `Open` calls the public `Exists` and `List`, with the application's own context and no option or hook between.
+The driver's calls are thus those of a program that does the same by hand, and that one needs the error and the empty list. To look for the object
+after every empty list would fail sound lists, and [a note of the failed look](go-cdk-open-takes-an-object-for-a-folder.md) gave 24 wrong
+answers in 8,000. It can go once the CDK passes that error on.
+
 **Topic:** In the clients and commands.

@@ -79,7 +79,7 @@ deletion.
 **Attempt to break the note.** Of 28 kinds of call that were held in a paused gateway, two still took effect. fsspec's `put` first asks whether
 its destination is a folder, and its age counted only from its write. Its `put`, `copy` and `pipe` now count from their start. And the resend of
 `cp -r` within the missing bucket exited with 3 from its list, so nothing was noted. Under a key, a search that finds no source now leaves the outcome
-unknown in fsspec's `copy`. For the command [that is still open](tree-copy-commits-after-its-resend-found-no-source.md). Without these, `test_p2_e_a_call_that_looks_first_…` and `test_o_14_a_source_that_is_not_found_…`
+unknown in fsspec's `copy`. For the command [it was mended later](tree-copy-commits-after-its-resend-found-no-source.md). Without these, `test_p2_e_a_call_that_looks_first_…` and `test_o_14_a_source_that_is_not_found_…`
 failed.
 
 The same attempt found two false refusals. The cached age did not grow, so with the root paused, three calls of three that had been held up for 3.5 s

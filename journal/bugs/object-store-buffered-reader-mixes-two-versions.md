@@ -1,6 +1,6 @@
 # `object_store`'s `BufReader` mixes two versions
 
-**Status:** open. No store can mend it and still serve the ranges of an object that has been replaced.
+**Status:** a limit. `Store::pinned` gives a store that is told the version, and keeps to it. No store can mend it and still serve the ranges of an object that has been replaced.
 
 **How it showed.** An object was replaced between two reads of one `BufReader`, which gave one old byte and
 one new, with no error.
@@ -26,7 +26,6 @@ described. The reader then got an error in place of the new byte. But so did the
 reader mixed two versions again. The second pins only if the call stack names `BufReader`'s source file. In the tests' optimised
 build it never did, so the reader mixed them as now. Neither was kept.
 
-**Test.** `testing/known-bugs/clients/object-store-buffered-reader-mixes-two-versions.py`, which runs both programs,
-and is expected to fail.
+**Test.** `p4_e_a_buffered_reader_gives_one_version_only_from_a_pinned_store` shows the limit, and the way round it.
 
 **Topic:** In the clients and commands.

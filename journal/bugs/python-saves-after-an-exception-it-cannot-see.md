@@ -1,6 +1,6 @@
 # A Python writer saves after an exception that it cannot see
 
-**Status:** open, for an exception that native code raises, or that has been stripped of its traceback. That cannot be mended while `close()` saves.
+**Status:** mended for the writer, whose [`close()` no longer saves](../python-close.md). For fsspec's files, which must save on `close()`, it is a limit, and this is its proof.
 
 **How it showed.** A wrapper between a `TextIOWrapper` and the writer raises during the last flush. The
 `TextIOWrapper` sets that exception aside, and closes what is under it. Three other cases have been mended: [a close from another
@@ -48,9 +48,7 @@ choice. To give that up would end this bug, and with it every save through a lib
 and at the close, since the class that is set aside has one more. That did tell the twins apart. But it refused a sound job
 that imported `csv`, and passed a failed one that had let go of a reference to `ValueError`. Neither was kept.
 
-A program is safe if it enters the writer itself in its `with` statement, and detaches its wrappers before the end.
-
-**Test.** `testing/known-bugs/clients/python-saves-after-an-exception-it-cannot-see.py`, which is
-expected to fail.
+**Test.** `test_p2_c_an_exception_that_native_code_hides_saves_nothing` found the old object replaced. The limit has
+`test_the_limit_is_an_exception_that_native_code_raises_and_hides`, which will tell if it ever ends.
 
 **Topic:** In the clients and commands.

@@ -21,8 +21,8 @@ started, was still waiting after 100 s. Such a user now goes by the answer alone
 That change was attacked in its turn. Another user's `cluster up`, `start` and `status` returned at once, and a user who started
 the node beside a stranger got an error. The same user [with another group](up-waits-in-vain-for-another-group.md) still waited in vain.
 
-**Still open.** A user who cannot look into the process is told that the node has started, if someone else has just started it and
-it is waiting for a port on which a stranger answers.
-[Its test](../../testing/known-bugs/clients/start-by-another-user-takes-a-stranger-for-the-node.py) is expected to fail. No fix has been tried.
+**Since then.** A user who could not look into the process still believed a stranger. Now `/healthz` and `/readyz` end with the node's
+name and process id, and the command compares those, whoever runs it. Its test is `a_strangers_answer_does_not_count_for_a_process_that_cannot_be_looked_into`.
+Such a user still cannot see whether a node has yet accepted its data folder, and waits only for it to be ready.
 
 **Topic:** In the clients and commands.

@@ -26,6 +26,22 @@ def open_file(bucket, name):
     return fsspec.filesystem("kh").open(f"{bucket}/{name}", "wb")
 
 
+def test_p2_c_a_close_in_a_finally_aborts(old):
+    file = open_file(*old)
+    with pytest.raises(ZeroDivisionError):
+        try:
+            raise ZeroDivisionError
+        finally:
+            file.close()
+
+
+def test_p2_c_a_cached_file_whose_last_flush_fails_is_not_saved(old):
+    opened = fsspec.open("simplecache::kh://{}/{}".format(*old), "w")
+    with pytest.raises(ZeroDivisionError), opened as file:
+        file.write("held back by the wrapper")
+        file.buffer.write = lambda _: 1 // 0
+
+
 @contextlib.contextmanager
 def encoder():
     """It shows only at its end that it has failed."""
@@ -324,9 +340,12 @@ def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(
     # Finalizers' errors are ignored by a native hook, since pytest's own could be interrupted too.
     monkeypatch.setattr(sys, "unraisablehook", id)
 
-    def interrupt(*_):
-        if next(steps) == point:
-            raise KeyboardInterrupt
+    def interrupt(frame, event, _):
+        # A line that runs for each caller is tried only once.
+        if (place := (frame.f_code, frame.f_lineno, event)) not in seen:
+            seen.add(place)
+            if next(steps) == point:
+                raise KeyboardInterrupt
         return interrupt
 
     # Each has a frame of its own. What earlier interrupts leave behind would give a shared one more
@@ -345,10 +364,12 @@ def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(
 
     for point in itertools.count():
         file, steps = io.TextIOWrapper(open_file(bucket, str(point))), itertools.count()
+        seen = set()
         file.write("head")
         file.flush()
         file.write("tail")
-        if closes(file):
+        # A finalizer may have swallowed the interrupt, and then there are more points to try.
+        if closes(file) and next(steps) <= point:
             break
     assert point > 10 and {it.info.size for it in client.list(bucket)} == {8}
 
@@ -398,6 +419,7 @@ def test_p2_c_ctrl_c_at_any_point_of_fsspecs_own_close_saves_all_or_nothing(clie
                     sys.settrace(interrupt)
             finally:
                 sys.settrace(None)
+        if next(steps) <= point:
             break
         with contextlib.suppress(BaseException):
             opened.fobjects[0].discard()

@@ -109,9 +109,11 @@ def test_p2_c_a_stack_that_is_closed_by_hand_is_no_clean_end(client, old):
 def test_p2_c_ctrl_c_at_any_point_of_a_blocks_end_saves_all_or_nothing(client, bucket, monkeypatch):
     monkeypatch.setattr(sys, "unraisablehook", id)
 
-    def interrupt(*_):
-        if next(steps) == point:
-            raise KeyboardInterrupt
+    def interrupt(frame, event, _):
+        if (place := (frame.f_code, frame.f_lineno, event)) not in seen:
+            seen.add(place)
+            if next(steps) == point:
+                raise KeyboardInterrupt
         return interrupt
 
     def job():
@@ -122,12 +124,13 @@ def test_p2_c_ctrl_c_at_any_point_of_a_blocks_end_saves_all_or_nothing(client, b
             sys.settrace(interrupt)
 
     for point in itertools.count():
-        steps = itertools.count()
+        steps, seen = itertools.count(), set()
         with contextlib.suppress(KeyboardInterrupt):
             try:
                 job()
             finally:
                 sys.settrace(None)
+        if next(steps) <= point:
             break
     assert point > 10 and {it.info.size for it in client.list(bucket)} == {8}
 

@@ -42,10 +42,12 @@ def exceptions() -> Iterator[Sighting]:
 
 def given_to_exit(frame: FrameType) -> Iterator[BaseException]:
     """An `ExitStack` catches what one exit raises, and only passes it to the next as an argument."""
-    if frame.f_code.co_name in ("__exit__", "__aexit__", "_exit_wrapper"):
-        names, rest, _, values = inspect.getargvalues(frame)
-        given = [*map(values.get, names), *values.get(rest or "", ())]
-        yield from (it for it in given if isinstance(it, BaseException))
+    code = frame.f_code
+    if code.co_name in ("__exit__", "__aexit__"):
+        count = code.co_argcount + bool(code.co_flags & inspect.CO_VARARGS)
+        for value in map(frame.f_locals.get, code.co_varnames[:count]):
+            values = value if type(value) is tuple else (value,)
+            yield from (it for it in values if isinstance(it, BaseException))
 
 
 def finalizer() -> int | None:
