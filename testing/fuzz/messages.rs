@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use keelhaul_catalog::transport::recovery;
 use keelhaul_catalog::transport::remote::protocol;
-use keelhaul_model::{Error, chunk, object};
+use keelhaul_model::{Error, chunk, note, object};
 use keelhaul_mux::Code;
 use keelhaul_node::Peer;
 use keelhaul_node::token::{Claims, Grant, Signer, Verb, Verifier};
@@ -54,6 +54,8 @@ pub fn message(input: &[u8]) {
         reread::<protocol::Request>,
         reread::<protocol::Response>,
         reread_among_members,
+        take_notes,
+        compare_with_history,
         |bytes| drop(Error::decode(Code::BUSY, bytes).encode()),
         reread::<recovery::Request>,
         reread::<recovery::Account>,
@@ -71,6 +73,30 @@ fn reread_among_members(bytes: &[u8]) {
         message.encode(&mut again);
         assert_eq!(Message::decode(&again.into()), Some(message));
     }
+}
+
+/// A series of a member's requests to a storage node. A note that was taken must be the one given back.
+fn take_notes(mut bytes: &[u8]) {
+    use note::note_request::Step;
+    let (mut book, mut asker) = (note::Notebook::new(Vec::new(), 0), None);
+    while let Ok(request) = note::NoteRequest::decode_length_delimited(&mut bytes) {
+        match request.step {
+            Some(Step::Ask(author)) => asker = Some((book.ask(author.clone()).ticket, author)),
+            Some(Step::Keep(keep)) if book.keep(keep.clone()).is_some() => {
+                if let Some((_, author)) = asker.take_if(|(ticket, _)| *ticket == keep.ticket) {
+                    assert_eq!(book.ask(author).note, keep.note);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A shard's history, and then a storage node's reply.
+fn compare_with_history(mut bytes: &[u8]) {
+    let Ok(history) = note::History::decode_length_delimited(&mut bytes) else { return };
+    let mark = note::NoteReply::decode(bytes).ok().and_then(|reply| reply.note?.mark);
+    let _ = mark.map(|mark| history.lacks(&mark, 0));
 }
 
 fn reread<T: Message + Default + PartialEq>(bytes: &[u8]) {

@@ -113,6 +113,17 @@ fn p1_a_five_members_serve_after_all_have_lost_power_and_one_stays_down() {
     });
 }
 
+/// The other members still hear it, so Raft alone would leave it in place.
+#[test]
+fn p1_f_a_leader_that_cannot_reach_the_storage_nodes_hands_over() {
+    Lab::run(Cluster::builder().gateways(1).storage(3), |lab| {
+        let (leader, storage) = (&leader_first(lab)[0], lab.names("storage"));
+        lab.network().partition(&[leader], &Vec::from_iter(storage.iter().map(String::as_str)));
+        wait_until("another member leads", || leader_first(lab)[0] != *leader);
+        lab.run(&["mb", "kh://confirmed"]);
+    });
+}
+
 /// Each of its starts costs the shard an election, so it must not meet that sector for ever.
 #[test]
 fn p4_f_a_member_with_an_unreadable_sector_is_refilled() {

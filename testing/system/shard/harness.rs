@@ -78,7 +78,6 @@ impl Shard {
         shard.members.iter().for_each(Member::create);
         shard.members.iter_mut().for_each(Member::start);
         shard.wait_until_healthy().await;
-        shard.list_witnesses(&[], 1).await;
         let catalog = shard.catalog();
         catalog.create_map(ClusterMap::default()).await.unwrap();
         catalog.buckets().create(BUCKET, new_key()).await.unwrap();
