@@ -102,6 +102,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.node }} knows of no leader for its shard"
+      - alert: KeelhaulCatalogIsUnproven
+        expr: keelhaul_catalog_is_unproven == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The shard of {{ $labels.node }} confirms no write; see `keelhaul admin status`"
       - alert: KeelhaulCatalogSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(keelhaul_catalog_client_commit_duration_seconds_bucket[5m]))) > 0.5
         for: 10m

@@ -4,7 +4,7 @@
 saved. All three were put back on those copies. Ten objects were gone, and the status was healthy.
 This is X25 of the list of promises, against promise 100.
 
-**Cause.** Only the keeper raises a shard's [watermark](../watermarks.md), so writes that were made
+**Cause.** Only the keeper raises a shard's [watermark](../replaced/watermarks.md), so writes that were made
 while no keeper ran left no trace outside the shard.
 
 **Fix.** The gateway that confirmed a write is its witness. A place in the log would not do, since an

@@ -5,7 +5,7 @@ members were put back on the copies, and the gateways restarted. Objects were mi
 was healthy. So it was if a keeper had run, but every node was killed within a minute of the copies.
 
 **Cause.** [The marks](old-shard-goes-unnoticed.md) of confirmed writes were only in the gateways'
-memory, and storage nodes save [watermarks](../watermarks.md) only once a minute.
+memory, and storage nodes save [watermarks](../replaced/watermarks.md) only once a minute.
 
 **Fix.** A gateway takes each mark to storage nodes in up to three failure domains, and the write
 waits until the first has synced it. Marks that come meanwhile share the next request, and gateways

@@ -6,7 +6,7 @@ started, nine objects were gone, and the status was healthy. Seeds 30401 and 304
 [the audit](../runs/audits.md#the-list-of-promises) found it. It is against promises 90, 94 and 100.
 
 **Cause.** The command only set a flag on each shard in the cluster map. The keeper that next saw the
-flag [pardoned](old-shard-goes-unnoticed.md) the shard and raised its [watermark](../watermarks.md),
+flag [pardoned](old-shard-goes-unnoticed.md) the shard and raised its [watermark](../replaced/watermarks.md),
 whatever it had lost by then. A new shard had the same flag, and so the same pardon.
 
 **Fix.** Nothing is noted down for later. The gateway passes the command to a keeper, which does it

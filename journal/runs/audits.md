@@ -409,7 +409,7 @@ folders back, 21 and 31 of 96 objects were lost, and the report said so (`disks.
 
 These have since been mended, and each scenario above now holds. The journal has the rules that came of them:
 [health by observation](../health-by-observation.md), [removed files](../removed-files.md),
-[fixed shards](../fixed-shards.md), [watermarks](../watermarks.md) and
+[fixed shards](../fixed-shards.md), [watermarks](../replaced/watermarks.md) and
 [giving up dead nodes](../giving-up-dead-nodes.md).
 
 This audit did not cover separate machines, power cuts, heavy load, the Debian package under systemd,

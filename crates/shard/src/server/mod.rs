@@ -234,33 +234,12 @@ impl Server {
             return holdings.serve_retired(shutdown).await;
         }
 
-        let (settings, stored) = (self.config.settings()?, (log.clone(), log.stored()?));
-        let has_served = stored.1.state.is_intact && stored.1.last_index > 0;
-        let creation = Creation::new(folder.marks().map_err(DiskError::from)?, has_served);
-        let mut member =
-            Member::<E>::start(settings, rand::random(), store.clone(), stored, Instant::now())?;
-        let (inbox, events) = mpsc::channel(INBOX_EVENTS);
-        let (peers, outboxes) = Peers::new(&self.settings);
-        // The driver announces a leader when that changes, and a member that is alone starts as one.
-        let status = Status { leader: None, ..member.status() };
-        let (server, store, status) = (self.clone(), store.into(), status.into());
-        let subscribers = Subscribers::new(self.metrics.subscriptions.clone());
-        let (reads, needs_new_log) = Default::default();
-        let run = Run {
-            server,
-            folder,
-            tallies: Tallies::new(log.count()),
-            log,
-            store,
-            status,
-            inbox,
-            peers,
-            creation,
-            reads,
-            subscribers,
-            needs_new_log,
-        };
-        let run = Arc::new(run);
+        let stored = (log.clone(), log.stored()?);
+        let (settings, now) = (self.config.settings()?, Instant::now());
+        let mut member = Member::<E>::start(settings, rand::random(), store, stored, now)?;
+        let ((inbox, events), (peers, outboxes)) =
+            (mpsc::channel(INBOX_EVENTS), Peers::new(&self.settings));
+        let run = Run::new(self.clone(), folder, log, &member, inbox, peers)?;
         let is_current =
             synced.is_some_and(|it| run.log.count() >= it) || run.redeem_pledge().await;
         if is_current {
@@ -327,6 +306,35 @@ pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
 }
 
 impl<E: Engine> Run<E> {
+    fn new(
+        server: Arc<Server>,
+        folder: Arc<E>,
+        log: E::Log,
+        member: &Member<E>,
+        inbox: mpsc::Sender<Event<E>>,
+        peers: Peers,
+    ) -> Result<Arc<Self>, DiskError> {
+        let stored = log.stored()?;
+        Ok(Arc::new(Self {
+            creation: Creation::new(
+                folder.marks()?,
+                stored.state.is_intact && stored.last_index > 0,
+            ),
+            subscribers: Subscribers::new(server.metrics.subscriptions.clone()),
+            tallies: Tallies::new(log.count()),
+            store: member.store().clone().into(),
+            // The driver announces a leader when that changes, and a member that is alone starts as one.
+            status: Status { leader: None, ..member.status() }.into(),
+            server,
+            folder,
+            log,
+            inbox,
+            peers,
+            reads: Reads::default(),
+            needs_new_log: AtomicBool::default(),
+        }))
+    }
+
     fn store(&self) -> E::Database {
         self.store.read().clone()
     }

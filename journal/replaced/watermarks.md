@@ -4,13 +4,11 @@ Once a second the keeper raises a number in each shard, its *watermark*, and tel
 nodes. A shard whose watermark is lower than they remember has gone back in time. The keeper then
 reports it, and deletes nothing on the catalog's word until an operator has acted.
 
-**Status:** decided in the second version, and still in force. Since then,
-[gateways are witnesses too](bugs/old-shard-goes-unnoticed.md), and
-[leave their marks on storage nodes](bugs/old-shard-passes-once-its-witnesses-restart.md), which narrows the limits below.
+**Status:** replaced by [notes](../notes.md).
 
 ## The problem
 
-[Collection](collection.md) is safe if a shard never forgets a commit. An auditor started all the
+[Collection](../collection.md) is safe if a shard never forgets a commit. An auditor started all the
 members of a shard on old copies of their folders, and later put the real ones back. Meanwhile the
 sweep had deleted the chunks of 21 of 96 objects, and 31 when the shard was the root. That is
 outside the promises, but it turned a mistake that could have been undone into a loss.
@@ -34,10 +32,10 @@ minute.
 
 "Behind" is worked out anew each time, and is not recorded. So putting the real folders back ends it
 with no command. To keep the old ones, the operator runs `resume-collection`, for which a keeper
-[at once](bugs/resume-collection-pardons-a-later-loss.md) raises each shard above what is remembered. A new
+[at once](../bugs/resume-collection-pardons-a-later-loss.md) raises each shard above what is remembered. A new
 shard is raised so too, since an earlier one may have had its number.
 
-Watermarks are not raised while a [restore](restore.md) holds collection. The folders from before
+Watermarks are not raised while a [restore](../restore.md) holds collection. The folders from before
 the restore therefore still pass, and the runbook's way back needs no command either.
 
 ## No answer is not a good answer
