@@ -24,7 +24,7 @@ commit, which made a third sync in turn for every put.
 A model of the rules, with Raft abstracted to one history, holds in 957,000 states, and fails for each of 27
 changes to them.
 
-MEASURED
+
 
 ## What changed in the building
 
