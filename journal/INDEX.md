@@ -5,6 +5,8 @@
 ## Decisions
 
 - [What the fixes to the known bugs cost](cost-of-the-fixes.md).
+- [A download keeps its version](pinned-versions.md).
+- [A request passes through `s3s` twice: for its signature, and to be parsed](two-passes-through-s3s.md).
 
 ### Clients and the S3 front
 
@@ -18,7 +20,6 @@
 - [A lifecycle rule is in force only while both its bucket and the cluster map have it](lifecycle-rules.md). In the map alone, they could outlive their bucket.
 - [`object_store`'s ETag is the version](object-store-etags.md). A version never comes back, as a hash of the bytes can.
 - [A URL for a prefix carries an HMAC in its path](prefix-urls.md). A presigned URL covers only one name.
-- [Closing a Python writer saves nothing if an exception is in flight](python-close.md). Wrappers close a file whether or not their caller failed.
 - [Python's own thread drives each operation of the Python client](python.md). No thread of the library then needs the interpreter's lock.
 - [The S3 front refuses a write that has a parameter which it does not know](refusing-unknown-parameters.md). Ignoring one had turned the delete of a part into that of the object.
 - [The specification was tested by writing a client from it alone](specification-gaps.md). That found thirteen gaps, none in the rules for credit.
@@ -44,6 +45,8 @@
 - [The health report is made afresh for each request](health-report.md). Scripts wipe the next node as soon as they see "healthy".
 - [A pipe's bytes stay in memory until they are durable](keeping-a-pipes-bytes.md). Asking for a checkpoint early keeps a slow link busy.
 - [Moving a placement group is a repair](moving-a-group.md). So there is no progress to record or recover.
+- [Nodes call a gateway with ordinary requests](nodes-call-gateways.md). A refusal cannot wait, and should not mean success.
+- [A shard's leader proves that it has every confirmed write](notes.md). An old shard had served until somebody objected, and each put paid a third sync.
 - [A storage node paces its own repairs, and gives way to clients](pacing-repair.md). Repair had multiplied the wait of small puts.
 - [Clients and gateways judge their peers with one measure of health](peer-health.md). Work leaves a slow peer at once, and a connection only when the trouble lasts.
 - [A node stops when its files are removed, and takes only an empty folder for a new disk](removed-files.md). Writes had been saved into files that no start would find.
@@ -54,7 +57,11 @@
 - [A report that is true in both directions](true-health-report.md). Lost means known to be gone, and garbage is never taken for a lack of copies.
 - [A write's outcome is unknown only if an attempt sent its whole body](unknown-outcomes.md). Otherwise the application can rely on its having failed.
 - [The keeper asks every storage node itself](watching-storage-nodes.md). Letting nodes ask each other was cheaper, and hid those that the keeper could not reach.
-- [Storage nodes remember how far each shard has come, so an old copy of one deletes nothing](watermarks.md). An old copy of a shard had made the sweep delete newer objects.
+- [The keeper chooses a shard's witnesses, and a lone gateway stops](witness-lists.md). A list that follows every death can strand a shard.
+
+### In the clients and commands
+
+- [A Python writer saves only on a positive sign](python-close.md).
 
 ### Operations on objects and buckets
 
@@ -82,6 +89,7 @@
 - [A stream has no credit until it asks](credit-on-request.md). Two blocks for every stream would have taken 1.2 GiB.
 - [The credit policy has no I/O and no clock](credit-policy-core.md). It can then be tested on a simulated clock.
 - [Credit is counted in blocks, and each is backed by a page of memory](credit.md). Counting bytes needed three more rules, for tiny frames and tiny windows.
+- [A transfer whose bytes are moving is never failed, and a connection is not blamed for its own queue](moving-transfers.md). On a slow link, a connection's own queue looked like a fault.
 - [At every shared resource, the tenant that holds least goes next](one-fair-queue.md). A round robin gave more to tenants with large requests.
 - [A small upload is sent on its connection's credit](opening-allowance.md). Carrying it inside the opening frame would hold up the frames behind it.
 - [Under overload, new work is refused before anything is written](overload.md). A burst of 12 s had stopped puts for 67 s.
@@ -143,6 +151,7 @@
 - [A test that fails now and then is a bug until its cause is known](flaky-tests.md). Three of the first such failures were bugs in the system.
 - [Every decoder is fuzzed, and the code is also read for security](fuzzing.md). The fuzzers found nothing, and a reader found five faults.
 - [What we inherit from fsspec, `object_store`, the Go CDK and `s3s` was listed and tried](inherited-behaviour.md). Their defaults dropped conditions and skipped XML.
+- [Known issues that no design can remove became limits](limits-of-any-design.md). In each, two runs look the same to every node.
 - [The load generator is cheap, and counts time from when an operation was due](load-generator.md). Its own faults would become our published figures.
 - [The code is also read against each promise](reading-against-promises.md). That found two ways to break one.
 - [The farm was tested on many small machines, and in parts on a few](separate-machines.md). Only a slow gateway or a slow catalog leader was felt.
@@ -165,6 +174,8 @@
 - [Every wait is counted by the shard's own clock](logical-clock.md). Wrong wall clocks could have a delete applied twice.
 - [A key range moves as files and a log of changes](moves-by-files.md). Copying row by row would have taken hours.
 - [A caller names the shard that it wants when it connects](naming-the-shard.md). An address can pass to another shard.
+- [A commit is resent by one loop](one-commit-loop.md). Four nested loops hid which state outlived which retry.
+- [The cluster map has three parts, and one encoding](parts-of-the-map.md). Parts in the code need not be parts on the disk.
 - [A range of keys is copied while it is written, and no process locks the move](range-moves.md). Pausing writes for the whole copy took 11 s for 100,000 objects.
 - [A write stores its result in the commit of its object](receipts.md). Every retry must get the same answer.
 - [Late retries are refused by spans of dates](refusing-old-dates.md). With one cut-off date, a clock that was ahead blocked every write.
@@ -184,6 +195,10 @@
 
 ## Bugs
 
+- [The front read HTTP as `s3s` and hyper do by default](bugs/headers-read-as-s3s-reads-them.md).
+- [A long copy timed out at its client, and then took effect](bugs/long-copy-is-silent.md).
+- [Uploads that had only paused ended as `Busy`](bugs/paused-uploads-fill-the-open-chunks.md).
+- [A put that asked to be private was served to strangers](bugs/private-put-is-public.md).
 - [One slow storage node set the speed of large uploads](bugs/slow-storage-node-paces-uploads.md).
 
 ### In gateways and the S3 front
@@ -251,6 +266,7 @@
 - [A catalog member held more than its budget and its cache](bugs/member-outgrows-its-budget.md).
 - [A member that was restored with its memory voted with an old log](bugs/member-restored-with-its-memory-votes.md).
 - [A catalog member's cache was outside its budget](bugs/members-cache-is-outside-its-budget.md).
+- [A catalog member's program and indexes were outside its budget](bugs/members-program-is-outside-its-budget.md).
 - [A thread that could not start counted as damage](bugs/no-thread-counts-as-damage.md).
 - [An old copy of a shard forgot the move of a range](bugs/old-copy-forgets-a-move.md).
 - [One old disk overwrote a shard that had been created again](bugs/old-disk-overwrites-a-restored-shard.md).
@@ -289,9 +305,11 @@
 
 ### In the clients and commands
 
+- [Copies, large uploads and Go calls did not keep to their timeouts](bugs/calls-outlast-or-waste-their-timeouts.md).
 - [A change gave up waiting when one request for the status timed out](bugs/change-gives-up-on-one-late-status.md).
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
 - [No client left a gateway that was already slow when it was dialled](bugs/clients-stay-on-a-gateway-that-was-slow-when-dialled.md).
+- [Three commands did more or less than they were asked](bugs/commands-do-more-or-less-than-asked.md).
 - [A copy could fail while one gateway was cut off from one shard](bugs/copy-stays-with-a-gateway-that-lacks-a-shard.md).
 - [`cp -r` of many large files failed behind its own uploads](bugs/cp-of-many-large-files-times-out-behind-itself.md).
 - [An S3 request that is held up can commit after its resend has failed for certain](bugs/delayed-s3-request-commits-after-a-definite-resend.md).
@@ -323,6 +341,7 @@
 - [Go's `Put` saved a prefix of a file that shrank](bugs/go-put-saves-a-file-that-shrinks.md).
 - [A slow upload from a file was refused as too old](bugs/go-slow-file-outlives-its-key.md).
 - [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
+- [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [`mv` of two objects kept only one, if one name in DEST was a link to the other](bugs/mv-lands-two-objects-on-one-file.md).
 - [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).
@@ -331,6 +350,7 @@
 - [`object_store`'s `BufReader` mixes two versions](bugs/object-store-buffered-reader-mixes-two-versions.md).
 - [`object_store` reported two writes that had taken effect as definite failures](bugs/object-store-denies-a-write.md).
 - [One failed call on its data folder stopped `keelhaul serve`](bugs/one-failed-mkdir-stops-serve.md).
+- [Only the pinned fsspec worked](bugs/only-one-fsspec-worked.md).
 - [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).
 - [A Python writer that another thread closed saved half a job](bugs/python-close-from-another-job.md).
 - [Ctrl-C during a wrapper's last flush saved a short object](bugs/python-ctrl-c-in-a-wrappers-close-saves-a-short-object.md).
@@ -354,6 +374,7 @@
 - [`cluster start` took another program's answer for the node's](bugs/start-takes-a-stranger-for-the-node.md).
 - [`sync --delete --include` deleted a folder that it could not list](bugs/sync-delete-empties-a-folder-it-cannot-read.md).
 - [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
+- [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [One future that was not polled blocked every new operation of a Rust client](bugs/unpolled-waiter-blocks-the-whole-client.md).
 - [`cluster up` waited in vain for nodes that were started under another group](bugs/up-waits-in-vain-for-another-group.md).
 - [Uploads that shared a slow link timed out while they were sending](bugs/uploads-on-a-slow-link-time-out-while-they-move.md).
@@ -442,3 +463,11 @@
 - [The results of writes were removed by wall clocks](replaced/retention-and-clocks.md).
 - [Tenants were served round-robin at each shard and storage node](replaced/round-robin-tenants.md).
 - [The keeper's waits are counted in the catalog, so they survive its restarts](replaced/waits-survive-restarts.md).
+
+### Clients and the S3 front
+
+- [Closing a Python writer saves nothing if an exception is in flight](replaced/python-close-looks-for-an-exception.md). Wrappers close a file whether or not their caller failed.
+
+### Failure, repair and collection
+
+- [Storage nodes remember how far each shard has come, so an old copy of one deletes nothing](replaced/watermarks.md). An old copy of a shard had made the sweep delete newer objects.

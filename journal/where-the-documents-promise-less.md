@@ -8,8 +8,7 @@ they were. Sixteen break no promise, or cannot be otherwise.
 someone who wrote none of the fixes. X3, X13 and X14 were also tried by
 [the check](runs/audits.md#the-list-of-promises).
 
-What is left of X1 to X3, X5, X10, X15, X16, X20, X22, X24 and X25 is among [the known issues](../README.md#known-issues), with a test for
-each but X5 and X16.
+[A later entry](limits-of-any-design.md) has those that are still limits.
 
 ## Closed
 

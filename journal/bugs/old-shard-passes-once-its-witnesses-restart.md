@@ -41,7 +41,7 @@ One loss can need two acceptances. A copy had lost an earlier `resume-collection
 node with later marks was down. When that node returned, the shard stopped again. A second `resume-collection`
 ended that, and every object saved since the first was still listed. If the copy had lost no acceptance, one was enough.
 That [has been fixed](old-shard-serves-until-a-keeper-compares-it.md#a-pardon-that-was-lost) if the copy had lost one acceptance. If it had lost more
-it is still open, and [its test](../../testing/known-bugs/promises/one-loss-needs-two-acceptances.py) is expected to fail.
+it is still open, and its test is expected to fail.
 
 **Cost.** Each write waits for one more round trip and one more sync, and up to three storage nodes
 sync. Small puts are [13 to 25% fewer](../cost-of-the-fixes.md#marks-on-storage-nodes). An old copy

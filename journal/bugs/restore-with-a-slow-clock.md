@@ -21,7 +21,7 @@ on the release program.
 **Still open.** Versions still rest on the clocks. After a restore with all of them an hour ahead, a second one with right clocks
 gave a lower version, against promises 50 and 101. [The members that it fills are empty](../where-the-documents-promise-less.md) (X2), and the storage
 nodes stopped, so it has nothing else to go by.
-[Its test](../../testing/known-bugs/promises/second-restore-lowers-versions.py) is expected to fail.
+Its test is expected to fail.
 
 **An attempt, which was not kept.** The storage nodes' disks do outlive a restore, so each saved the origin of every restore. A restored
 catalog served only once most of them had its origin and none knew of a higher one. Otherwise the status asked for another restore, above

@@ -19,6 +19,6 @@ Without the fix it printed "gave up waiting until the era that may have ended is
 ## What is left
 
 If all of the root's members go back to copies from before an override, and no keeper or gateway shows it a later mark, it does not know of its loss. Until then the storage nodes name the old era again.
-[Its test](../../testing/known-bugs/promises/forgotten-shard-serves-again-if-the-root-goes-back-twice.py) is expected to fail, and printed "15 objects that were lost are found again, and 15 puts are confirmed". With a keeper running, nothing was served.
+Its test is expected to fail, and printed "15 objects that were lost are found again, and 15 puts are confirmed". With a keeper running, nothing was served.
 
 **Topic:** In the catalog.

@@ -36,6 +36,6 @@ While the root is down, a range outside it that has been moved, split or restore
 
 The nodes that are away could then be ending an override. Nothing is lost, and the range serves again once the root is back.
 
-[Its test](../../testing/known-bugs/promises/root-outage-stops-an-added-shard.py) is expected to fail, and printed "15 names of a shard that has its majority are out of reach". The program from before the vouching passes it.
+Its test is expected to fail, and printed "15 names of a shard that has its majority are out of reach". The program from before the vouching passes it.
 
 **Topic:** In the catalog.

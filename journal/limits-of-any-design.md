@@ -1,0 +1,52 @@
+# Known issues that no design can remove became limits
+
+The README listed 27 known issues, and mixed bugs that could be fixed with things that cannot be otherwise.
+It now lists only the first kind. Each of the second is stated once, among [the limits](../docs/guide/limits.md#what-no-design-can-remove),
+and keeps its test.
+
+**Status:** in force. The arguments are by reasoning, and the tests show only that each case occurs.
+
+Each argument has one form. Two runs look the same to every node, and a promise fixes what must happen in one
+of them, so the same happens in the other.
+
+## A chosen key
+
+A key that an application chose has no date. Its late retry is byte for byte a new request with a key that was
+never used, which must succeed. Only a record of every key ever used could tell them apart, and disks are finite.
+A library's keys have dates, and are refused instead. A recovery keeps receipts, but a backup cannot have those
+that came after it.
+
+## One dead and one crashed
+
+In one run a member crashes, and comes back with its disk. In the other it comes back with an old copy, and its
+later writes are also on the dead member but not on the third. The two that run cannot tell which. Serving in the
+second would let a node vote before it has caught up. Notes do not settle it: they cover every write that was
+confirmed, but not every write that was read.
+
+## Every disk is equally old
+
+Put the members and the storage nodes on copies from one instant, and restart all else. The disks are then those
+that a power cut at that instant leaves. A cluster must come back from a power cut by itself, so it does here too.
+
+## An island
+
+A part that has the root shard, or half of the storage nodes, and hears from nothing else, is in the state of a
+cluster that has lost the rest for good. That one must serve. No message can tell it of a recovery, since none
+arrives. What a recovery can do is replace the token key, so that no client is served by both.
+
+We tried to close the narrower case too, of a gateway whose clocks stand still. [The guarantees](../docs/spec/guarantees.md#islands)
+say why only a question beside every request could.
+
+## Unread damage
+
+Only reading a disk shows that its bits have changed, and they can change just after any read. So no report can
+be sure. The scrubber bounds how long damage stays unknown.
+
+## The others
+
+These have entries of their own: [a delayed S3 request](bugs/delayed-s3-request-commits-after-a-definite-resend.md),
+[`BufReader`](bugs/object-store-buffered-reader-mixes-two-versions.md), [an exception that native code
+hides](bugs/python-saves-after-an-exception-it-cannot-see.md), [a delete with no storage
+node](bugs/delete-needs-a-storage-node.md), and [how much a paused download may keep](pinned-versions.md).
+
+**Topic:** Testing and measuring. In each, two runs look the same to every node.
