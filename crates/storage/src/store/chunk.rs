@@ -11,8 +11,7 @@ use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_NAME_BYTES};
 use keelhaul_model::{BLOCK_SIZE, ColumnId};
 
 use super::Error;
-use super::index::Sealed;
-use super::piece::PieceRole;
+use super::piece_role::PieceRole;
 
 /// A chunk of up to this size is stored whole in its record. The blocks of a larger one, and
 /// of any piece, stay in the heap. So the format on disk depends on this size.
@@ -99,9 +98,9 @@ pub(crate) struct Label {
 /// What a seal says besides, if its chunk is coded.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct PieceLabel {
-    role: PieceRole,
-    chunk_size: u32,
-    chunk_checksum: u64,
+    pub(super) role: PieceRole,
+    pub(super) chunk_size: u32,
+    pub(super) chunk_checksum: u64,
     pub(super) row_sums: Vec<u32>,
 }
 
@@ -145,15 +144,6 @@ impl Label {
             owner,
             piece,
         })
-    }
-
-    /// What the index will have of it, but for the place of its record.
-    pub(super) fn sealed(&self) -> Sealed {
-        let (size, checksum, role) = match &self.piece {
-            Some(piece) => (piece.chunk_size, piece.chunk_checksum, piece.role),
-            None => (self.size, self.checksum, PieceRole::default()),
-        };
-        Sealed { key: self.key, size, checksum, role, ..Sealed::default() }
     }
 }
 

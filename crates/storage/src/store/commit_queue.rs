@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use super::epochs::Claim;
 use super::files::Kind;
-use super::heap::HeldHeapSlots;
+use super::heap::HeapSlot;
 use super::record::Record;
 use super::segment::SegmentWriter;
 use super::{Core, Error};
@@ -226,4 +226,23 @@ fn prepare(core: &Arc<Core>, kind: Kind, size: u64) -> Result<SegmentWriter, Err
     let mut segment = SegmentWriter::create(core, core.files.next_id(kind), size)?;
     segment.fill_with_zeros()?;
     Ok(segment)
+}
+
+/// The slots of a chunk that is being sealed. They are freed if it comes to nothing.
+pub(super) struct HeldHeapSlots {
+    pub(super) core: Arc<Core>,
+    pub(super) slots: Vec<HeapSlot>,
+}
+
+impl HeldHeapSlots {
+    /// A record owns them now.
+    pub(super) fn keep(mut self) {
+        self.slots.clear();
+    }
+}
+
+impl Drop for HeldHeapSlots {
+    fn drop(&mut self) {
+        self.core.heap.free(self.slots.drain(..));
+    }
 }

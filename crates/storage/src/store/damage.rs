@@ -10,8 +10,8 @@ use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::Damage;
 
 use super::chunk::{ChunkKey, block_count};
-use super::index::Sealed;
 use super::read::is_lost;
+use super::sealed::Sealed;
 use super::{Core, Error, Store};
 use crate::disk::Reach;
 

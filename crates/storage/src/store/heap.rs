@@ -7,13 +7,12 @@
 use std::collections::BTreeMap;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
-use std::sync::Arc;
 
 use keelhaul_model::BLOCK_SIZE;
 use parking_lot::Mutex;
 
+use super::Error;
 use super::files::{FileId, Files, Kind};
-use super::{Core, Error};
 use crate::disk::Reach;
 
 pub(super) const SLOT_BYTES: u64 = BLOCK_SIZE as u64;
@@ -281,24 +280,5 @@ impl HeapFile {
             }
         }
         holes
-    }
-}
-
-/// The slots of a chunk that is being sealed. They are freed if it comes to nothing.
-pub(super) struct HeldHeapSlots {
-    pub(super) core: Arc<Core>,
-    pub(super) slots: Vec<HeapSlot>,
-}
-
-impl HeldHeapSlots {
-    /// A record owns them now.
-    pub(super) fn keep(mut self) {
-        self.slots.clear();
-    }
-}
-
-impl Drop for HeldHeapSlots {
-    fn drop(&mut self) {
-        self.core.heap.free(self.slots.drain(..));
     }
 }

@@ -30,10 +30,13 @@ mod heap;
 mod index;
 mod index_memory;
 mod metrics;
+mod note_keeping;
 mod notes;
 mod open;
 mod piece;
+mod piece_role;
 mod read;
+mod readers;
 mod reclaim;
 mod record;
 mod recover;
@@ -41,7 +44,9 @@ mod removals;
 mod run;
 mod salvage;
 mod scrub;
+mod sealed;
 mod segment;
+mod shared;
 mod small_traffic;
 mod sorted_index;
 mod space;
@@ -51,25 +56,22 @@ mod tenure;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod witnesses;
 mod write;
 mod write_buffers;
 
 #[cfg(fuzzing)]
 pub use segment::fuzzing::disk as fuzz_disk;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::thread::JoinHandle;
-use std::time::Instant;
 
-use keelhaul_model::ColumnId;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_mux::Budget;
 use keelhaul_queue::FairQueue;
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -83,21 +85,21 @@ pub use self::error::OpenError;
 pub(crate) use self::files::is_data_file;
 use self::files::{FileId, Files, Kind};
 use self::heap::Heap;
-use self::index::{Index, Sealed};
 use self::index_memory::IndexMemory;
 use self::metrics::Metrics;
 use self::notes::Notes;
 pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
 pub(crate) use self::read::Buffer;
-use self::read::Readers;
+use self::readers::Readers;
+use self::shared::Core;
+pub use self::shared::Tuning;
 use self::small_traffic::SmallTraffic;
 use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
-use self::upkeep::Upkeep;
 use self::write_buffers::WriteBuffers;
-use crate::disk::{Disk, Mode, ReadOnlyDisk, Stamp, TimedDisk};
+use crate::disk::{Disk, Mode, ReadOnlyDisk, TimedDisk};
 use crate::timers::HUNG_AFTER;
 
 /// How many of the keeper's requests and background steps may have a thread at once.
@@ -113,30 +115,6 @@ pub(crate) struct Options<'a> {
     pub(crate) capacity_bytes: u64,
     pub(crate) budget: &'a Budget,
     pub(crate) tuning: Tuning,
-}
-
-/// Choices that do not affect the format. Tests shrink the sizes, to reach every boundary soon.
-#[derive(Clone, Copy, Debug)]
-pub struct Tuning {
-    /// How many blocks a heap file takes.
-    pub heap_file_slots: u32,
-    /// The size of a commit queue's first segment. Each next one is twice as large.
-    pub first_segment_bytes: u64,
-    /// The size at which they stop growing.
-    pub max_segment_bytes: u64,
-    /// Garbage that is let lie however little is live, in the heap and in segments each.
-    pub garbage_slack_bytes: u64,
-}
-
-impl Default for Tuning {
-    fn default() -> Self {
-        Self {
-            heap_file_slots: heap::FILE_SLOTS,
-            first_segment_bytes: 1 << 20,
-            max_segment_bytes: 32 << 20,
-            garbage_slack_bytes: 24 << 20,
-        }
-    }
 }
 
 /// One node's chunks.
@@ -160,42 +138,6 @@ pub(crate) struct Store {
     /// Apart, since writes to the catalog wait for it.
     notes_blocking_pool: BlockingPool,
     threads: Mutex<Vec<JoinHandle<()>>>,
-}
-
-/// The state that the store's threads share. Only `upkeep` is ever held across I/O.
-struct Core {
-    tuning: Tuning,
-    disk_id: u64,
-    /// How the files that were there at the start are opened: [`Mode::ReadOnly`] if the disk took no
-    /// writes then.
-    access: Mode,
-    superblock: Mutex<Superblock>,
-    /// Of the superblock's file, as this process left it. It is unknown after a save has failed.
-    superblock_stamp: Mutex<Option<Stamp>>,
-    notes: Notes,
-    files: Files,
-    timed_disk: Arc<TimedDisk>,
-    space: Space,
-    index: RwLock<Index>,
-    index_memory: IndexMemory,
-    write_buffers: WriteBuffers,
-    /// Told when a chunk is marked as damaged.
-    damage_found: Notify,
-    /// An earlier process knew of more [`damage`] than it could list, and no scrub has ended since.
-    has_forgotten_damage: AtomicBool,
-    /// The damaged records that have been replaced, and whose entries could not yet be killed.
-    superseded: Mutex<BTreeMap<(ColumnId, ChunkKey), Sealed>>,
-    witnesses: Mutex<tampering::Witnesses>,
-    heap: Heap,
-    open: OpenChunks,
-    epochs: Arc<Epochs>,
-    /// Held to delete, move or raise an epoch, so that none of them meets another half way. It holds
-    /// whether they are still allowed.
-    upkeep: Mutex<bool>,
-    removals: removals::Removals,
-    failed_at: Mutex<Option<Instant>>,
-    small_traffic: SmallTraffic,
-    metrics: Metrics,
 }
 
 impl Store {
@@ -292,10 +234,6 @@ impl Store {
         self.core.epochs.learn(map);
     }
 
-    pub(crate) fn upkeep(&self) -> Upkeep<'_> {
-        Upkeep(self)
-    }
-
     pub(crate) fn is_full(&self) -> bool {
         self.core.space.is_full()
     }
@@ -361,53 +299,5 @@ pub(crate) fn patiently<T>(
 impl Drop for Store {
     fn drop(&mut self) {
         self.close();
-    }
-}
-
-impl Core {
-    fn alone(&self) -> Result<MutexGuard<'_, bool>, Error> {
-        Some(self.upkeep.lock()).filter(|is_allowed| **is_allowed).ok_or(Error::Closed)
-    }
-
-    /// Fails unless the index may take another chunk.
-    fn charge_index(&self) -> Result<(), Error> {
-        let bytes = self.index.read().bytes();
-        self.index_memory.follow(bytes)
-    }
-
-    fn is_read_only(&self) -> bool {
-        self.access == Mode::ReadOnly
-    }
-
-    /// Guards the answers that vouch for the disk, even where they would need no write.
-    fn check_writable(&self) -> Result<(), Error> {
-        if self.is_read_only() { Err(Error::ReadOnly) } else { Ok(()) }
-    }
-
-    fn is_hung(&self) -> bool {
-        self.timed_disk.longest_wait() >= HUNG_AFTER
-    }
-
-    /// A small disk gets small segments, since the unused end of one is lost to the others.
-    fn max_segment_bytes(&self) -> u64 {
-        let Tuning { first_segment_bytes, max_segment_bytes, .. } = self.tuning;
-        (self.space.limit() / 32).clamp(first_segment_bytes, max_segment_bytes)
-    }
-
-    /// Lets a failure to write show in the node's health.
-    fn note_failure(&self, error: &Error) {
-        if matches!(error, Error::Full) {
-            self.space.note_refusal();
-        } else if let Error::Busy(reason) = error {
-            tracing::warn!(reason, "cannot write to the disk just now");
-        } else {
-            tracing::error!(%error, "cannot write to the disk");
-            self.metrics.disk_failures.inc();
-            *self.failed_at.lock() = Some(Instant::now());
-        }
-    }
-
-    fn noting_failure<T>(&self, outcome: io::Result<T>) -> Result<T, Error> {
-        outcome.map_err(Error::from).inspect_err(|error| self.note_failure(error))
     }
 }

@@ -7,13 +7,12 @@
 use std::io;
 use std::sync::Arc;
 
-use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::ShardMark;
 use keelhaul_model::note::{Author, Keep, KeptNote, NoteReply, Notebook};
 use parking_lot::Mutex;
 use prost::Message;
 
-use super::{Error, Store, superblock};
+use super::{Error, superblock};
 use crate::disk::{Disk, File, Mode, Reach};
 
 pub(super) const NAMES: [&str; 2] = ["notes-0", "notes-1"];
@@ -57,39 +56,6 @@ struct NoteFiles {
     saved: u64,
 }
 
-impl Store {
-    /// See [`Notebook::ask`]. It needs no disk.
-    pub(crate) fn ask_for_note(&self, author: Author) -> NoteReply {
-        self.core.notes.latest.lock().0.ask(author)
-    }
-
-    /// Returns once the note, or a later one, is durable. Calls that overlap share a sync.
-    pub(crate) async fn keep_note(&self, keep: Keep) -> Result<(), keelhaul_model::Error> {
-        self.core.check_writable()?;
-        let void =
-            || keelhaul_model::Error::new(ErrorKind::Unavailable, "another leader has asked");
-        let (core, number) = (Arc::clone(&self.core), self.core.notes.add(keep).ok_or_else(void)?);
-        let save = move || core.notes.save(&*core.files.disk, number);
-        Ok(self.notes_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed))?)
-    }
-
-    /// Gives the files room for more than they hold. A delete waits for its note, and deletes are what
-    /// a full disk needs most. This blocks, and must come before any note.
-    pub(crate) fn reserve_room_for_notes(&self) -> io::Result<()> {
-        let room = self.core.notes.edition().encoded_len() as u64 + SPARE_BYTES;
-        for name in NAMES {
-            let file = open(&*self.core.files.disk, name)?;
-            let size = file.size()?;
-            if size < room {
-                file.write_slice(&vec![0; (room - size) as usize], size)?;
-            }
-            // The last process may have died before it synced the one that the next save relies on.
-            file.sync()?;
-        }
-        Ok(())
-    }
-}
-
 impl Notes {
     /// Other nodes have the notes too, so a file that cannot be read is only overwritten.
     pub(super) fn load(disk: &dyn Disk, disk_id: u64) -> Self {
@@ -100,6 +66,24 @@ impl Notes {
             files: Mutex::new(Some(NoteFiles { spare, ..NoteFiles::default() })),
             marks_of_format_2: read_later(disk, NAMES_IN_FORMAT_2, 0).0.marks,
         }
+    }
+
+    pub(super) fn ask(&self, author: Author) -> NoteReply {
+        self.latest.lock().0.ask(author)
+    }
+
+    pub(super) fn reserve_room(&self, disk: &dyn Disk) -> io::Result<()> {
+        let room = self.edition().encoded_len() as u64 + SPARE_BYTES;
+        for name in NAMES {
+            let file = open(disk, name)?;
+            let size = file.size()?;
+            if size < room {
+                file.write_slice(&vec![0; (room - size) as usize], size)?;
+            }
+            // The last process may have died before it synced the one that the next save relies on.
+            file.sync()?;
+        }
+        Ok(())
     }
 
     pub(super) fn without_entries(&self) -> Vec<KeptNote> {
@@ -120,13 +104,13 @@ impl Notes {
     }
 
     /// Gives the number of an edition that has the note, unless the ticket is void.
-    fn add(&self, keep: Keep) -> Option<u64> {
+    pub(super) fn add(&self, keep: Keep) -> Option<u64> {
         let (book, number) = &mut *self.latest.lock();
         *number += u64::from(book.keep(keep)?);
         Some(*number)
     }
 
-    fn save(&self, disk: &dyn Disk, number: u64) -> Result<(), Error> {
+    pub(super) fn save(&self, disk: &dyn Disk, number: u64) -> Result<(), Error> {
         let mut files = self.files.lock();
         let files = files.as_mut().ok_or(Error::Closed)?;
         if files.saved < number {

@@ -5,16 +5,14 @@ use std::io::{self, IoSliceMut};
 use std::sync::Arc;
 
 use keelhaul_model::defect::Defect;
-use keelhaul_model::{BLOCK_SIZE, ColumnId, Priority};
-use keelhaul_queue::{FairQueue, RequestContext};
-use prometheus_client::metrics::counter::Counter;
+use keelhaul_model::{BLOCK_SIZE, ColumnId};
+use keelhaul_queue::RequestContext;
 
 use super::chunk::{self, ChunkKey, block_count, block_length};
 use super::heap;
-use super::index::Sealed;
 use super::record::{self, Head, Row};
 use super::salvage::is_damage;
-use super::small_traffic::SmallTraffic;
+use super::sealed::Sealed;
 use super::{Core, Error, Store};
 use crate::disk::Reach;
 
@@ -166,52 +164,4 @@ pub(super) fn mismatch() -> io::Error {
 pub(super) fn is_lost(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || is_damage(error)
-}
-
-/// Runs reads on the caller's thread if the page cache has their bytes, and otherwise on a bounded
-/// number of others.
-pub(super) struct Readers {
-    /// For each [`Priority`], the blocks that may be waiting on threads.
-    queue: FairQueue,
-    cache_misses: Counter,
-    small_traffic: SmallTraffic,
-}
-
-impl Readers {
-    /// A read counts as at least this many blocks, which bounds the threads at about 32 + 32 + 8.
-    const LEAST_BLOCKS: u32 = 8;
-    const MOST_BLOCKS: u32 = 64;
-
-    pub(super) fn new(cache_misses: Counter, small_traffic: SmallTraffic) -> Self {
-        Self { queue: FairQueue::new([256, 256, 64]), cache_misses, small_traffic }
-    }
-
-    pub(super) async fn run<M: Send + 'static, T: Send + 'static>(
-        &self,
-        context: &RequestContext,
-        blocks: u32,
-        mut memory: M,
-        read: impl Fn(&mut M, Reach) -> io::Result<T> + Send + 'static,
-    ) -> Result<(M, T), Error> {
-        let priority = context.priority;
-        // Trying the cache sets the device to work, which background reads must wait their turn for.
-        if priority != Priority::Background {
-            match read(&mut memory, Reach::Cache) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.cache_misses.inc(),
-                outcome => return Ok((memory, outcome?)),
-            };
-        }
-        if priority == Priority::Small {
-            self.small_traffic.note();
-        }
-        let weight = blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS);
-        let permit = self.queue.acquire(context, weight).await;
-        let reach = if priority == Priority::Background { Reach::Once } else { Reach::Device };
-        let waiting = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            let value = read(&mut memory, reach)?;
-            Ok((memory, value))
-        });
-        waiting.await.unwrap_or(Err(Error::Closed))
-    }
 }

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use super::files::{FileId, Kind};
 use super::heap::{self, Garbage, SLOT_BYTES};
-use super::index::{Sealed, SegmentUse};
-use super::record::{self, Record};
+use super::index::SegmentUse;
+use super::record::{self, ENTRY_BYTES, Record};
 use super::salvage::is_damage;
-use super::segment::{ENTRY_BYTES, SegmentWriter};
+use super::sealed::Sealed;
+use super::segment::SegmentWriter;
 use super::{Core, Error, Store};
 use crate::disk::BallastedDisk;
 use keelhaul_model::ColumnId;

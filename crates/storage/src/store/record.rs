@@ -20,7 +20,10 @@ use keelhaul_model::{BLOCK_SIZE, BucketId, ColumnId};
 
 use super::chunk::{self, ChunkKey, Label, block_count};
 use super::heap::HeapSlot;
-use super::index::Sealed;
+use super::sealed::Sealed;
+
+/// What each record has in its segment's table.
+pub(super) const ENTRY_BYTES: usize = 64;
 
 const FIXED_HEAD_BYTES: usize = 32;
 
@@ -100,6 +103,13 @@ impl<'a> Head<'a> {
 
     pub(super) fn owner(&self) -> Owner {
         Owner { bucket_id: self.bucket_id, name: String::from_utf8_lossy(self.name).into_owned() }
+    }
+}
+
+impl Sealed {
+    /// What it takes of its segment.
+    pub(super) fn footprint(&self) -> u64 {
+        (ENTRY_BYTES + length(self)) as u64
     }
 }
 

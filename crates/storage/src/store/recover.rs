@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 
 use super::Core;
 use super::files::{FileId, Kind};
-use super::index::{Sealed, SegmentUse};
+use super::index::SegmentUse;
 use super::record;
 use super::salvage::{Salvage, is_damage};
+use super::sealed::Sealed;
 use super::segment::{self, Table};
 use crate::disk::{File, Reach};
 

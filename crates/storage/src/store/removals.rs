@@ -4,28 +4,19 @@
 //! one group, scattered over many segments. One request at a time, a busy disk deletes more slowly
 //! than clients overwrite. So all the requests that queued during one deletion make up the next.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keelhaul_model::ColumnId;
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::chunk::ChunkKey;
+use super::shared::Removal;
 use super::upkeep::Upkeep;
 use super::{Core, Error};
 
 /// A deletion takes no further request once it has so many chunks. Other upkeep waits for it.
 const BATCH_CHUNKS: usize = 8192;
-
-/// As long as its callers make it: each is a request that holds a stream.
-pub(super) type Removals = Mutex<VecDeque<Removal>>;
-
-pub(super) struct Removal {
-    column: ColumnId,
-    keys: Vec<ChunkKey>,
-    done: oneshot::Sender<Result<(), Error>>,
-}
 
 impl Upkeep<'_> {
     /// Durably deletes those of the chunks that are here.

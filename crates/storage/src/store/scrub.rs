@@ -6,8 +6,8 @@ use std::io;
 use keelhaul_model::{BLOCK_SIZE, ColumnId};
 
 use super::chunk::{ChunkKey, block_count};
-use super::index::Sealed;
 use super::read::mismatch;
+use super::sealed::Sealed;
 use super::{Core, Error, Store, segment};
 use crate::disk::{File, Reach};
 

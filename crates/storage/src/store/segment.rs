@@ -30,14 +30,14 @@ use keelhaul_model::defect::Defect;
 
 use super::chunk::ChunkKey;
 use super::files::FileId;
-use super::index::{Sealed, SegmentUse};
-use super::piece::PieceRole;
-use super::record::{self, Record};
+use super::index::SegmentUse;
+use super::piece_role::PieceRole;
+use super::record::{self, ENTRY_BYTES, Record};
 use super::salvage::Salvage;
+use super::sealed::Sealed;
 use super::{Core, Error};
 use crate::disk::{File, Mode, Reach};
 
-pub(super) const ENTRY_BYTES: usize = 64;
 const CRC_AT: usize = 56;
 const DEAD_AT: usize = 60;
 

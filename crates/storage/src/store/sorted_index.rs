@@ -5,7 +5,7 @@
 //! allocated to fit.
 
 use super::chunk::ChunkKey;
-use super::index::Sealed;
+use super::sealed::Sealed;
 
 /// An insertion moves at most this many chunks.
 const MAX_RUN: usize = 256;

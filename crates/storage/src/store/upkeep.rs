@@ -15,9 +15,9 @@ use parking_lot::MutexGuard;
 use super::chunk::ChunkKey;
 use super::files::FileId;
 use super::heap::HeapSlot;
-use super::index::Sealed;
 use super::read::mismatch;
 use super::record::{self, Head};
+use super::sealed::Sealed;
 use super::{Core, Error, SUPERBLOCK, Store, Superblock, segment};
 
 const MAX_DAMAGE_LISTED: usize = 1000;
@@ -35,6 +35,12 @@ const INDEX_BATCH: usize = 64;
 /// The keeper's requests to one store. Get it from [`Store::upkeep`].
 #[derive(Clone, Copy)]
 pub(crate) struct Upkeep<'a>(pub(super) &'a Store);
+
+impl Store {
+    pub(crate) fn upkeep(&self) -> Upkeep<'_> {
+        Upkeep(self)
+    }
+}
 
 impl Upkeep<'_> {
     /// The store's part of a node's status, but for the digests.

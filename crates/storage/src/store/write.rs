@@ -9,9 +9,9 @@ use keelhaul_model::{BLOCK_SIZE, Epoch, Priority};
 use keelhaul_queue::{Permit, RequestContext};
 
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};
-use super::commit_queue::HeldResources;
+use super::commit_queue::{HeldHeapSlots, HeldResources};
 use super::epochs::Claim;
-use super::heap::{self, HeapSlot, HeldHeapSlots};
+use super::heap::{self, HeapSlot};
 use super::open::{self, Draft, HeapBlock};
 use super::record::{Record, Row};
 use super::{Error, Store};

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use keelhaul_model::chunk::Health;
 
 use super::*;
+use crate::store::sealed::Sealed;
 
 /// Two spare or open segments for each commit queue, and the garbage that is let lie.
 const FIXED_OVERHEAD: u64 = 2 * (512 + 32 + 16) * 1024 + (64 << 10);
