@@ -2,9 +2,9 @@
 
 import ctypes
 import json
-import re
 import os
 import random
+import re
 import shutil
 import subprocess
 import time

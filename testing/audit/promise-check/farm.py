@@ -43,6 +43,7 @@ SETTINGS = {
 }
 RULES = (
     "table ip rig { set cut { type ipv4_addr . ipv4_addr; }\n"
+    + "chain lossy { type filter hook prerouting priority 0; }\n"
     + "".join(
         f"chain {hook} {{ type filter hook {hook} priority 0; ip saddr . ip daddr @cut drop; }}\n"
         for hook in ("input", "forward", "output")
@@ -359,7 +360,15 @@ class Farm:
             input="add element ip rig cut { " + ", ".join(f"{a} . {b}" for a, b in pairs) + " }",
         )
 
+    def lose_packets(self, nodes, percent):
+        """Of those that these nodes send, and of those that other nodes send to them."""
+        addresses = "{ " + ", ".join(it.ip for it in nodes) + " }"
+        for end in ("saddr", "daddr"):
+            rule = f"ip {end} {addresses} numgen random mod 100 < {percent} drop"
+            shell("nft", f"add rule ip rig lossy {rule}")
+
     def mend(self):
+        shell("nft", "flush", "chain", "ip", "rig", "lossy")
         shell("nft", "flush", "set", "ip", "rig", "cut")
 
     def power_cut(self, nodes):

@@ -11,15 +11,22 @@ import signal
 import subprocess
 import time
 import traceback
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from farm import CLIENTS, DEAD_AFTER_S, SETTINGS, shell, until
+from recovery import has_gone_back, recover, resume_collection
 from wire import Error
 
 HEALTHY_WITHIN_S, REPAIRED_WITHIN_S, APPLIED_WITHIN_S = 120, DEAD_AFTER_S + 40, 150
 FAULTS = {}
+Story = Callable[[Any], Any]
 
 
-def fault(*promises, mild=True, times=1, is_apart=False):
+def fault(
+    *promises: int, mild: bool = True, times: int = 1, is_apart: bool = False
+) -> Callable[[Story], Story]:
     """A mild fault touches one node or one machine, so the project's own clients must hide it (83, 85).
 
     One that comes no `times` is not in the deck: `check` strikes with it at a certain moment.
@@ -449,7 +456,7 @@ class Nemesis:
         for node in members:
             node.snapshot()
         for number in range(20):
-            self.farm.run("cp", __file__, f"kh://settings/lately/{self.kind}/{number}")
+            shell(*self.farm.command("cp", __file__, f"kh://settings/lately/{self.kind}/{number}"))
         self.hold(4)
         for node in members:
             node.kill()
@@ -459,10 +466,18 @@ class Nemesis:
         for node in [*members, *asleep]:
             node.start()
         yield
+        self.claim_that_nothing_is_denied()
         for node in members:
             node.kill()
             node.wipe()
             (node.disk / "latest").rename(node.data)
+
+    def claim_that_nothing_is_denied(self):
+        urls = [f"kh://settings/lately/{self.kind}/{it}" for it in range(20)]
+        with ThreadPoolExecutor(20) as pool:
+            calls = pool.map(lambda it: self.farm.run("stat", it, "--timeout=3s"), urls)
+            denied = sum(it.returncode == 3 for it in calls)
+        self.claim([5, 132], not denied, f"{denied} of 20 saved objects are not found")
 
     def claim_that_collection_is_held(self):
         is_held = until(lambda: self.farm.report().get("collection_held"), 30)
@@ -484,7 +499,7 @@ class Nemesis:
 
     @contextlib.contextmanager
     def later_writes_given_up(self):
-        """Its body starts a shard on old copies. The loss must show, and is then accepted."""
+        """Its body starts a shard on old copies. The loss must show, and is then recovered from."""
         farm, folder = self.farm, f"kh://settings/lately/{self.kind}"
         self.struck += (members := farm.shard(1))
         for node in members:
@@ -499,20 +514,25 @@ class Nemesis:
         if until(lambda: farm.report()["healthy"], 10):
             left = len(shell(*farm.command("ls", "-r", folder)).splitlines())
             self.claim([94, 100], left == 20, f"it is healthy, with {left} of 20 saved objects")
-        is_accepted = until(lambda: farm.run("admin", "resume-collection").returncode == 0, 30)
-        self.claim([90, 100], is_accepted, "the loss cannot be accepted")
+        else:
+            self.claim([100, 132], until(lambda: has_gone_back(farm), 20), "no rollback is named")
+            farm.run("admin", "resume-collection", "--timeout=5s")
+            self.claim([132], has_gone_back(farm), "resume-collection has pardoned a loss")
+            self.claim_that_nothing_is_denied()
+            said = recover(self).said
+            self.claim([136], "lacks confirmed writes" in said, f"the plan hides a loss: {said}")
+            resume_collection(self)
 
     @fault(94, 100, mild=False, times=0)
-    def old_shard_after_an_acceptance_timed_out(self):
-        """The command waits for the shard, and its gateway is paused before the operator gives up."""
+    def old_shard_after_a_resumption_timed_out(self):
+        """The command is run while the shard is down, and the gateways sleep through its return."""
         command = self.farm.command("admin", "resume-collection", "--timeout=2s")
         with self.later_writes_given_up() as members:
-            with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+            with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
                 self.hold(1)
                 self.struck += (gateways := self.farm.all("gateway"))
                 for node in gateways:
                     node.signal(signal.SIGSTOP)
-            self.claim([100], process.returncode, "a shard that is down was accepted")
             for node in members:
                 node.put_snapshot_back()
                 node.start()

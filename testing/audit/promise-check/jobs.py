@@ -65,6 +65,20 @@ def compressed_by_fsspec(_, name):
         raise JobFailed
 
 
+def closed_in_a_finally(client, name):
+    writer = client.writer(BUCKET, name)
+    with contextlib.closing(writer), contextlib.suppress(JobFailed):
+        writer.write(b"half")
+        raise JobFailed
+
+
+def closed_by_its_wrapper(client, name):
+    with client.writer(BUCKET, name) as writer:
+        with io.TextIOWrapper(writer) as text:
+            text.write("half")
+        raise JobFailed
+
+
 def interrupted(client, name):
     with client.writer(BUCKET, name) as writer:
         writer.write(b"half")
@@ -78,6 +92,7 @@ def dropped(client, name):
 def fail(client):
     signal.signal(signal.SIGINT, signal.default_int_handler)
     jobs = [closed_by_a_thread, hidden_by_a_wrapper, behind_a_cache]
+    jobs += [closed_in_a_finally, closed_by_its_wrapper]
     for job in [*jobs, compressed_by_fsspec, interrupted, dropped]:
         client.put(BUCKET, name := PREFIX + job.__name__, b"old")
         # The library may refuse a way of writing that it cannot make safe.
@@ -85,6 +100,27 @@ def fail(client):
             job(client, name)
         is_old = client.get(BUCKET, name) == b"old"
         claim([2, 44, 119], is_old, f"a job that failed has saved its half, {job.__name__}")
+
+
+def close_a_writer(client):
+    """A close that does not save must say so."""
+    (writer := client.writer(BUCKET, PREFIX + "closed")).write(b"bytes")
+    with contextlib.suppress(Exception):
+        writer.close()
+        claim([143], False, "a close has dropped its bytes in silence")
+    with client.writer(BUCKET, PREFIX + "wrapped") as writer, io.TextIOWrapper(writer) as text:
+        text.write("whole")
+    saved = {it.name.removeprefix(PREFIX): it.info.size for it in client.list(BUCKET, PREFIX)}
+    claim([143], saved == {"wrapped": 5}, f"a close and a clean block have saved {saved}")
+
+
+def transfer_files(client):
+    """They all share a link that is slow."""
+    files = {f"{PREFIX}{it}": os.urandom(it * 30_000) for it in (*range(12), 100, 101)}
+    with ThreadPoolExecutor(len(files)) as pool:
+        list(pool.map(lambda it: client.put(BUCKET, it, files[it]), files))
+        back = list(pool.map(lambda it: client.get(BUCKET, it), files))
+    claim([6, 141], back == list(files.values()), "Python got other bytes over a bad link")
 
 
 def lose_the_cluster(client):
@@ -238,4 +274,5 @@ def stall(client):
 
 RESENDS = resend_by_a_command, outlive_the_bucket, resend_beside_a_pause
 JOBS = {it.__name__: it for it in (fail, lose_the_cluster, *RESENDS, fork, stall)}
+JOBS |= {it.__name__: it for it in (close_a_writer, transfer_files)}
 JOBS[sys.argv[1]](keelhaul.Client())

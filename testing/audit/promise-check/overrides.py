@@ -1,7 +1,7 @@
 """Faults that each need a cluster of their own, most of them because they lose saved writes on purpose.
 
-The operator who overrides a shard gives up the writes that only the lost disks had. Those from before the
-remaining members fell behind, and those that begin once the override is done, must all be kept.
+An override pardons nothing. Until `keelhaul recover` has been run, no saved put may be denied. That gives up
+only the writes which were on the lost disks alone, and what was put into a bucket that is lost with them.
 """
 
 import asyncio
@@ -14,14 +14,16 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import Native
 from content import body
 from farm import GRACE_S, shell, until
-from faults import fault, flip_bits_in
+from faults import Story, fault, flip_bits_in
 from probes import code_of, codes_of, linked, place, save
+from recovery import NO_LOSS, has_gone_back, recover, resume_collection
 from wire import BLOCK, Error, Fixed, crc64, info, new_key
 
 now = time.monotonic
@@ -37,7 +39,7 @@ LONG_OUTAGE_S = 120
 DENIALS = ("NotFound", "BucketNotFound", "WrongBytes")
 
 
-def apart(*promises):
+def apart(*promises: int) -> Callable[[Story], Story]:
     return fault(*promises, mild=False, times=0, is_apart=True)
 
 
@@ -47,6 +49,7 @@ class Writers:
     def __init__(self, nemesis):
         self.nemesis, self.through, self.buckets = nemesis, nemesis.farm.all("gateway"), [KEPT]
         self.saved, self.denied, self.given_up, self.count = [], [], None, 0
+        self.recovering = self.recovered = self.remade = math.inf
         self.sizes = [5, 5, 5, 40_000, 300_000]
         self.crowded = []  # A hundred more write through each of these gateways.
         self.is_done, self.thread = False, threading.Thread(target=lambda: asyncio.run(self.run()))
@@ -76,7 +79,9 @@ class Writers:
         self.given_up[1] = now()
 
     def must_keep(self, put):
-        return put["end"] < self.given_up[0] or self.given_up[1] < put["start"]
+        if not self.given_up or put["end"] < self.given_up[0]:
+            return True
+        return put["start"] > (self.remade if put["bucket"] == LOST else self.given_up[1])
 
     async def run(self):
         native = Native(self.nemesis.scene)
@@ -116,37 +121,53 @@ class Writers:
         self.nemesis.record(t="call", fault=self.nemesis.kind, **call | {"key": None})
         return call
 
-    async def read_back(self):
-        """Gives the last get of each put that must be kept, and that cannot be read in half a minute."""
+    async def read_back(self, puts, within):
+        """Gives the last code for each put that cannot be read in that time."""
         native, gateways = Native(self.nemesis.scene), self.nemesis.farm.all("gateway")
-        turns, deadline = asyncio.Semaphore(32), now() + 30
+        turns, deadline = asyncio.Semaphore(64), now() + within
 
         async def read(put):
             while True:
                 async with turns:
+                    if now() > deadline + within:
+                        return put | {"code": "NotAsked"}
                     get = await self.call(native, put | {"op": "get"}, random.choice(gateways), 3)
                 if get["code"] in ("OK", *DENIALS) or now() > deadline:
                     return get
                 await asyncio.sleep(1)
 
-        gets = await asyncio.gather(*map(read, filter(self.must_keep, self.saved)))
+        gets = await asyncio.gather(*map(read, puts))
         return {it["name"]: it["code"] for it in gets if it["code"] != "OK"}
 
-    def judge(self, has_lost_a_move):
-        """A move that is lost takes older records with it. Their names must still get an answer."""
-        claim, missing = self.nemesis.claim, asyncio.run(self.read_back())
-        later = [it for it in self.saved if it["start"] > self.given_up[1]]
-        earlier = [it for it in self.saved if it["end"] < self.given_up[0]]
+    def look_for_denials(self):
+        """Errors are allowed. The puts that the override would lose are asked for first."""
+        puts = sorted(self.saved, key=lambda it: (self.must_keep(it), random.random()))[:600]
+        codes = asyncio.run(self.read_back(puts, 3))
+        denied = collections.Counter(it for it in codes.values() if it in DENIALS)
+        self.nemesis.claim([5, 131, 132], not denied, f"before recover, gets gave {dict(denied)}")
+
+    def judge(self, has_lost_a_range):
+        """A range that is lost takes older records with it. Their names must still get an answer."""
+        claim, kept = self.nemesis.claim, list(filter(self.must_keep, self.saved))
+        missing = asyncio.run(self.read_back(kept, 40))
+        lost_from = self.given_up[0] if self.given_up else math.inf
+        later = [it for it in kept if it["end"] >= lost_from]
+        earlier = [it for it in kept if it["end"] < lost_from]
         for promises, puts, side, excuse in [
-            ([1, 9], later, "after", None),
-            ([131], earlier, "before", has_lost_a_move and "NotFound"),
+            ([1, 9, 135], later, "after", None),
+            ([131, 135], earlier, "before", has_lost_a_range and "NotFound"),
         ]:
             codes = ((it["via"], it["bucket"], missing.get(it["name"], excuse)) for it in puts)
             bad = collections.Counter(it for it in codes if it[2] != excuse)
             what = f"{bad.total()} of {len(puts)} puts from {side} the loss cannot be read"
             claim(promises, not bad, f"{what}: {dict(bad)}")
-        claim([131], later, "nothing is saved after the override")
-        denied = [get["name"] for put, get in self.denied if put["start"] > self.given_up[1]]
+        is_serving = any(it["start"] > self.recovered for it in self.saved)
+        claim([131], is_serving, "nothing is saved after the override")
+        denied = [
+            get["name"]
+            for put, get in self.denied
+            if self.must_keep(put) or get["end"] < self.recovering
+        ]
         claim([5, 51], not denied, f"{len(denied)} gets denied a saved put: {denied[:3]}")
 
 
@@ -165,12 +186,13 @@ def leave_behind(nemesis, writers, shard):
     return behind
 
 
-def override(nemesis, shard, behind):
+def override(nemesis, writers, shard, behind):
     """Empties the disks of all the other members, and does as docs/operate/catalog.md says."""
     members = nemesis.farm.shard(shard)
     nemesis.struck += (emptied := [it for it in members if it not in behind])
     for node in emptied:
         node.kill()
+    writers.keep_from_now()
     for node in emptied:
         node.wipe()
     for node in members:
@@ -181,16 +203,16 @@ def override(nemesis, shard, behind):
         raise RuntimeError("the member does not take the override")
 
 
-def override_on_copies(nemesis, behind):
+def override_on_copies(nemesis, writers, behind):
     for node in nemesis.farm.shard(0):
         node.kill()
     for node in behind:
         node.put_snapshot_back()
-    override(nemesis, 0, behind)
+    override(nemesis, writers, 0, behind)
 
 
 def cut_off(nemesis, writers):
-    """Only this gateway goes on writing, since any other would spread the news of an override."""
+    """Only this gateway goes on writing, so no other shows the root what it has lost."""
     nemesis.farm.cut([gateway := nemesis.pick("gateway")], nemesis.farm.shard(0))
     writers.through = [gateway]
     return gateway
@@ -203,25 +225,6 @@ def forget(farm, but):
             node.kill()
             if node.role == "gateway":
                 node.start()
-
-
-def await_the_root(nemesis, writers, gateway):
-    """An override of the root is done once it serves a client. It may wait for the cut to end."""
-    farm = nemesis.farm
-    other = farm.config_for(next(it for it in farm.all("gateway") if it is not gateway).address)
-
-    def serves():
-        command = [farm.program, "mb", f"kh://{os.urandom(8).hex()}", "--config", other]
-        done = subprocess.run([*command, "--timeout=2s"], capture_output=True, check=False)
-        return done.returncode == 0
-
-    if not until(serves, 25, every=0.05):
-        farm.mend()
-        nemesis.claim([131], until(serves, 30), "the root does not serve after the override")
-    writers.keep_from_now()
-    subprocess.run(
-        [farm.program, "mb", f"kh://{LOST}", "--config", other], capture_output=True, check=False
-    )
 
 
 def make_the_lost_bucket(nemesis, writers):
@@ -251,13 +254,14 @@ def move_keys(nemesis, writers):
     writers.await_puts()
 
 
-def recover(nemesis, writers, has_lost_a_move=False):
-    """Writes beside the cut and after it, accepts the loss, lets the collector run, and cuts the power."""
-    farm = nemesis.farm
+def settle(nemesis, writers, may_lose_a_range=False):
+    """Writes beside the cut and after it, recovers if need be, lets the collector run, and cuts the power."""
+    farm, said = nemesis.farm, NO_LOSS
     time.sleep(4)
     writers.through = farm.all("gateway")
     time.sleep(3)
-    # These have looked their bucket up when the cut ends, and their gateway learns of the loss.
+    writers.look_for_denials()
+    # These have looked their bucket up when the cut ends.
     writers.crowded = [it for it in nemesis.struck if it.role == "gateway"]
     time.sleep(0.4)
     farm.mend()
@@ -267,21 +271,31 @@ def recover(nemesis, writers, has_lost_a_move=False):
         node.kill()
     for node in farm.all():
         node.start()
-    is_accepted = until(lambda: run(farm, "admin", "resume-collection", within="10s"), 40)
-    nemesis.claim([131], is_accepted, "the loss cannot be accepted")
+    is_told = until(lambda: has_gone_back(farm) or farm.report()["healthy"], 40)
+    nemesis.claim([131], is_told, f"it neither serves nor stops: {farm.report()['problems']}")
+    writers.look_for_denials()
+    if not is_told or has_gone_back(farm):
+        writers.recovering = now()
+        said = recover(nemesis).said
+        until(lambda: run(farm, "mb", f"kh://{LOST}") or run(farm, "ls", f"kh://{LOST}"), 30)
+        writers.remade = now()
+        resume_collection(nemesis)
+    print(f"  it has {'lost nothing' if NO_LOSS in said else 'been recovered'}", flush=True)
+    if NO_LOSS in said:
+        writers.given_up = None
+    writers.recovered = now()
     time.sleep(GRACE_S + 5)
     farm.power_cut(farm.all())
     for node in farm.all():
         node.start()
     time.sleep(3)
     writers.stop()
-    writers.judge(has_lost_a_move)
+    writers.judge(may_lose_a_range and "lacks a key range" in said)
 
 
 def lose_the_root(nemesis, writers, behind):
-    forget(nemesis.farm, but=(gateway := cut_off(nemesis, writers)))
-    override(nemesis, 0, behind)
-    await_the_root(nemesis, writers, gateway)
+    forget(nemesis.farm, but=cut_off(nemesis, writers))
+    override(nemesis, writers, 0, behind)
 
 
 @apart(1, 9, 131)
@@ -290,10 +304,9 @@ def override_of_the_root_under_load(nemesis):
     with Writers(nemesis) as writers:
         behind = leave_behind(nemesis, writers, 0)
         make_the_lost_bucket(nemesis, writers)
-        nemesis.farm.cut([gateway := nemesis.pick("gateway")], nemesis.farm.shard(0))
-        override(nemesis, 0, behind)
-        await_the_root(nemesis, writers, gateway)
-        recover(nemesis, writers)
+        nemesis.farm.cut([nemesis.pick("gateway")], nemesis.farm.shard(0))
+        override(nemesis, writers, 0, behind)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -302,7 +315,7 @@ def override_that_loses_a_bucket(nemesis):
         behind = leave_behind(nemesis, writers, 0)
         make_the_lost_bucket(nemesis, writers)
         lose_the_root(nemesis, writers, behind)
-        recover(nemesis, writers)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -312,7 +325,7 @@ def override_that_loses_a_shard(nemesis):
         add_a_shard(nemesis)
         writers.await_puts()
         lose_the_root(nemesis, writers, behind)
-        recover(nemesis, writers, has_lost_a_move=True)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -326,10 +339,9 @@ def override_on_copies_from_before_a_shard(nemesis):
             node.snapshot()
         add_a_shard(nemesis)
         writers.await_puts()
-        forget(farm, but=(gateway := cut_off(nemesis, writers)))
-        override_on_copies(nemesis, behind)
-        await_the_root(nemesis, writers, gateway)
-        recover(nemesis, writers, has_lost_a_move=True)
+        forget(farm, but=cut_off(nemesis, writers))
+        override_on_copies(nemesis, writers, behind)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -358,11 +370,10 @@ def override_beside_a_cut_off_storage_node(nemesis):
         for node in storage:
             node.put_snapshot_back()
             node.start()
-        override_on_copies(nemesis, behind)
-        await_the_root(nemesis, writers, gateway)
+        override_on_copies(nemesis, writers, behind)
         time.sleep(2)
         writers.sizes = usual + [0] * len(usual)
-        recover(nemesis, writers, has_lost_a_move=True)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -374,15 +385,18 @@ def override_that_loses_an_override(nemesis):
         time.sleep(2)
         for node in (behind := farm.shard(0)[: farm.members // 2]):
             node.snapshot()
-        override(nemesis, 0, behind)
-        await_the_root(nemesis, writers, None)
-        writers.buckets = [KEPT, LOST]
+        # With every confirmed write on the members that are left, it must serve by itself.
+        writers.through = []
         time.sleep(3)
-        writers.await_puts()
-        forget(farm, but=(gateway := cut_off(nemesis, writers)))
-        override_on_copies(nemesis, behind)
-        await_the_root(nemesis, writers, gateway)
-        recover(nemesis, writers)
+        override(nemesis, writers, 0, behind)
+        is_serving = until(lambda: run(farm, "mb", f"kh://{os.urandom(8).hex()}"), 20)
+        nemesis.claim([131], is_serving, "a root that has lost nothing does not serve")
+        writers.through = farm.all("gateway")
+        make_the_lost_bucket(nemesis, writers)
+        time.sleep(3)
+        forget(farm, but=cut_off(nemesis, writers))
+        override_on_copies(nemesis, writers, behind)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -394,7 +408,7 @@ def override_and_a_crash_of_the_root(nemesis):
         make_the_lost_bucket(nemesis, writers)
         forget(farm, but=(gateway := cut_off(nemesis, writers)))
         farm.cut(farm.all("gateway"), members := farm.shard(0))
-        override(nemesis, 0, behind)
+        override(nemesis, writers, 0, behind)
         until(lambda: any(it.metrics().get("catalog_is_leader") for it in members), 10, 0.005)
         time.sleep(nemesis.random.choice([0.05, 0.15, 0.3]))
         for node in members:
@@ -407,15 +421,13 @@ def override_and_a_crash_of_the_root(nemesis):
             node.start()
         if not until(lambda: any(it.metrics().get("catalog_is_leader") for it in members), 6):
             (nemesis.struck[1].data / "proceed-without-proof").touch()
-        await_the_root(nemesis, writers, gateway)
-        recover(nemesis, writers)
+        settle(nemesis, writers)
 
 
 def lose_another_shard(nemesis, writers, behind):
     for node in nemesis.farm.shard(shard := behind[0].shard):
         node.kill()
-    writers.keep_from_now()
-    override(nemesis, shard, behind)
+    override(nemesis, writers, shard, behind)
     time.sleep(2)
 
 
@@ -427,7 +439,7 @@ def override_of_another_shard(nemesis):
         writers.await_puts()
         nemesis.farm.cut([nemesis.pick("gateway")], nemesis.farm.shard(0))
         lose_another_shard(nemesis, writers, behind)
-        recover(nemesis, writers)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -445,7 +457,7 @@ def override_that_loses_a_move(nemesis):
         forget(farm, but=gateway)
         lose_another_shard(nemesis, writers, behind)
         writers.through = [gateway]
-        recover(nemesis, writers, has_lost_a_move=True)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -469,7 +481,7 @@ def override_of_a_source_on_copies(nemesis):
             node.put_snapshot_back()
         lose_another_shard(nemesis, writers, behind)
         writers.through = farm.all("gateway")
-        recover(nemesis, writers)
+        settle(nemesis, writers)
 
 
 @apart(1, 9, 131)
@@ -491,7 +503,7 @@ def override_in_the_middle_of_a_move(nemesis):
             lose_another_shard(nemesis, writers, behind)
         else:
             lose_the_root(nemesis, writers, behind)
-        recover(nemesis, writers, has_lost_a_move=True)
+        settle(nemesis, writers, may_lose_a_range=shard == last)
 
 
 async def use_a_name(nemesis, gateway, name):

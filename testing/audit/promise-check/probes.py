@@ -418,7 +418,7 @@ def puts_that_nobody_waits_for(nemesis):
     nemesis.claim([110], farm.run("stat", folder + "cut.ts").returncode, "half a body was saved")
 
 
-def run_job(nemesis, job, promise, **settings):
+def run_job(nemesis, job, promise, *wrapper, **settings):
     environment = os.environ | {
         "PYTHONPATH": str(nemesis.scene["python"]),
         "PROGRAM": nemesis.farm.program,
@@ -428,7 +428,10 @@ def run_job(nemesis, job, promise, **settings):
     }
     command = [sys.executable, "-B", Path(__file__).with_name("jobs.py"), job, new_prefix()]
     done = subprocess.run(
-        ["timeout", "90", *command], env=environment | settings, capture_output=True, check=False
+        [*wrapper, "timeout", "90", *command],
+        env=environment | settings,
+        capture_output=True,
+        check=False,
     )
     for line in done.stdout.splitlines():
         nemesis.claim(*json.loads(line))
@@ -439,6 +442,7 @@ def run_job(nemesis, job, promise, **settings):
 def python_jobs(nemesis):
     jobs = {
         "fail": 119,
+        "close_a_writer": 143,
         "lose_the_cluster": 120,
         "resend_by_a_command": 34,
         "outlive_the_bucket": 38,

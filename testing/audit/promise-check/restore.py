@@ -1,15 +1,16 @@
 """A restore from a backup that was taken under load, by the runbook, but that one gateway sleeps through it."""
 
 import asyncio
+import shutil
 import signal
-import subprocess
 import time
 
 import judge
 from clients import Native
 from content import digest
 from farm import shell, until
-from probes import code_of
+from probes import code_of, linked
+from recovery import recover
 from wire import Error, decode, new_key
 
 LATER = "later"  # A bucket that the backup lacks, and that is made again after the restore.
@@ -42,31 +43,18 @@ class Restore:
         farm, nemesis.kind = self.farm, "restore"
         asyncio.run(self.before())
         (sleeper := nemesis.pick("gateway")).signal(signal.SIGSTOP)
-        others = [it for it in farm.all() if it is not sleeper]
-        for node in others:
-            node.start()
-        command = [farm.program, "recover", farm.dir, "--yes", "--backup", self.file[0]]
-        recovery = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
-        assert any("Install the new configs" in line for line in recovery.stderr)
-        for node in others:
-            node.kill()
         for node in farm.all("catalog"):
-            # A restore refuses a member whose clock is over a minute ahead. Other clocks stay wrong.
-            if int(node.environment.get("WALL_SHIFT_S", 0)) >= 60:
-                del node.environment["WALL_SHIFT_S"]
-            node.data.rename(node.earlier_life)
-            shell(*node.command("--create"))
-        for node in others:
-            node.start()
-        said = recovery.communicate(timeout=300)[1]
-        assert recovery.returncode == 0, said
+            node.snapshot()
+            shutil.move(node.image.with_suffix(".old"), node.earlier_life)
+        if not recover(nemesis, "--backup", self.file[0], asleep=[sleeper]).is_done:
+            return False
         if not until(lambda: farm.run("mb", f"kh://{LATER}", "--feed").returncode == 0, 60):
             return nemesis.claim(
                 [101], False, "a bucket that the backup lacks cannot be made again"
             )
         sleeper.signal(signal.SIGCONT)
+        asyncio.run(self.ask_the_sleeper(nemesis, sleeper))
         asyncio.run(self.compare(nemesis, sleeper))
-        # It serves again only with the new generation's config.
         sleeper.kill()
         sleeper.start()
         # What was replaced since the backup has lost its bytes, and the runbook has it deleted.
@@ -83,6 +71,19 @@ class Restore:
             return False
         shell(*farm.command("admin", "resume-collection"))
         return True
+
+    async def ask_the_sleeper(self, nemesis, sleeper):
+        """It wakes in the old generation, and remembers a bucket of this name."""
+
+        async def call(op):
+            async with linked(self.scene, sleeper) as link:
+                request = {1: LATER, 2: "old"}
+                await (
+                    link.put(request | {3: new_key()}, b"") if op == "put" else link.get(request)
+                )
+
+        codes = await asyncio.gather(*(code_of(call(it), 12) for it in ["put", "get"] * 5))
+        nemesis.claim([27, 138], "OK" not in codes, f"a gateway of the old generation gave {codes}")
 
     async def compare(self, nemesis, sleeper):
         native, gateway = (
