@@ -1,6 +1,7 @@
 //! What a member needs of its disk. `disk` provides it with raft-engine and RocksDB, and the simulator
 //! in memory.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,7 +12,6 @@ use keelhaul_catalog::transport::remote::protocol::{Found, Query};
 use keelhaul_mux::{ClientStream, ServerStream};
 
 use crate::member::{DiskError, LogReader, LogWrite, Store, StoredLog};
-pub use crate::server::{Marks, Pledge};
 use crate::{Config, Error};
 
 /// A member's data folder. Its methods may block.
@@ -146,6 +146,22 @@ pub trait Database: Store + Files {
 
     /// Makes a second store, durable and verified, of what another member sends.
     fn receive_copy(&self, stream: ClientStream) -> impl Future<Output = io::Result<Self>> + Send;
+}
+
+/// The marks of its shard's creation that a member knows, by the number of the member that drew each.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Marks {
+    #[prost(btree_map = "uint64, fixed64", tag = "1")]
+    pub(crate) by_member: BTreeMap<u64, u64>,
+}
+
+/// What a member that stops keeps in its log.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Pledge {
+    #[prost(uint64, tag = "1")]
+    pub(crate) holder: u64,
+    #[prost(fixed64, tag = "2")]
+    pub(crate) token: u64,
 }
 
 /// How a store stands.

@@ -224,6 +224,12 @@ impl Folder {
     }
 }
 
+impl DiskLog {
+    pub(crate) fn open(folder: &Arc<Folder>) -> Result<Self, DiskError> {
+        Self::open_at(folder.clone(), &folder.log()?)
+    }
+}
+
 impl Engine for Folder {
     type Log = DiskLog;
     type Database = RocksStore;
@@ -317,7 +323,7 @@ impl Engine for Folder {
         // The next start takes the last log, so the new one gets its name only when it is ready.
         let (draft, old) = (self.scratch(), numbered(&self.path, "log")?);
         fs::create_dir(&draft)?;
-        DiskLog::open_at(self, &draft)?.claim(&config.identity(), true)?;
+        DiskLog::open_at(self.clone(), &draft)?.claim(&config.identity(), true)?;
         self.landmarks.lock().remove("log");
         fs::rename(draft, self.fresh("log"))?;
         sync(&self.path)?;

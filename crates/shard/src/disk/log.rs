@@ -10,7 +10,6 @@ use prost::Message;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
-use super::Folder;
 use super::log_files::LogFiles;
 use super::sync_count::SyncCount;
 use crate::engine::{Files, Log, Pledge};
@@ -43,7 +42,7 @@ struct Shared {
     /// Held while files are recycled.
     recycling: Mutex<()>,
     /// Last, so that the folder counts as in use until the engine has closed.
-    _folder: Arc<Folder>,
+    _folder: Arc<dyn Send + Sync>,
 }
 
 impl Drop for Shared {
@@ -63,11 +62,7 @@ impl MessageExt for RaftEntries {
 }
 
 impl DiskLog {
-    pub(crate) fn open(folder: &Arc<Folder>) -> Result<Self, DiskError> {
-        Self::open_at(folder, &folder.log()?)
-    }
-
-    pub(super) fn open_at(folder: &Arc<Folder>, path: &Path) -> Result<Self, DiskError> {
+    pub(super) fn open_at(folder: Arc<dyn Send + Sync>, path: &Path) -> Result<Self, DiskError> {
         let files = LogFiles::new(path, !SyncCount::exists(path)?)?;
         let config = raft_engine::Config {
             dir: path.to_string_lossy().into_owned(),
@@ -86,7 +81,7 @@ impl DiskLog {
             files,
             sync_count,
             recycling: Mutex::new(()),
-            _folder: folder.clone(),
+            _folder: folder,
         };
         let log = Self(Arc::new(shared));
         // raft-engine syncs the folder when it moves on to a new file, but not for its first one.

@@ -9,8 +9,10 @@ use std::time::{Duration, Instant};
 
 use keelhaul_model::Term;
 
-use super::{MemberId, Ping, Pong, STUCK_AFTER, Settings};
+use super::{MemberId, Ping, Pong, Settings};
 
+/// A read that takes this long is stuck. Less would blame a disk for a long scan on a busy machine.
+pub(super) const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// A leader hands over when, in so many rounds of pings in a row, another member would be so many
 /// times as fast and would save each commit so long. Less would react to noise.
 const SLOW_ROUNDS: u32 = 4;

@@ -26,7 +26,7 @@ use keelhaul_model::note::{Order, Standing};
 use raft::eraftpb::Entry;
 
 use self::consensus::{Consensus, ELECTION_TICKS};
-use self::health::{Health, micros};
+use self::health::{Health, STUCK_AFTER, micros};
 use self::log::Log;
 use self::message::Payload;
 pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest};
@@ -34,14 +34,15 @@ pub use self::overlay::Prefetched;
 use self::proof::Prover;
 pub(crate) use self::salvage::apply_whole_log;
 use self::sequencer::{Inputs, Sequencer};
-pub use self::types::*;
+pub use self::types::{
+    Action, Applied, Call, CallError, DiskError, DiskUsage, Heard, LogPosition, LogReader,
+    LogState, LogWrite, MemberId, Settings, Status, Step, Store, StoredLog, Waiting,
+};
 
 /// How often a member that is rejoining repeats its request, and how often members ping each
 /// other, in Raft's ticks. Less often would be cheaper, and would notice a change later.
 const REJOIN_TICKS: u64 = 2;
 const PING_TICKS: u64 = 10;
-/// A read that takes this long is stuck. Less would blame a disk for a long scan on a busy machine.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// Calls are refused beyond this many. Their deadlines bound the queue long before.
 const MAX_WAITING: usize = 16_384;
 

@@ -19,15 +19,8 @@ use parking_lot::Mutex;
 use prost::Message as _;
 
 use super::{Event, Run, blocking};
-use crate::engine::Engine;
+use crate::engine::{Engine, Marks};
 use crate::member::{DiskError, MemberId};
-
-/// The marks that a member knows, by the number of the member that drew each.
-#[derive(Clone, PartialEq, Eq, prost::Message)]
-pub struct Marks {
-    #[prost(btree_map = "uint64, fixed64", tag = "1")]
-    pub(crate) by_member: BTreeMap<u64, u64>,
-}
 
 impl Marks {
     /// For a member that is being created, and has never served. If that is being repeated, it keeps

@@ -16,112 +16,41 @@ mod reads;
 mod recovery;
 mod refill;
 mod service;
+mod state;
 mod subscribers;
 mod tally;
 mod upkeep;
 mod witnesses;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::recovery::Recoverable;
 use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_env::runtime::start_thread;
-use keelhaul_model::note::{Order, Standing};
-use keelhaul_mux::{Charge, task};
+use keelhaul_mux::task;
 use keelhaul_node::{LinkThreads, Node, Shutdown};
-use parking_lot::RwLock;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::DropGuard;
 
-use self::creation::Creation;
-pub use self::creation::Marks;
 use self::driver::Driver;
 use self::metrics::Metrics;
 use self::peers::Peers;
-pub use self::pledge::Pledge;
-use self::reads::Reads;
 use self::recovery::Holdings;
 pub(crate) use self::recovery::enter;
-use self::subscribers::Subscribers;
-use self::tally::Tallies;
+use self::state::{Caller, Event, Held, INBOX_EVENTS, Member, Run};
+pub(crate) use self::state::{Server, Threads};
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
-use crate::member::{self, DiskError, DiskUsage, Heard, MemberId, Message, Settings, Status};
+use crate::member::DiskError;
 use crate::timers::{REST, RETRY_AFTER};
 use crate::{Config, Error, MemberConfig};
 
-/// How many events may wait for the driver before those who bring more must wait too.
-const INBOX_EVENTS: usize = 1024;
 /// How often a member looks whether the files of a run that has ended are closed. It delays a
 /// restart by this much, and looking costs next to nothing.
 pub(crate) const CLOSED_POLL: Duration = Duration::from_millis(10);
-
-type Caller = oneshot::Sender<Result<Vec<Bytes>, Fault>>;
-type Member<E> = member::Member<<E as Engine>::Database, <E as Engine>::Log, Caller>;
-
-/// Something that the driver must pass on to its member.
-enum Event<E: Engine> {
-    Message(MemberId, Message),
-    Call(member::Call<Caller>),
-    /// The log writes up to this number are on the disk.
-    Written(u64),
-    Measured(DiskUsage),
-    /// The end of an attempt to copy another member's store.
-    Copied(Option<E::Database>),
-    /// What has come on the link to a storage node that has this number.
-    Witnessed(u64, Heard),
-    Order(Order, oneshot::Sender<Option<Standing>>),
-    HandOver(MemberId),
-    ProceedWithoutProof,
-    Failed(DiskError),
-}
-
-/// What lasts for as long as the process.
-pub(crate) struct Server {
-    config: Config,
-    settings: Settings,
-    node: Node,
-    /// In the order of their ids, with their present addresses.
-    members: watch::Receiver<Vec<MemberConfig>>,
-    metrics: Metrics,
-    pledges: pledge::Held,
-    workers: Handle,
-    threads: Threads,
-    /// For the buffers of its store and its log.
-    _buffers: Charge,
-}
-
-/// The threads that have a runtime each, beside the caller's.
-pub(crate) struct Threads {
-    pub(crate) raft: Handle,
-    /// With none, the caller's runtime serves gateways too.
-    pub(crate) links: Option<LinkThreads>,
-}
-
-/// What lasts from one opening of the data folder until its disk fails or the member stops. Each
-/// such *run* rejoins the shard as a new process would.
-struct Run<E: Engine> {
-    server: Arc<Server>,
-    folder: Arc<E>,
-    log: E::Log,
-    /// Changes only when a copy is installed.
-    store: RwLock<E::Database>,
-    /// The member's, as of the driver's last step.
-    status: RwLock<Status>,
-    inbox: mpsc::Sender<Event<E>>,
-    peers: Peers,
-    creation: Creation,
-    tallies: Tallies,
-    reads: Reads,
-    subscribers: Subscribers,
-    /// The run is ending because its log is damaged, and its store can stand in for that.
-    needs_new_log: AtomicBool,
-}
 
 impl Server {
     pub(crate) fn new(
@@ -131,7 +60,7 @@ impl Server {
         threads: Threads,
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
-        let (workers, pledges) = (Handle::current(), pledge::Held::default());
+        let (workers, pledges) = (Handle::current(), Held::default());
         let _buffers = node.budget().set_aside(config.set_aside_bytes());
         let _buffers =
             _buffers.ok_or_else(|| Error::Config("`node.memory` is too small".into()))?;
@@ -302,46 +231,6 @@ pub(crate) fn open_folder(config: &Config) -> Result<Arc<Folder>, Error> {
         Ok((Some(name), _)) => Err(Error::Foreign(name)),
         Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => Err(Error::InUse),
         Err(error) => Err(Error::Disk(error.into())),
-    }
-}
-
-impl<E: Engine> Run<E> {
-    fn new(
-        server: Arc<Server>,
-        folder: Arc<E>,
-        log: E::Log,
-        member: &Member<E>,
-        inbox: mpsc::Sender<Event<E>>,
-        peers: Peers,
-    ) -> Result<Arc<Self>, DiskError> {
-        let stored = log.stored()?;
-        Ok(Arc::new(Self {
-            creation: Creation::new(
-                folder.marks()?,
-                stored.state.is_intact && stored.last_index > 0,
-            ),
-            subscribers: Subscribers::new(server.metrics.subscriptions.clone()),
-            tallies: Tallies::new(log.count()),
-            store: member.store().clone().into(),
-            // The driver announces a leader when that changes, and a member that is alone starts as one.
-            status: Status { leader: None, ..member.status() }.into(),
-            server,
-            folder,
-            log,
-            inbox,
-            peers,
-            reads: Reads::default(),
-            needs_new_log: AtomicBool::default(),
-        }))
-    }
-
-    fn store(&self) -> E::Database {
-        self.store.read().clone()
-    }
-
-    /// If the driver has ended, so has this run, and the event is of no use.
-    async fn tell(&self, event: Event<E>) {
-        let _ = self.inbox.send(event).await;
     }
 }
 

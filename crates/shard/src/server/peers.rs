@@ -16,12 +16,11 @@ use prost::Message as _;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc};
 
-use super::creation::{Creation, Introduction, Marks};
-use super::service::Caller;
+use super::creation::{Creation, Introduction};
 use super::tally::{Tally, Verdict};
-use super::{Event, Run};
+use super::{Caller, Event, Run};
 use crate::MemberConfig;
-use crate::engine::Engine;
+use crate::engine::{Engine, Marks};
 use crate::member::{DiskError, MemberId, Message, Settings};
 use crate::timers::RETRY_AFTER;
 

@@ -9,42 +9,15 @@
 //! A crash leaves no pledge, and nothing else can tell the disk of a machine that has crashed from
 //! an earlier copy of it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelhaul_catalog::transport::remote::protocol::{Operation, Request};
-use parking_lot::Mutex;
-use prost::Message;
 use tokio::time::timeout;
 
 use super::peers::Purpose;
 use super::{Run, blocking};
-use crate::engine::{Engine, Log};
+use crate::engine::{Engine, Log, Pledge};
 use crate::member::MemberId;
-
-/// What a member that stops keeps in its log.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub struct Pledge {
-    #[prost(uint64, tag = "1")]
-    holder: u64,
-    #[prost(fixed64, tag = "2")]
-    token: u64,
-}
-
-/// The pledges that other members have left with this one. They are only in memory, where no old
-/// disk can bring one back.
-#[derive(Default)]
-pub(super) struct Held(Mutex<BTreeMap<MemberId, u64>>);
-
-impl Held {
-    pub(super) fn keep(&self, from: MemberId, token: u64) {
-        self.0.lock().insert(from, token);
-    }
-
-    pub(super) fn take(&self, from: MemberId) -> Option<u64> {
-        self.0.lock().remove(&from)
-    }
-}
 
 impl<E: Engine> Run<E> {
     /// For a member that has forgotten nothing, and whose driver has ended.

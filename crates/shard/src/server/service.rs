@@ -14,13 +14,12 @@ use keelhaul_catalog::transport::remote::protocol::{
 };
 use keelhaul_model::note::{HISTORY_KEY, Mark};
 use keelhaul_mux::{Admitted, Charge, Code, Hello, ServerStream, Service};
-use keelhaul_node::{LinkThread, LinkThreads, Peer, Role};
+use keelhaul_node::{LinkThreads, Peer, Role};
 use prost::Message as _;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Event, Run, blocking};
-use crate::MemberConfig;
+use super::{Caller, Event, Run, blocking};
 use crate::engine::{Database, Engine, ReadError, Tier};
 use crate::member::{Call, CallError, MemberId, Prefetched, Status, Waiting};
 
@@ -46,18 +45,6 @@ struct Terms {
     shown: Option<Mark>,
     is_first: bool,
     deadline: Instant,
-}
-
-/// Who is at the other end of a connection, by its certificate.
-pub(super) enum Caller {
-    /// A gateway, with the thread that is to serve it, or a keeper.
-    Writer(Option<LinkThread>),
-    /// A storage node, which only follows the cluster map.
-    Reader,
-    /// An operator, with a member's certificate.
-    Operator,
-    /// Another member. If the connection is its link, this has the thread that is to serve it.
-    Member(MemberId, MemberConfig, Option<Handle>),
 }
 
 impl<E: Engine> Service for Run<E> {

@@ -40,7 +40,7 @@ impl Inquiry {
 
 impl Prover {
     /// Whether calls should be refused, and not kept waiting until the shard is open.
-    pub(in crate::member) fn is_closed(&self, now: Instant) -> bool {
+    pub(crate) fn is_closed(&self, now: Instant) -> bool {
         match &self.phase {
             Phase::Asking(inquiry) => now >= inquiry.began + USUAL_OPENING,
             phase => matches!(phase, Phase::Stopped),
@@ -48,7 +48,7 @@ impl Prover {
     }
 
     /// Takes in what has come on a link.
-    pub(in crate::member) fn hear<C>(
+    pub(crate) fn hear<C>(
         &mut self,
         link: u64,
         heard: Heard,
@@ -72,7 +72,7 @@ impl Prover {
     }
 
     /// Stops the shard if it lacks `mark`, and says whether it goes on.
-    pub(in crate::member) fn check<C>(
+    pub(crate) fn check<C>(
         &mut self,
         mark: Mark,
         witness: &str,

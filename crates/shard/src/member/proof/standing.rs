@@ -9,7 +9,7 @@ use super::links::Link;
 use super::{Phase, Prover};
 
 impl Prover {
-    pub(in crate::member) fn standing(&self) -> Standing {
+    pub(crate) fn standing(&self) -> Standing {
         let is_asking = matches!(self.phase, Phase::Asking(_));
         let listed = self.lists().chain(self.next_list().filter(|_| !is_asking));
         let silent = listed.flat_map(|list| &list.nodes).filter(|node| match self.phase {

@@ -41,3 +41,33 @@ pub(super) fn following(writes: &[TailWrite], last: u64) -> impl Iterator<Item =
     let next = |after| writes.iter().find(|write| write.after == after);
     std::iter::successors(next(last), move |write| next(write.index))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(after: u64, index: u64) -> TailWrite {
+        TailWrite { after, index, clock_ms: 5, entry: b"effects".into(), tag: Vec::new() }
+    }
+
+    #[test]
+    fn a_write_that_a_storage_node_has_changed_or_moved_is_not_signed() {
+        let signer = Signer::new(b"key");
+        let signed = signer.sign(7, write(1, 2));
+        assert!(signer.has_signed(7, &signed));
+        assert!(!signer.has_signed(8, &signed) && !Signer::new(b"other").has_signed(7, &signed));
+        let changes: [fn(&mut TailWrite); 4] =
+            [|it| it.after = 0, |it| it.index = 3, |it| it.clock_ms = 6, |it| it.entry.push(0)];
+        for change in changes {
+            let mut changed = signed.clone();
+            change(&mut changed);
+            assert!(!signer.has_signed(7, &changed));
+        }
+    }
+
+    #[test]
+    fn a_replay_joins_the_tails_of_several_nodes_and_ends_at_a_gap() {
+        let writes = [write(5, 8), write(1, 2), write(2, 5), write(5, 8), write(9, 11)];
+        assert_eq!(Vec::from_iter(following(&writes, 2).map(|it| it.index)), [5, 8]);
+    }
+}

@@ -1,0 +1,156 @@
+//! What the server's tasks share, and what they tell the driver.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use keelhaul_catalog::transport::Fault;
+use keelhaul_model::note::{Order, Standing};
+use keelhaul_mux::Charge;
+use keelhaul_node::{LinkThread, LinkThreads, Node};
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::creation::Creation;
+use super::metrics::Metrics;
+use super::peers::Peers;
+use super::reads::Reads;
+use super::subscribers::Subscribers;
+use super::tally::Tallies;
+use crate::engine::{Engine, Log};
+use crate::member::{self, DiskError, DiskUsage, Heard, MemberId, Message, Settings, Status};
+use crate::{Config, MemberConfig};
+
+/// How many events may wait for the driver before those who bring more must wait too.
+pub(super) const INBOX_EVENTS: usize = 1024;
+
+type Reply = oneshot::Sender<Result<Vec<Bytes>, Fault>>;
+pub(super) type Member<E> = member::Member<<E as Engine>::Database, <E as Engine>::Log, Reply>;
+
+/// Something that the driver must pass on to its member.
+pub(super) enum Event<E: Engine> {
+    Message(MemberId, Message),
+    Call(member::Call<Reply>),
+    /// The log writes up to this number are on the disk.
+    Written(u64),
+    Measured(DiskUsage),
+    /// The end of an attempt to copy another member's store.
+    Copied(Option<E::Database>),
+    /// What has come on the link to a storage node that has this number.
+    Witnessed(u64, Heard),
+    Order(Order, oneshot::Sender<Option<Standing>>),
+    HandOver(MemberId),
+    ProceedWithoutProof,
+    Failed(DiskError),
+}
+
+/// What lasts for as long as the process.
+pub(crate) struct Server {
+    pub(super) config: Config,
+    pub(super) settings: Settings,
+    pub(super) node: Node,
+    /// In the order of their ids, with their present addresses.
+    pub(super) members: watch::Receiver<Vec<MemberConfig>>,
+    pub(super) metrics: Metrics,
+    pub(super) pledges: Held,
+    pub(super) workers: Handle,
+    pub(super) threads: Threads,
+    /// For the buffers of its store and its log.
+    pub(super) _buffers: Charge,
+}
+
+/// The threads that have a runtime each, beside the caller's.
+pub(crate) struct Threads {
+    pub(crate) raft: Handle,
+    /// With none, the caller's runtime serves gateways too.
+    pub(crate) links: Option<LinkThreads>,
+}
+
+/// What lasts from one opening of the data folder until its disk fails or the member stops. Each
+/// such *run* rejoins the shard as a new process would.
+pub(super) struct Run<E: Engine> {
+    pub(super) server: Arc<Server>,
+    pub(super) folder: Arc<E>,
+    pub(super) log: E::Log,
+    /// Changes only when a copy is installed.
+    pub(super) store: RwLock<E::Database>,
+    /// The member's, as of the driver's last step.
+    pub(super) status: RwLock<Status>,
+    pub(super) inbox: mpsc::Sender<Event<E>>,
+    pub(super) peers: Peers,
+    pub(super) creation: Creation,
+    pub(super) tallies: Tallies,
+    pub(super) reads: Reads,
+    pub(super) subscribers: Subscribers,
+    /// The run is ending because its log is damaged, and its store can stand in for that.
+    pub(super) needs_new_log: AtomicBool,
+}
+
+/// Who is at the other end of a connection, by its certificate.
+pub(super) enum Caller {
+    /// A gateway, with the thread that is to serve it, or a keeper.
+    Writer(Option<LinkThread>),
+    /// A storage node, which only follows the cluster map.
+    Reader,
+    /// An operator, with a member's certificate.
+    Operator,
+    /// Another member. If the connection is its link, this has the thread that is to serve it.
+    Member(MemberId, MemberConfig, Option<Handle>),
+}
+
+impl<E: Engine> Run<E> {
+    pub(super) fn new(
+        server: Arc<Server>,
+        folder: Arc<E>,
+        log: E::Log,
+        member: &Member<E>,
+        inbox: mpsc::Sender<Event<E>>,
+        peers: Peers,
+    ) -> Result<Arc<Self>, DiskError> {
+        let stored = log.stored()?;
+        Ok(Arc::new(Self {
+            creation: Creation::new(
+                folder.marks()?,
+                stored.state.is_intact && stored.last_index > 0,
+            ),
+            subscribers: Subscribers::new(server.metrics.subscriptions.clone()),
+            tallies: Tallies::new(log.count()),
+            store: member.store().clone().into(),
+            // The driver announces a leader when that changes, and a member that is alone starts as one.
+            status: Status { leader: None, ..member.status() }.into(),
+            server,
+            folder,
+            log,
+            inbox,
+            peers,
+            reads: Reads::default(),
+            needs_new_log: AtomicBool::default(),
+        }))
+    }
+
+    pub(super) fn store(&self) -> E::Database {
+        self.store.read().clone()
+    }
+
+    /// If the driver has ended, so has this run, and the event is of no use.
+    pub(super) async fn tell(&self, event: Event<E>) {
+        let _ = self.inbox.send(event).await;
+    }
+}
+
+/// The pledges that other members have left with this one. They are only in memory, where no old
+/// disk can bring one back.
+#[derive(Default)]
+pub(super) struct Held(Mutex<BTreeMap<MemberId, u64>>);
+
+impl Held {
+    pub(super) fn keep(&self, from: MemberId, token: u64) {
+        self.0.lock().insert(from, token);
+    }
+
+    pub(super) fn take(&self, from: MemberId) -> Option<u64> {
+        self.0.lock().remove(&from)
+    }
+}
