@@ -15,6 +15,10 @@ second, so the client can time it like anything else. Go has one clock for each 
 **Not chosen.** To bound each of the gateway's steps on storage by that time too. The client may be in its
 source then, and not waiting at all, so a short timeout would end an upload that was going well.
 
+**What is left.** With a timeout of 2 s all 40 copies succeed, but with 1 s seven failed, since a gateway takes a second to
+tell a lost member from a busy one. The client could leave an unanswered attempt halfway. That would fail every call that
+needs over half of its time, and add load to a cluster that is only slow, so it was not built.
+
 **Tests.** `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_copy_or_large_put_time_for_another`,
 `o_44_a_copy_that_gets_no_further_ends_at_its_timeout` and `TestACallThatGetsNoFurtherEndsAtItsTimeout`.
 
