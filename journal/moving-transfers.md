@@ -37,12 +37,19 @@ connection's own queue lasts seconds, and four rules took that for a fault.
 - **Congestion control.** CUBIC was forced because BBR cost the sender a fifth more CPU on loopback. On
   a lossy link it costs far more than that. [The benchmark](../docs/benchmarks/links.md) has the figures.
 
-## A wrong guess
+## Wrong guesses
 
 That fair turns would be enough for many small downloads. The first test of 100 on one connection still
 timed out, before their heads had come. Only the first caller in the pool's queue asked for a slot, so
 each round trip brought eight, and on that link a round trip took most of a second. The first caller
 now asks for those behind it too.
+
+That a burst would spread itself over the pool. With Reno at 5 Mbit/s, 80 ms and 1% loss, Go carried 33% of
+plain TCP's rate up and 39% down, and `cp` 61% and 74%: most files had gone to the first connection before the
+others were made. BBR hides that, since one connection can fill the link. A connection now takes two streams
+while the pool's first dials are under way, for a second at most. That gave Go 51% and 67%, and `cp` 70% and
+63%, in single runs that scatter widely. The rest is the luck of which connection gets the few large files. To
+mend that, a file would have to move between connections, or be spread over them.
 
 ## What is left
 

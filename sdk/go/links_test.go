@@ -69,20 +69,10 @@ func TestP5jSmallTransfersThatShareASlowLinkAreEachMadeOnce(t *testing.T) {
 	}
 }
 
-func TestT54UploadsDoNotTakeTheirOwnQueueForASlowOrSilentGateway(t *testing.T) {
+func TestT54AnUploadDoesNotTakeItsOwnQueueForASlowOrSilentGateway(t *testing.T) {
 	t.Parallel()
-	const count = 10
-	link := &slowLink{rate: 30}
-	s := link.store(t, 20*time.Second)
-	var puts sync.WaitGroup
-	for i := range count {
-		puts.Go(func() {
-			if _, err := s.PutBytes(t.Context(), s.bucket, fmt.Sprint(i), random(15*block), nil); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	if puts.Wait(); link.opens.Load() != count {
+	link := &slowLink{rate: 12}
+	if link.store(t, 20*time.Second).put("a", random(90*block)); link.opens.Load() != 1 {
 		t.Errorf("%d attempts, over %d connections", link.opens.Load(), link.hellos.Load())
 	}
 }
@@ -102,19 +92,15 @@ func TestP5jAnUploadThatIsInterruptedWhileItCatchesUpGoesOn(t *testing.T) {
 func TestACallThatGetsNoFurtherEndsAtItsTimeout(t *testing.T) {
 	t.Parallel()
 	const timeout = 4 * time.Second
-	var answers atomic.Int32
+	var isCut atomic.Bool
+	// No attempt is answered, and the first loses its connection late.
 	s := newStore(t, through(t, func(fromClient bool, f *frame.Frame) bool {
-		if fromClient || f.Type != frame.Close {
-			return true
+		if !fromClient && f.Type == frame.Close {
+			f.Type, f.A, f.Bytes = frame.Note, 0, nil
 		}
-		// It turns the first attempt down late, and never answers the rest.
-		if f.A, f.Bytes = uint64(keelhaul.ErrUnavailable), nil; answers.Add(1) == 1 {
-			time.Sleep(3 * timeout / 4)
-		} else {
-			f.Type, f.A = frame.Note, 0
-		}
-		return true
+		return !isCut.Swap(false)
 	}), func(c *keelhaul.Config) { c.Timeout = timeout })
+	time.AfterFunc(3*timeout/4, func() { isCut.Store(true) })
 	began := time.Now()
 	_, err := s.Stat(t.Context(), s.bucket, "a", nil)
 	if took := time.Since(began); !errors.Is(err, keelhaul.ErrTimeout) || took > 13*timeout/10 {
@@ -139,4 +125,29 @@ func TestALoneConnectionLeavesAGatewayThatWasSlowWhenItWasDialled(t *testing.T) 
 	})
 	s.put("a", nil)
 	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, *slow.Load()) })
+}
+
+func TestAFirstBurstIsSpreadOverThePoolsConnections(t *testing.T) {
+	t.Parallel()
+	var opens [2]atomic.Int32
+	s := newStore(t, func(c *keelhaul.Config) {
+		for i := range opens {
+			c.Gateways[i] = cluster.Relay(t, c.Gateways[i], func(_ bool, f *frame.Frame) bool {
+				if f.Type == frame.Welcome {
+					time.Sleep(time.Duration(300+200*i) * time.Millisecond)
+				} else if f.Type == frame.Open {
+					opens[i].Add(1)
+				}
+				return true
+			})
+		}
+		c.NoDiscovery, c.Connections = true, 2
+	})
+	var puts sync.WaitGroup
+	for i := range 40 {
+		puts.Go(func() { must(s.PutBytes(t.Context(), s.bucket, fmt.Sprint(i), random(20*block), nil)) })
+	}
+	if puts.Wait(); min(opens[0].Load(), opens[1].Load()) == 0 {
+		t.Errorf("%d and %d streams", opens[0].Load(), opens[1].Load())
+	}
 }

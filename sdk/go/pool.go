@@ -33,6 +33,9 @@ const (
 	// A connection is replaced after one to two of these, since only a welcome tells of new gateways.
 	connectionLife = 5 * time.Minute
 	maxGateways    = 1024
+	// While the pool makes its first connections, each takes only so many streams. A burst that all went
+	// to the first would have one connection's rate, which on a lossy link is far less than the link's.
+	earlyStreams = 2
 	// A small operation passes over a connection that costs this much more than so many times the
 	// cheapest, as in crates/client/src/pool/route.rs.
 	costSlack = 2 * time.Millisecond
@@ -59,6 +62,7 @@ type connection struct {
 	status     status
 	promptAt   time.Time // when its gateway was last seen not to be slow
 	usefulAt   time.Time // when its gateway was last seen not to be cut off alone
+	early      int       // how many streams it was offered while the pool made its first connections
 	comparedAt time.Time // when another gateway was last dialled, to compare it with
 	// replacesSlow means that it replaced a slow one. It is not left for being slow too, since
 	// its own bulk may be what delays its pings.
@@ -82,6 +86,7 @@ type pool struct {
 	returnAt    time.Time     // the next dial of a gateway that lacks its share of our connections (P6.c)
 	searchAt    time.Time     // the next dial in place of a connection whose gateway is cut off
 	searchPause time.Duration // zero unless there is such a connection
+	earlyUntil  time.Time     // the other connections are expected to follow the first by then
 	compared    comparison
 	unassigned  bool          // no gateway has said yet where our connections belong
 	dialled     chan struct{} // closed and replaced whenever a dial ends
@@ -118,7 +123,14 @@ func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline ti
 		if usable && best.gateway == avoid.lacking && time.Since(began) < patience && time.Now().Before(deadline) {
 			usable = !p.expectsOtherThan(avoid.lacking)
 		}
-		dialled := p.dialled
+		if usable && time.Now().Before(p.earlyUntil) && len(p.open) < p.config.Connections {
+			usable = best.early < earlyStreams
+			best.early++
+		}
+		dialled, pause := p.dialled, pollPeriod
+		if left := time.Until(p.earlyUntil); left > 0 {
+			pause = min(pause, left)
+		}
 		cause, permanent := p.dialFailure()
 		p.mu.Unlock()
 
@@ -134,7 +146,7 @@ func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline ti
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-dialled:
-		case <-time.After(pollPeriod):
+		case <-time.After(pause):
 		}
 	}
 }
@@ -328,6 +340,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 	defer p.mu.Unlock()
 	close(p.dialled)
 	p.dialled = make(chan struct{})
+	took := time.Since(g.dialSince)
 	g.dialSince, g.err = time.Time{}, err
 	if err != nil {
 		g.notBefore = time.Now().Add(backoff(g.failures+2, err))
@@ -344,6 +357,9 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		p.assign(welcome.Gateways)
 	}
 	now := time.Now()
+	if len(p.open) == 0 { // a gateway is dialled once at a time, so some may need a second round
+		p.earlyUntil = now.Add(min(3*took, 2*answerTime))
+	}
 	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(now), promptAt: now, usefulAt: now}
 	if connections, excess := p.usable(); len(connections) >= p.config.Connections {
 		worst := slices.MaxFunc(connections, func(a, b *connection) int {

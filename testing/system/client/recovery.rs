@@ -501,6 +501,30 @@ async fn a_gateway_that_was_slow_when_it_was_dialled_is_left_too() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_first_burst_is_spread_over_the_pools_connections() {
+    let farm = Farm::replicated(|_| {}).await;
+    let addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
+    let relays = join_all(addresses.into_iter().map(relay)).await;
+    for (millis, (_, delay)) in [300, 1100].into_iter().zip(&relays) {
+        delay.send_replace(Duration::from_millis(millis));
+    }
+    let (client, log) = connect(&farm.cluster, |config| {
+        config.gateways = relays.iter().map(|(address, _)| address.clone()).collect();
+        (config.discover, config.connections) = (false, 2);
+    });
+    let put = async |n: u64| {
+        let body = random_bytes(n, 300 * KIB);
+        client.put(BUCKET, &n.to_string(), body, PutOptions::default()).await.unwrap()
+    };
+    let prompt_again = async {
+        client.connected().await.unwrap();
+        relays.iter().for_each(|(_, delay)| _ = delay.send_replace(Duration::ZERO));
+    };
+    tokio::join!(join_all((0..40).map(put)), prompt_again);
+    assert!(log.take_attempts().iter().any(|it| &*it.gateway == "gateway-1"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_lone_connection_leaves_a_gateway_that_was_slow_when_it_was_dialled() {
     let farm = Farm::replicated(|_| {}).await;
     farm.put("thumb", &"x".into()).await;

@@ -116,6 +116,9 @@ impl Connector<'_> {
         if let Some(observer) = &self.pool.observer {
             observer.connected(self.index, &link.gateway);
         }
+        // The other dials should take about as long as the first did.
+        let others = || (2 * self.pool.started_at.elapsed()).min(2 * ANSWER_TIME);
+        self.pool.early_until.get_or_init(|| Instant::now() + others());
         *self.pool.subchannels[self.index].link.lock() = Some(link.clone());
         *self.pool.dial_error.lock() = None;
         self.pool.changed.notify_waiters();

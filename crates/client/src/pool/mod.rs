@@ -13,8 +13,8 @@ mod load;
 mod monitor;
 mod route;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -36,6 +36,10 @@ pub(crate) use self::route::Route;
 use crate::stripe::StripeSize;
 use crate::{Config, Error, Observer, Result};
 
+/// While the pool makes its first connections, each takes only so many streams. A burst that all went
+/// to the first would have one connection's rate, which on a lossy link is far less than the link's.
+const EARLY_STREAMS: usize = 2;
+
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
     detour: Detour,
@@ -45,6 +49,9 @@ pub(crate) struct Pool {
     changed: Notify,
     /// Set when the subchannels have been assigned their gateways.
     assigned: SetOnce<()>,
+    started_at: Instant,
+    /// Until then the other subchannels are expected to follow the first that has connected.
+    early_until: OnceLock<Instant>,
     /// Why the last round of dials failed, unless a dial has succeeded since.
     dial_error: Mutex<Option<Error>>,
     /// Held by the one subchannel that may look for a gateway that is not cut off. There may be none.
@@ -90,6 +97,8 @@ impl Pool {
             observer,
             changed: Notify::new(),
             assigned: SetOnce::new(),
+            started_at: Instant::now(),
+            early_until: OnceLock::new(),
             dial_error: Mutex::new(None),
             search: Default::default(),
             queue: Queue::default(),
@@ -184,7 +193,7 @@ impl Pool {
 
     /// The connection to try without waiting, if that would pass nobody in the queue.
     fn best_link(&self, route: Route<'_>) -> Option<Arc<Link>> {
-        if route.subchannel.is_none() && !self.queue(route).is_empty() {
+        if route.subchannel.is_none() && (!self.queue(route).is_empty() || self.early().is_some()) {
             return None;
         }
         let links = self.links_for(route).filter(|(_, delay)| delay.is_zero());
@@ -193,6 +202,13 @@ impl Pool {
             let is_away = route.subchannel != Some(link.subchannel);
             (connection.free_slots() == 0, is_away, connection.open_streams())
         })
+    }
+
+    /// Until when an attempt should wait for the pool's first connections, if it should.
+    fn early(&self) -> Option<Instant> {
+        let until = *self.early_until.get().filter(|until| Instant::now() < **until)?;
+        let is_taken = |link: Arc<Link>| link.connection.open_streams() >= EARLY_STREAMS;
+        (self.links().count() < self.size() && self.links().all(is_taken)).then_some(until)
     }
 
     /// The connections that an attempt may ask for a slot, each after its delay.
@@ -235,6 +251,10 @@ impl Pool {
         let route = if waits_apart { route } else { Route { avoid: None, lacking: None, ..route } };
         loop {
             let changed = self.changed.notified();
+            if let Some(until) = self.early().filter(|_| subchannel.is_none()) {
+                _ = timeout_at(until, changed).await;
+                continue;
+            }
             // Time spent with no connection does not count, or after an outage the transfers of all
             // subchannels would race for the slots of each.
             let own = subchannel.and_then(|subchannel| self.link(subchannel));
