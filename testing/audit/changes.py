@@ -452,7 +452,9 @@ def disks_filled(prefix):
     found, report = record.compare(f"full, and {saved} of 8 writes succeed")
     expect(not found["unreadable"], "reads fail while the disks are full")
     expect(saved or not report["healthy"] or report["warnings"], "the report hides a full cluster")
-    expect(record.write_one("object/1", delete=True), "a delete fails while the disks are full")
+    # A full shard refuses a delete of nothing, and the load has deleted some names.
+    present = next(name for name, states in record.allowed.items() if None not in states)
+    expect(record.write_one(present, delete=True), "a delete fails while the disks are full")
     farm.kill(*names)
     farm.start(*names)
     record.compare("restarted while full")
