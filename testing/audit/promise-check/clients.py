@@ -213,7 +213,7 @@ class S3:
             headers or {}
         )
         names, scope = ";".join(sorted(headers)), f"{now[:8]}/us-east-1/s3/aws4_request"
-        lines = "".join(f"{it}:{headers[it]}\n" for it in sorted(headers))
+        lines = "".join(f"{it}:{' '.join(headers[it].split())}\n" for it in sorted(headers))
         text = hashlib.sha256(
             "\n".join([method, path, query, lines, names, headers["x-amz-content-sha256"]]).encode()
         )
