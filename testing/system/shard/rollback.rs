@@ -259,8 +259,13 @@ async fn p1_h_a_leader_that_comes_back_with_its_memory_does_not_serve_what_it_ha
 
     shard.kill(&[0]);
     shard.members[0] = snapshot;
+    // It must not serve in the time that its witnesses take to answer.
+    shard.storage.iter().for_each(freeze);
     shard.members[0].signal(Signal::CONT);
-    wait_for_refusal(&shard.client(), "gone back in time").await;
+    let client = shard.client();
+    wait_for_refusal(&client, "waits for the notes").await;
+    shard.storage.iter().for_each(|node| node.signal(Signal::CONT));
+    wait_for_refusal(&client, "gone back in time").await;
 }
 
 /// Only member 0 keeps its disk, and an operator overrides the wait for the others.
