@@ -193,7 +193,7 @@ impl Cluster {
         change::restart_in_turn(&self.client()?, &self.topology, from, restart).await
     }
 
-    fn client(&self) -> anyhow::Result<Client> {
+    pub(super) fn client(&self) -> anyhow::Result<Client> {
         let config = Config::load(self.dir.join("client.toml"))?;
         Ok(Client::new(Config { for_operator: true, ..config })?)
     }

@@ -9,6 +9,7 @@ mod plan;
 mod ports;
 mod process;
 mod recovery;
+mod stuck;
 mod unit;
 
 use std::fs::{self, File};
@@ -25,6 +26,7 @@ pub use change::Part;
 pub(crate) use change::take_turn;
 pub use plan::Shape;
 use process::{PidFile, State};
+use stuck::Stuck;
 pub use unit::{Status, Unit};
 
 use crate::deploy::{self, Setting, Shards, Topology};
@@ -109,16 +111,23 @@ impl Cluster {
     }
 
     /// Starts whichever nodes are down, and waits until all serve. If they do not, it stops the
-    /// ones that it started.
+    /// ones that it started, unless the root shard waits for an operator, who then needs them.
     pub fn up(&self, shutdown: &Shutdown) -> anyhow::Result<()> {
         let mut started = Vec::new();
         let spawned = self.units.iter().try_for_each(|unit| {
             started.extend(self.spawn(unit)?.then_some(&unit.pid));
             Ok(())
         });
-        let result = spawned.and_then(|()| self.await_ready(self.units.iter().collect(), shutdown));
-        let result = result.and_then(|()| self.start_draining());
-        if result.is_err() {
+        let result = spawned.and_then(|()| {
+            // The root may be waiting for the notes of those that drain.
+            wait(ANSWER_TIMEOUT, || {
+                shutdown.is_cancelled()
+                    || self.units.iter().all(|it| it.is_ready() || it.pid.state() == State::Gone)
+            });
+            self.start_draining()?;
+            self.await_ready(self.units.iter().collect(), shutdown)
+        });
+        if result.as_ref().is_err_and(|error| !error.is::<Stuck>()) {
             stop(&started, Signal::KILL)?;
         }
         result
@@ -127,7 +136,7 @@ impl Cluster {
     fn await_ready(&self, mut waiting: Vec<&Unit>, shutdown: &Shutdown) -> anyhow::Result<()> {
         // Hundreds of nodes may be starting on a few cores.
         let deadline = Instant::now() + 3 * PROCESS_TIMEOUT;
-        let watched = waiting.clone();
+        let (watched, mut looked) = (waiting.clone(), Instant::now());
         while let Some(last) = waiting.last() {
             if last.is_ready() {
                 waiting.pop();
@@ -138,6 +147,10 @@ impl Cluster {
             }
             if Instant::now() > deadline {
                 return Err(last.failure("does not serve"));
+            }
+            if looked.elapsed() > REFRESH {
+                self.check_root()?;
+                looked = Instant::now();
             }
             ensure!(!shutdown.is_cancelled(), "interrupted");
             sleep(POLL);
