@@ -52,7 +52,7 @@ use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
 use keelhaul_mux::Server;
 use keelhaul_node::token::Verifier;
-use keelhaul_node::{Node, Shutdown};
+use keelhaul_node::{ConfigPath, Node, Shutdown};
 use keelhaul_queue::FairQueue;
 use tokio::task::JoinSet;
 
@@ -163,16 +163,23 @@ pub async fn run(
     };
     tokio::select! {
         _ = server.serve(listener, Arc::new(Callers(gateway.clone())), stop) => {}
+        () = run_chores(&gateway, config.token_keys) => {}
+    }
+    Ok(())
+}
+
+/// Never returns.
+async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
+    tokio::select! {
         () = gateway.metrics.keep_history() => {}
-        () = gateway.access.enforce(gateway.maps.clone(), config.token_keys, gateway.node.budget()) => {}
+        () = gateway.access.enforce(gateway.maps.clone(), token_keys, gateway.node.budget()) => {}
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
-        () = revoking::sign_off(&gateway) => {}
-        () = gateway.reach.watch(&gateway) => {}
+        () = revoking::sign_off(gateway) => {}
+        () = gateway.reach.watch(gateway) => {}
         () = gateway.contact.keep(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}
         () = gateway.welcomes.watch(&gateway.maps) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }
-    Ok(())
 }

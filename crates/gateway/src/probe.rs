@@ -90,7 +90,7 @@ async fn unreached_members(map: &ClusterMap) -> Vec<Member> {
     let shards = map.shards.iter().filter(|shard| shard.endpoints.len() > 1);
     let members = shards.flat_map(|shard| (0..shard.endpoints.len()).map(move |at| (shard, at)));
     let probe = async |(shard, at): (&Shard, usize)| {
-        let connected = timeout(PEER_TIMEOUT, TcpStream::connect(&*shard.endpoints[at])).await;
+        let connected = timeout(PEER_TIMEOUT, TcpStream::connect(&shard.endpoints[at])).await;
         (!matches!(connected, Ok(Ok(_)))).then_some(Member { shard: shard.id.0, place: at as u32 })
     };
     first_found(Vec::from_iter(members).into_iter().map(probe).collect()).await

@@ -39,7 +39,6 @@ impl<'a> Comparison<'a> {
                 columns: vec![holder.column.id()],
                 skip_from_ms,
                 skip_to_ms: u64::MAX,
-                ..Status::default()
             };
             let digest = async |&holder: &Holder| {
                 let status = storage.status(holder.node, older(holder)).await?;

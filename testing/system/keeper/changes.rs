@@ -72,7 +72,8 @@ fn p1_b_silent_nodes_with_the_only_copies_are_not_given_up_and_start_again_with_
     let disks = OLD.map(|node| cluster.dir().join("nodes").join(node).join("data"));
     cluster.kill_all();
     disks.iter().for_each(|it| fs::rename(it, it.with_extension("aside")).unwrap());
-    change(&cluster, "up", &["--detach"]).unwrap();
+    let said = change(&cluster, "up", &["--detach"]).unwrap_err();
+    assert!(said.contains("waits for the notes") && said.contains("catalog open"), "{said}");
     assert!(!change(&cluster, "status", &[]).unwrap().contains("still runs"));
     disks.iter().for_each(|it| fs::rename(it.with_extension("aside"), it).unwrap());
     change(&cluster, "up", &["--detach"]).unwrap();
@@ -87,13 +88,39 @@ fn p1_b_silent_nodes_with_the_only_copies_are_not_given_up_and_start_again_with_
     cluster.verify();
 }
 
-#[test]
-fn p1_c_dead_nodes_that_hold_nothing_which_is_needed_are_removed_with_no_flag() {
-    let cluster = filled_cluster();
+/// Replaces two dead nodes of so many, and gives what `apply` says.
+fn replace_two_dead_nodes_of(count: usize) -> (Harness, Result<String, String>) {
+    let cluster = Harness::start(Cluster::builder().storage(count).set("keeper.dead_after=3s"));
+    cluster.fill("kept", 60);
+    cluster.wait_healthy();
     OLD[..2].iter().for_each(|node| cluster.kill(node));
     change(&cluster, "add", &["storage", "--count=2", "--no-wait"]).unwrap();
     edit_nodes(&cluster, |nodes| nodes.retain(|node| !is_among(node, &OLD[..2])));
-    change(&cluster, "apply", &[]).unwrap();
+    let said = change(&cluster, "apply", &[]);
+    (cluster, said)
+}
+
+#[test]
+fn p1_c_dead_nodes_that_hold_nothing_which_is_needed_are_removed_with_no_flag() {
+    let (cluster, said) = replace_two_dead_nodes_of(4);
+    said.unwrap();
+    // A cold start hears only the nodes that are left.
+    cluster.restart_all();
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_h_a_shard_does_without_two_witnesses_of_three_only_if_they_are_given_up() {
+    let (cluster, said) = replace_two_dead_nodes_of(3);
+    let said = said.unwrap_err();
+    assert!(
+        said.contains("no chunk that is needed") && said.contains("storage-0,storage-1"),
+        "{said}"
+    );
+    change(&cluster, "apply", &["--give-up=storage-0,storage-1"]).unwrap();
+    cluster.fill("later", 5);
+    cluster.restart_all();
     cluster.wait_healthy();
     cluster.verify();
 }

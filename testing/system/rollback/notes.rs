@@ -297,3 +297,18 @@ fn p4_a_a_shard_that_was_added_serves_without_the_root_and_two_of_five_failure_d
 fn p4_a_a_shard_that_was_added_serves_without_the_root_and_two_of_the_first_three_domains() {
     serves_without_the_root(3, 2, &["storage-1", "storage-2"]);
 }
+
+#[test]
+fn p1_h_a_gateway_that_hears_neither_the_root_nor_half_of_the_storage_nodes_stops_serving() {
+    let cluster = Harness::start(with_shards(2));
+    save(&cluster, "kept");
+    let ask = || cluster.runtime.block_on(found(&cluster.client, "kept", Duration::from_secs(2)));
+    expect_all(&cluster, "kept");
+    kill(&cluster, &ROOT);
+    kill(&cluster, &["storage-0", "storage-1"]);
+    // The other shard could go on answering.
+    std::thread::sleep(Duration::from_secs(10));
+    assert_eq!(ask(), (0, 0));
+    cluster.start_node("storage-1");
+    wait_until("it serves the other shard's names", || ask().0 > 0);
+}

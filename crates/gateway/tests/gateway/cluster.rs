@@ -144,14 +144,7 @@ impl Cluster {
         let catalog = Catalog::connect(endpoints.clone(), &inspector.client_tls());
         let entries = nodes.iter().map(|(_, entry)| entry.clone()).collect();
         let map = with_scheme(map_of(entries, plan.keepers), plan.scheme);
-        let mut witnesses = Vec::new();
-        for (storage, StorageNode { name, domain, .. }) in nodes {
-            // The shard's notes go round the relays, so that a test stops only the gateway's links.
-            witnesses.push(Witness { name, domain, address: storage.address().to_string() });
-            let maps = std::future::ready(storage_map.subscribe());
-            tokio::spawn(storage.serve(maps, Shutdown::new()));
-        }
-        enlist(&catalog, witnesses).await;
+        serve_as_witnesses(&catalog, nodes, &storage_map).await;
         storage_map.send_replace(catalog.create_map(map).await.unwrap());
 
         let signer = Signer::generate().unwrap();
@@ -298,7 +291,17 @@ async fn scrape(address: SocketAddr, series: &str) -> Option<f64> {
     page.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
 }
 
-async fn enlist(catalog: &Catalog, nodes: Vec<Witness>) {
+/// The shard's notes go round the relays, so that a test stops only the gateway's links.
+async fn serve_as_witnesses(
+    catalog: &Catalog,
+    storage: Vec<(Storage, StorageNode)>,
+    maps: &watch::Sender<Arc<ClusterMap>>,
+) {
+    let mut nodes = Vec::new();
+    for (storage, StorageNode { name, domain, .. }) in storage {
+        nodes.push(Witness { name, domain, address: storage.address().to_string() });
+        tokio::spawn(storage.serve(std::future::ready(maps.subscribe()), Shutdown::new()));
+    }
     let order = Order { witnesses: Some(WitnessList { nodes, epoch: 1 }), ..Order::default() };
     let standing = async || catalog.order(ShardId(0), order.clone(), HOUR).await.unwrap();
     eventually("the shard has witnesses", async || standing().await.witnesses.is_some()).await;

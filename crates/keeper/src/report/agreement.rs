@@ -3,7 +3,6 @@
 //! A node can be well by its own account, and yet have been started on the wrong data.
 
 use futures::future::join_all;
-use keelhaul_model::ShardId;
 use tokio::time::timeout;
 
 use crate::Keeper;
@@ -12,20 +11,14 @@ use crate::survey::Survey;
 use crate::timers::ROUND;
 
 /// Finds out which shards serve their keys. Gives a problem for each that has a leader, and does not.
-pub(super) async fn probe_ranges(
-    keeper: &Keeper,
-    shards: &mut [ShardReport],
-) -> Vec<(ShardId, String)> {
+pub(super) async fn probe_ranges(keeper: &Keeper, shards: &mut [ShardReport]) -> Vec<String> {
     let probe = async |ShardReport { shard, serves, .. }: &mut ShardReport| {
         let failure = keeper.catalog.probe_ranges(*shard, 2 * ROUND).await.err();
         *serves = failure.is_none();
-        Some((
-            *shard,
-            format!(
-                "shard {shard} does not serve its keys ({}); if this lasts, see whether its members run \
+        Some(format!(
+            "shard {shard} does not serve its keys ({}); if this lasts, see whether its members run \
              on the right folders",
-                failure?
-            ),
+            failure?
         ))
     };
     let led = shards.iter_mut().filter(|shard| shard.leader.is_some());

@@ -81,9 +81,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         probe_shards,
         keeper.catalog.standings(2 * ROUND).map(Standings),
     );
-    problems.extend(standings.problems());
-    problems.extend(unserved.into_iter().filter(|it| !standings.explains(it.0)).map(|it| it.1));
-    let collection_held = map.keeper.restored.is_some() || standings.any_is_stopped();
+    problems.extend(standings.problems().chain(unserved));
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards, &members));
     let mut warnings = warnings::all(&survey, &members, &keeper.config);
@@ -98,8 +96,6 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let mut changes = roster::changes_under_way(&map, groups_are_due(keeper, &survey));
     changes.extend(agreement::refused_move(keeper, &shards).await);
     changes.extend(standings.changes(&map));
-    let mut obstacles = obstacles::all(keeper, &survey).await;
-    obstacles.extend(standings.obstacles(&map));
     let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
     let report = Report {
         healthy: problems.is_empty(),
@@ -108,7 +104,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         lost_objects: listed(&map.keeper.lost_objects),
         unreachable_chunks: map.keeper.unreachable_chunks,
         unreachable_objects: listed(&map.keeper.unreachable_objects),
-        collection_held,
+        collection_held: map.keeper.restored.is_some() || standings.any_is_stopped(),
         problems,
         warnings,
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
@@ -125,7 +121,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         roster_revision: map.roster_revision,
         protocol: keelhaul_mux::tls::NODE_PROTOCOL,
         changes,
-        obstacles,
+        obstacles: obstacles::all(keeper, &survey, &standings).await,
         left_out: map.keeper.left_out.clone(),
         audit_is_due: !survey.unaudited_events(&map).is_empty(),
         reported_by: keeper.node.name().to_owned(),

@@ -1,5 +1,6 @@
 //! Why a change of the cluster's nodes cannot end. `apply` fails with these, and does not wait.
 
+use super::standing::Standings;
 use crate::sites::{self, Arrival};
 use crate::survey::Survey;
 use crate::{Keeper, roster};
@@ -7,8 +8,9 @@ use crate::{Keeper, roster};
 /// The report has the rest of them.
 const OBJECTS_NAMED: usize = 5;
 
-pub(super) async fn all(keeper: &Keeper, survey: &Survey) -> Vec<String> {
+pub(super) async fn all(keeper: &Keeper, survey: &Survey, standings: &Standings) -> Vec<String> {
     let mut obstacles = Vec::from_iter(of_dead_nodes(survey));
+    obstacles.extend(standings.obstacles(&survey.map));
     let arrivals = sites::arrivals(keeper, survey).await;
     for node in &survey.map.storage_nodes {
         let (name, old) = (&node.name, &node.address);

@@ -16,12 +16,6 @@ impl Standings {
         self.0.iter().filter_map(|(_, standing)| trouble_of(standing))
     }
 
-    /// Whether its problem is why this shard does not serve its keys.
-    pub(super) fn explains(&self, shard: ShardId) -> bool {
-        let is_closed = |it: &Standing| it.phase() != Phase::Open || it.witnesses.is_none();
-        self.0.iter().any(|(id, it)| *id == shard && is_closed(it))
-    }
-
     pub(super) fn any_is_stopped(&self) -> bool {
         self.0.iter().any(|(_, standing)| standing.phase() == Phase::Stopped)
     }
@@ -56,23 +50,26 @@ impl Standings {
         changing.map(|(shard, _)| format!("shard {shard} is to get other witnesses"))
     }
 
-    /// Only an operator can have a shard do without telling its old witnesses.
+    /// Only an operator can have a shard do without telling its old witnesses. That word also gives up
+    /// their chunks, so it is asked for only once those have been found elsewhere.
     pub(super) fn obstacles(&self, map: &ClusterMap) -> impl Iterator<Item = String> {
         let has_left = |name: &String| {
             let node = map.storage_nodes.iter().find(|node| node.name == *name);
-            node.is_none_or(|it| it.silent_since_drain && it.down)
+            node.is_none_or(|it| it.given_up && it.down)
         };
-        self.0.iter().filter_map(move |(shard, standing)| {
+        let is_stuck = move |it: &Standing| {
+            let is_given_up = |name: &String| map.keeper.given_up_witnesses.contains(name);
+            let gone = it.silent.iter().filter(|name| has_left(name)).count();
+            !it.problem.is_empty() && gone >= 2 && !it.silent.iter().any(is_given_up)
+        };
+        self.0.iter().filter(move |(_, it)| is_stuck(it)).map(move |(shard, standing)| {
             let gone = Vec::from_iter(standing.silent.iter().filter(|it| has_left(it)).cloned());
-            let is_stuck = !standing.witnesses.as_ref()?.confirms(|it| !gone.contains(&it.name));
-            let is_given_up = gone.iter().any(|it| map.keeper.given_up_witnesses.contains(it));
-            (is_stuck && !is_given_up).then(|| {
-                format!(
-                    "shard {shard} keeps its notes on {}, and takes no write until they know of their \
-                     successors; bring the nodes back, or do without them with --give-up",
-                    gone.join(", ")
-                )
-            })
+            format!(
+                "shard {shard} takes no write until it has told the storage nodes that kept its notes \
+                 of their successors. They have no chunk that is needed. Bring them back, or do without \
+                 them with --give-up {}",
+                gone.join(",")
+            )
         })
     }
 }
