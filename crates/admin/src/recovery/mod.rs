@@ -27,7 +27,7 @@ pub use self::folder::{Wishes, recover};
 pub use self::plan::Plan;
 use self::survey::Survey;
 pub use crate::ledger::Ledger;
-use crate::ledger::Post;
+use crate::ledger::{Duty, Post};
 use crate::timers::{ANSWER_TIMEOUT, PROCESS_TIMEOUT, REFRESH, RETIREMENT};
 
 /// A generation numbers its versions, epochs and ids from its own number on. The next begins at least
@@ -171,9 +171,19 @@ impl Recovery {
                     .as_ref()
                     .is_ok_and(|it| it.account.tenure.generation == generation)
             };
+            let missing = ledger.posts.iter().filter(|(address, post)| is_missing(address, post));
+            let missing = Vec::from_iter(missing.map(|(_, post)| post));
+            // A member that starts must hear from a majority that does not count itself.
+            let can_start = |post: &&Post| match post.duty {
+                Duty::Member { size, .. } => {
+                    missing.iter().filter(|it| it.shard() == post.shard()).count() < size / 2
+                }
+                Duty::Storage { .. } => true,
+            };
+            let are_enough = missing.iter().all(can_start) && survey.island(is_missing).is_empty();
             let missing =
-                Vec::from_iter(survey.island(is_missing).iter().map(|it| &*it.1.name)).join(", ");
-            if missing.is_empty() {
+                Vec::from_iter(BTreeSet::from_iter(missing.iter().map(|it| &*it.name))).join(", ");
+            if are_enough {
                 let columns = survey.reached(Role::Storage).flat_map(|it| &it.1.account.columns);
                 let scheme = |position: Option<u8>| match position.map(usize::from) {
                     None => Scheme::Copies,
@@ -226,7 +236,7 @@ impl Recovery {
         let mut work = std::pin::pin!(work);
         loop {
             let result = tokio::time::timeout(2 * REFRESH, &mut work).await;
-            if !matches!(result, Ok(Err(_))) {
+            if matches!(result, Ok(Ok(_))) || result.is_err() && progress.objects() > 0 {
                 (self.report)(&format!("{verb} {} objects", progress.objects()));
             }
             if let Ok(result) = result {
