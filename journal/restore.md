@@ -5,7 +5,8 @@ records anew, with versions and epochs above any that were ever issued. It also 
 of chunks that no record names, until an operator lifts that hold.
 
 **Status:** decided in the first version, and still in force. It was settled by argument and by
-tests, while the catalog was etcd. The second version added the last section.
+tests, while the catalog was etcd. The second version added the last section. The leap is now
+the number of [a new generation](recovery.md), and no longer the clock's.
 
 ## The problem
 

@@ -143,3 +143,20 @@ async fn a_restore_that_is_regretted_is_undone_with_its_salvage() {
     farm.cluster.recover(&["--backup", salvage.trim_end_matches('.')]);
     assert_eq!(count(&mut farm, 0..20, KIB).await, 20);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_promises_nothing_that_the_notes_cannot_show() {
+    let farm = farm(3, 1).await;
+    let (cluster, mut plans) = (&farm.cluster, Vec::new());
+    save(&farm, 0..1, KIB).await;
+    cluster.wait_healthy();
+    // Without a majority the shard cannot open, and so leaves no new note.
+    cluster.kill_all();
+    members(cluster, 0)[1..].iter().for_each(|name| cluster.wipe(name));
+    for name in ["storage-1", "storage-2"] {
+        cluster.wipe(name);
+        plans.push(refusal(&mut recover(cluster, cluster.dir(), &[])));
+    }
+    assert!(plans[0].contains("shard 0: ") && !plans[0].contains("may lack"), "{}", plans[0]);
+    assert!(plans[1].contains("may lack") && !plans[1].contains("No confirmed"), "{}", plans[1]);
+}

@@ -22,9 +22,16 @@ impl Cluster {
     pub(crate) fn start_those_with_data(&self, wanted: impl Fn(&str) -> bool) -> BTreeSet<String> {
         let has_data =
             |role| self.topology.single_process || matches!(role, Role::Catalog | Role::Storage);
+        // A member that has only just been put in the topology has no config until the shards are renewed.
+        let is_new = |unit: &Unit| {
+            unit.shard.is_some() && !deploy::config_path(&self.dir, &unit.name).exists()
+        };
         let draining = Vec::from_iter(self.draining());
-        let units =
-            self.units.iter().chain(&draining).filter(|it| has_data(it.role) && wanted(&it.name));
+        let units = self
+            .units
+            .iter()
+            .chain(&draining)
+            .filter(|it| has_data(it.role) && wanted(&it.name) && !is_new(it));
         let started = Vec::from_iter(units.map(|unit| (unit, self.spawn(unit))));
         for (unit, is_started) in started {
             let listens = |_| unit.await_its_folder().and_then(|()| unit.expect_running());

@@ -57,6 +57,20 @@ impl Pending {
         dir.join(format!("salvage-{}.backup", self.generation))
     }
 
+    fn tell_what_follows(&self, dir: &Path) {
+        let salvage = self.salvage(dir);
+        println!("The cluster is in generation {}.", self.generation);
+        if salvage.exists() {
+            println!("What survived of the one before is in {}.", salvage.display());
+        }
+        if self.replaces_token_key {
+            println!("Give every client a new token. The one in client.toml is new already.");
+        }
+        println!(
+            "Chunks that it does not name stay on the disks until `keelhaul admin resume-collection`."
+        );
+    }
+
     fn save(&mut self, dir: &Path, done: Stage) -> anyhow::Result<()> {
         self.done = done;
         Ok(files::write(&dir.join(PENDING), &serde_json::to_string_pretty(self)?)?)
@@ -130,16 +144,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     }
     fs::remove_file(dir.join(PENDING))?;
     files::sync_folder(dir)?;
-    println!("The cluster is in generation {}.", pending.generation);
-    if salvage.exists() {
-        println!("What survived of the one before is in {}.", salvage.display());
-    }
-    if pending.replaces_token_key {
-        println!("Give every client a new token. The one in client.toml is new already.");
-    }
-    println!(
-        "Chunks that it does not name stay on the disks until `keelhaul admin resume-collection`."
-    );
+    pending.tell_what_follows(dir);
     Ok(())
 }
 

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::folder::{Wishes, recover};
 pub use self::plan::Plan;
-use self::survey::Survey;
+use self::survey::{Errand, Survey};
 pub use crate::ledger::Ledger;
 use crate::ledger::{Duty, Post};
 use crate::timers::{ANSWER_TIMEOUT, PROCESS_TIMEOUT, REFRESH, RETIREMENT};
@@ -77,14 +77,14 @@ pub struct Retired {
 impl Recovery {
     /// Works out what would be lost, and changes nothing.
     pub async fn plan(&self) -> anyhow::Result<Plan> {
-        Ok(Plan::make(self, &self.survey(false).await?).await?.0)
+        Ok(Plan::make(self, &self.survey(Errand::Look).await?).await?.0)
     }
 
     /// Retires every node within reach, and then writes what they have to `salvage`. It fails if that
     /// is less than the `agreed` plan has said.
     pub async fn retire(&self, agreed: &Plan, salvage: impl Write) -> anyhow::Result<Retired> {
         (self.report)("retiring the members and the storage nodes");
-        let (survey, at) = (self.survey(true).await?, Instant::now());
+        let (survey, at) = (self.survey(Errand::Retire).await?, Instant::now());
         let (plan, survivors) = Plan::make(self, &survey).await?;
         let is_agreed =
             |(shard, loss)| agreed.losses.get(shard) >= Some(loss) || *loss == plan::Loss::Tail;
@@ -166,7 +166,7 @@ impl Recovery {
         ledger.add(roster);
         loop {
             let survey = Survey::roll_call(&dialer, ledger.clone()).await;
-            let is_missing = |address: &str, _: &_| {
+            let is_missing = |address: &str, _: &Post| {
                 !survey.answers[address]
                     .as_ref()
                     .is_ok_and(|it| it.account.tenure.generation == generation)
@@ -203,17 +203,20 @@ impl Recovery {
         }
     }
 
-    async fn survey(&self, retire: bool) -> anyhow::Result<Survey> {
+    async fn survey(&self, errand: Errand) -> anyhow::Result<Survey> {
         let mut ledger = self.ledger.clone();
         ledger.generation = ledger.generation.max(self.keeper.generation);
         self.backup.iter().for_each(|backup| survey::hear_of_map(&mut ledger, &backup.map));
-        Ok(Survey::take(&self.dialer()?, ledger, retire).await)
+        Ok(Survey::take(&self.dialer()?, ledger, errand).await)
     }
 
     fn dialer(&self) -> anyhow::Result<Dialer> {
         let tls = Pem::load(&self.keeper)?.client_tls(Dialect::Recovery)?;
-        let config =
-            keelhaul_mux::Config { dead_after: 2 * ANSWER_TIMEOUT, ..protocol::transport() };
+        let config = keelhaul_mux::Config {
+            dead_after: 4 * ANSWER_TIMEOUT,
+            handshake_timeout: ANSWER_TIMEOUT,
+            ..protocol::transport()
+        };
         Ok(Dialer { tls, budget: Budget::new(4 << 30), config })
     }
 

@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::{bail, ensure};
 use keelhaul_catalog::Salvage;
 use keelhaul_catalog::transport::recovery::Visit;
-use keelhaul_model::note::{Author, Mark, Note};
+use keelhaul_model::note::{KeptNote, Note, WitnessList};
 use keelhaul_model::now_ms;
 use keelhaul_model::units::Time;
 use keelhaul_node::Role;
@@ -35,6 +35,8 @@ pub struct Plan {
 pub(super) enum Loss {
     /// Writes that were under way, and may have been confirmed.
     Tail,
+    /// Too few storage nodes have brought its notes for anyone to tell.
+    Unknown,
     Writes,
     /// A key range that was moved to it, or that it had from the start.
     Range,
@@ -44,7 +46,7 @@ pub(super) enum Loss {
 }
 
 impl Plan {
-    /// Whether some shard's survivors are known to lack writes that may have been confirmed.
+    /// Whether some shard's survivors may lack confirmed writes.
     pub fn loses_writes(&self) -> bool {
         !self.losses.is_empty()
     }
@@ -65,22 +67,7 @@ impl Plan {
         let best = best_copies(copies.map(|it| it.1).filter(|it| of(&it.member) == generation));
         let salvage = Salvage::of(&Vec::from_iter(best.iter().map(|it| it.member.clone()))).await?;
 
-        let notes = survey.notes(|it| of(it) == generation);
-        let notes = notes.filter_map(|it| Some((it.author.as_ref()?, it.note.as_ref()?)));
-        let is_removed = |it: &Author| it.members.values().all(|it| survey.ledger.has_removed(it));
-        let mut losses = losses(&best, &Vec::from_iter(notes.filter(|it| !is_removed(it.0))));
-        let mut lose = |shard, loss: Loss| {
-            losses.insert(shard, loss.max(*losses.get(&shard).unwrap_or(&loss)))
-        };
-        for shard in salvage.iter().flat_map(Salvage::shards_that_lack_ranges) {
-            lose(shard.0, Loss::Range);
-        }
-        let latest =
-            survey.answers.values().flatten().map(of).fold(survey.ledger.generation, u64::max);
-        if generation < latest {
-            best.iter().for_each(|it| _ = lose(it.author().shard, Loss::Generation));
-        }
-
+        let losses = losses(survey, generation, &best, salvage.as_ref());
         match (&recovery.backup, &salvage) {
             (Some(Source { map, objects, .. }), _) => {
                 let age_ms =
@@ -173,26 +160,49 @@ fn best_copies<'a>(copies: impl Iterator<Item = &'a Copy>) -> Vec<&'a Copy> {
     best
 }
 
-fn losses(best: &[&Copy], notes: &[(&Author, &Note)]) -> BTreeMap<u32, Loss> {
-    let copy_of = |author: &Author| best.iter().find(|it| it.author().is_same_creation(author));
-    let loss = |&(author, note): &(&Author, &Note)| {
-        let Some(Copy { history, tip, .. }) = copy_of(author) else {
-            // A shard that was removed, and added again, has notes of both creations.
-            let has_successor =
-                notes.iter().any(|it| it.0.shard == author.shard && copy_of(it.0).is_some());
-            return (!has_successor).then_some((author.shard, Loss::All));
-        };
-        let mark: Mark = note.mark.unwrap_or_default();
-        let has_later_tail =
-            mark.reign_id == tip.reign_id && note.tail.iter().any(|it| it.index > tip.write);
-        let loss = if history.lacks(&mark, tip.write) {
-            Some(Loss::Writes)
-        } else {
-            has_later_tail.then_some(Loss::Tail)
-        };
-        Some((author.shard, loss?))
+/// `best` are of `generation`.
+fn losses(
+    survey: &Survey,
+    generation: u64,
+    best: &[&Copy],
+    salvage: Option<&Salvage>,
+) -> BTreeMap<u32, Loss> {
+    let of = |it: &Visit| it.account.tenure.generation;
+    let latest = survey.answers.values().flatten().map(of).fold(survey.ledger.generation, u64::max);
+    let lacking = salvage.into_iter().flat_map(Salvage::shards_that_lack_ranges);
+    let mut losses = BTreeSet::from_iter(lacking.map(|shard| (shard.0, Loss::Range)));
+    let gone = survey.ledger.posts.values().filter_map(Post::shard);
+    let gone = gone.filter(|shard| best.iter().all(|it| it.author().shard != *shard));
+    losses.extend(gone.map(|shard| (shard, Loss::All)));
+    for copy in best {
+        let witnesses = survey.reached(Role::Storage).filter(|it| of(it.1) == generation);
+        let notes = BTreeMap::from_iter(witnesses.filter_map(|(_, Visit { account, .. })| {
+            let is_its = |it: &&KeptNote| {
+                it.author.as_ref().is_some_and(|it| it.is_same_creation(copy.author()))
+            };
+            Some((&*account.name, account.notes.iter().find(is_its)?.note.as_ref()?))
+        }));
+        let loss = if generation < latest { Some(Loss::Generation) } else { loss_of(copy, &notes) };
+        losses.extend(loss.map(|loss| (copy.author().shard, loss)));
+    }
+    // Each shard's worst comes last.
+    losses.into_iter().collect()
+}
+
+/// Judges a copy by the `notes` of its shard, by their nodes' names, as a cold leader would.
+fn loss_of(Copy { history, tip, .. }: &Copy, notes: &BTreeMap<&str, &Note>) -> Option<Loss> {
+    let mark = |note: &Note| note.mark.unwrap_or_default();
+    let is_heard = |list: &WitnessList| list.is_enough(|node| notes.contains_key(&*node.name));
+    let has_later_tail = |note: &&Note| {
+        mark(note).reign_id == tip.reign_id && note.tail.iter().any(|it| it.index > tip.write)
     };
-    BTreeMap::from_iter(BTreeSet::from_iter(notes.iter().filter_map(loss)))
+    if history.stop.is_some() || notes.values().any(|note| history.lacks(&mark(note), tip.write)) {
+        Some(Loss::Writes)
+    } else if !history.witnesses.as_ref().is_some_and(is_heard) {
+        Some(Loss::Unknown)
+    } else {
+        notes.values().any(has_later_tail).then_some(Loss::Tail)
+    }
 }
 
 async fn describe(
@@ -211,14 +221,17 @@ async fn describe(
             continue;
         };
         let lack = losses.get(&shard).map(|loss| match loss {
-            Loss::Tail => "the last few writes, which may have been confirmed",
-            Loss::Writes | Loss::All => "confirmed writes",
-            Loss::Range => "a key range, with its confirmed writes",
-            Loss::Generation => "all the confirmed writes since the last recovery",
+            Loss::Tail => "lacks the last few writes, which may have been confirmed",
+            Loss::Unknown => {
+                "may lack confirmed writes, since too few storage nodes have its notes"
+            }
+            Loss::Writes | Loss::All => "lacks confirmed writes",
+            Loss::Range => "lacks a key range, with its confirmed writes",
+            Loss::Generation => "lacks all the confirmed writes since the last recovery",
         });
         let from = &copy.member.account.name;
         lines.push(match lack {
-            Some(lack) => format!("shard {shard}: its best copy, on {from}, lacks {lack}"),
+            Some(lack) => format!("shard {shard}: its best copy, on {from}, {lack}"),
             None => format!("shard {shard}: kept, as {from} has it"),
         });
     }

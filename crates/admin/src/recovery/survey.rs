@@ -7,7 +7,7 @@ use keelhaul_catalog::Salvage;
 use keelhaul_catalog::transport::Query;
 use keelhaul_catalog::transport::recovery::{Account, Request, Visit};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::note::{Author, HISTORY_KEY, History, KeptNote, Mark};
+use keelhaul_model::note::{Author, HISTORY_KEY, History, Mark};
 use keelhaul_mux::Dialer;
 use keelhaul_node::Role;
 use prost::Message;
@@ -18,6 +18,16 @@ use crate::timers::{ANSWER_TIMEOUT, POLL};
 
 /// So many nodes are dialled at once.
 const PARALLEL: usize = 64;
+
+/// What the nodes are visited for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Errand {
+    /// One attempt at each.
+    RollCall,
+    Look,
+    /// Only a node that has stopped serving counts as having answered.
+    Retire,
+}
 
 /// What the nodes of a cluster have said.
 pub(super) struct Survey {
@@ -60,10 +70,9 @@ impl Copy {
 }
 
 impl Survey {
-    /// With `retire`, only a node that has been retired counts as having answered.
-    pub(super) async fn take(dialer: &Dialer, ledger: Ledger, retire: bool) -> Self {
+    pub(super) async fn take(dialer: &Dialer, ledger: Ledger, errand: Errand) -> Self {
         let mut survey = Self::empty(ledger);
-        while survey.visit_the_rest(dialer, retire).await {
+        while survey.visit_the_rest(dialer, errand).await {
             // The notes have been read by now, so a running shard does not seem to lack what they show.
             let is_known = |address: &String, it: &Visit| {
                 survey.copies.contains_key(address)
@@ -87,7 +96,7 @@ impl Survey {
     /// Only asks the nodes of `ledger` who they are.
     pub(super) async fn roll_call(dialer: &Dialer, ledger: Ledger) -> Self {
         let mut survey = Self::empty(ledger);
-        survey.visit_the_rest(dialer, false).await;
+        survey.visit_the_rest(dialer, Errand::RollCall).await;
         survey
     }
 
@@ -97,10 +106,10 @@ impl Survey {
     }
 
     /// Says whether there were any.
-    async fn visit_the_rest(&mut self, dialer: &Dialer, retire: bool) -> bool {
+    async fn visit_the_rest(&mut self, dialer: &Dialer, errand: Errand) -> bool {
         let rest = self.ledger.posts.iter().filter(|it| !self.answers.contains_key(it.0));
         let visit = async |(address, post): (&String, &Post)| {
-            (address.clone(), visit(dialer, post.role(), address, retire).await)
+            (address.clone(), visit(dialer, post.role(), address, errand).await)
         };
         let answers: Vec<_> =
             stream::iter(rest).map(visit).buffer_unordered(PARALLEL).collect().await;
@@ -111,8 +120,10 @@ impl Survey {
 
     fn hear_of_others(&mut self) {
         let mut ledger = self.ledger.clone();
-        for Author { shard, members, .. } in
-            self.notes(|_| true).filter_map(|it| it.author.as_ref())
+        for Author { shard, members, .. } in self
+            .reached(Role::Storage)
+            .flat_map(|it| &it.1.account.notes)
+            .filter_map(|it| it.author.as_ref())
         {
             for (name, address) in members {
                 ledger.hear_of(address, name, Duty::Member { shard: *shard, size: members.len() });
@@ -129,13 +140,6 @@ impl Survey {
     pub(super) fn reached(&self, role: Role) -> impl Iterator<Item = (&String, &Visit)> {
         let answers = self.answers.iter().filter(move |it| self.ledger.posts[it.0].role() == role);
         answers.filter_map(|(address, answer)| Some((address, answer.as_ref().ok()?)))
-    }
-
-    /// All that the `wanted` storage nodes keep.
-    pub(super) fn notes(&self, wanted: impl Fn(&Visit) -> bool) -> impl Iterator<Item = &KeptNote> {
-        self.reached(Role::Storage)
-            .filter(move |it| wanted(it.1))
-            .flat_map(|it| &it.1.account.notes)
     }
 
     /// Of the nodes that are `loose`, those that could go on together as a part of the cluster: a
@@ -181,18 +185,26 @@ pub(super) fn hear_of_map(ledger: &mut Ledger, map: &ClusterMap) {
     }
 }
 
-/// A node drops its connections as it retires, and then takes a moment to listen again.
-async fn visit(dialer: &Dialer, role: Role, address: &str, retire: bool) -> Result<Visit, String> {
-    let (request, give_up) = (Request { retire, query: None }, Instant::now() + ANSWER_TIMEOUT);
+/// A node that seems to be silent may be given up, so it gets a second chance however slow the first
+/// was. One that retires drops its connections, and takes a moment to listen again.
+async fn visit(
+    dialer: &Dialer,
+    role: Role,
+    address: &str,
+    errand: Errand,
+) -> Result<Visit, String> {
+    let request = Request { retire: errand == Errand::Retire, query: None };
+    let (give_up, mut is_last) = (Instant::now() + ANSWER_TIMEOUT, errand == Errand::RollCall);
     loop {
         let visit = Visit::begin(dialer, role, address, &request).await;
-        let visit = visit.and_then(|it| match retire && !it.account.has_stopped {
+        let visit = visit.and_then(|it| match request.retire && !it.account.has_stopped {
             true => Err("it has yet to stop serving".to_owned()),
             false => Ok(it),
         });
-        if visit.is_ok() || !retire || Instant::now() > give_up {
+        if visit.is_ok() || is_last {
             return visit;
         }
+        is_last = Instant::now() >= give_up;
         sleep(4 * POLL).await;
     }
 }
