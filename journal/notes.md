@@ -37,8 +37,11 @@ changes to them.
 - **A change of the list is never in a tail.** The model checks openings and lists apart. Together, a copy from before
   the change could replay it, having asked only the old witnesses, who are told nothing later.
 - **A cold leader asks both lists.** The entry that added the new one may be in its copy, and never have committed.
-- **An opening carries the log's checksum.** A stopped copy and the real shard can each have entries of the same term
-  and index. A member that had the wrong ones would pass for current once the next opening replaced its history.
+- **Each entry carries the checksum of those before it.** Two branches of a shard can each have entries of the same
+  term and index, which Raft takes for the same. At first only the opening had it. The simulator then found a member that
+  had applied past that index on the other branch, followed on with a wrong store, and later led.
+- **A stopped shard overwrites no log.** Its leader had cut the lost writes from the one member that still had them, as
+  soon as that started. A leader that has not yet found the loss still can, since Raft may need that member's acknowledgement.
 - **Notes are keyed by the members' creation marks, and not by their digest,** which changes when the last member is
   first heard. An id drawn at the first opening would let a copy from before that pass for a new shard.
 - **A write that could not be confirmed is refused before it is evaluated,** so that its outcome is known.

@@ -305,6 +305,35 @@ async fn p1_h_an_override_pardons_no_loss(all_restart: bool) {
 cases!(p1_h_an_override_pardons_no_loss: at_once(false), though_all_who_know_of_it_restart(true));
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_stopped_shard_does_not_overwrite_the_member_that_has_its_lost_writes() {
+    let mut shard = Shard::with_witnesses(3, "").await;
+    shard.wait_until_healthy().await;
+    shard.kill(&[0]);
+    confirm_a_write(&shard).await;
+    shard.wait_until_healthy().await;
+    shard.kill(&[1, 2]);
+    shard.members[1].swap_disk(Disk::Empty);
+    shard.launch(&[0, 1]);
+    for index in [0, 1] {
+        shard.wait_for_reason(index, "more of the members").await;
+        shard.members[index].override_wait();
+    }
+    shard.wait_for_phase(Phase::Stopped).await;
+
+    shard.launch(&[2]);
+    let has_leader = async || shard.status(2).await.is_some_and(|it| it.leader != 0);
+    eventually("it has heard the leader", has_leader).await;
+    // Long enough for the leader to find where their logs part.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    shard.kill(&[0, 1, 2]);
+    shard.members[..2].iter().for_each(|member| member.swap_disk(Disk::Empty));
+    shard.launch(&[0, 1, 2]);
+    shard.wait_for_reason(1, "lost their disks").await;
+    shard.members[1].override_wait();
+    assert_eq!(read(&shard, "k").await, SAVED);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_storage_node_cannot_read_the_key_of_the_tails_or_give_orders() {
     let shard = Shard::start(1, "").await;
     let node = shard.connect(Role::Storage).root();

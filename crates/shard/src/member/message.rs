@@ -128,11 +128,9 @@ pub(super) struct Payload {
     /// No member needs the entries up to this index, or it is too far behind to be sent them.
     #[prost(uint64, optional, tag = "3")]
     pub(super) trim: Option<u64>,
-    /// Its leader had opened the shard, or does so with this entry.
-    #[prost(bool, tag = "4")]
-    pub(super) is_proven: bool,
-    /// In an opening: the leader's [checksum](super::Applied::checksum) of the entries before it. Raft
-    /// cannot tell apart the logs of two copies of a shard that have each gone on by themselves.
+    /// Its leader's [checksum](super::Applied::checksum) of the entries before it, if that leader had
+    /// opened the shard, or does so with this entry. Raft cannot tell apart the logs of two copies of a
+    /// shard that have each gone on by themselves.
     #[prost(fixed32, optional, tag = "5")]
     pub(super) checksum_before: Option<u32>,
 }

@@ -31,7 +31,7 @@ use self::log::Log;
 use self::message::Payload;
 pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest};
 pub use self::overlay::Prefetched;
-use self::proof::Prover;
+use self::proof::{Prover, read_history};
 pub(crate) use self::salvage::apply_whole_log;
 use self::sequencer::{Inputs, Sequencer};
 pub use self::types::{
@@ -353,6 +353,12 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             ended.abandon(now, &mut self.actions);
         }
         if self.consensus.raft.has_work() {
+            if leads {
+                self.consensus.raft.is_stopped = match &self.sequencer {
+                    Some(sequencer) => sequencer.prover.has_stopped(),
+                    None => read_history(&self.store)?.stop.is_some(),
+                };
+            }
             let committed = self.consensus.drain(now, &mut self.actions)?;
             self.apply(committed, now)?;
         }
@@ -385,7 +391,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             applied.include(&data);
             // Only the leader of this term can have told it that such an entry is committed.
             let is_current = position.term == self.consensus.term();
-            self.consensus.raft.is_proven |= payload.is_proven && is_current;
+            self.consensus.raft.is_proven |= payload.checksum_before.is_some() && is_current;
             applied.position = position;
             if let Some(clock_ms) = payload.clock_ms {
                 (applied.clock_ms, self.clock_moved) = (clock_ms, now);

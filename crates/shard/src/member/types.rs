@@ -101,9 +101,12 @@ pub struct Applied {
 impl Applied {
     /// Adds the next entry's data to the checksum.
     pub(super) fn include(&mut self, data: &[u8]) {
-        let both = u64::from(self.checksum) << 32 | u64::from(crc32c(data));
-        self.checksum = crc32c(&both.to_le_bytes());
+        self.checksum = chain(self.checksum, data);
     }
+}
+
+pub(super) fn chain(checksum: u32, data: &[u8]) -> u32 {
+    crc32c(&(u64::from(checksum) << 32 | u64::from(crc32c(data))).to_le_bytes())
 }
 
 /// The keys that committed entries have written. It need not sync: the log is what makes a write

@@ -126,7 +126,8 @@ impl<L: LogReader> Consensus<L> {
         let is_admitted =
             self.rejoin.as_ref().is_none_or(|it| it.admits(&message, self.raft.last()));
         // A message with no term is a proposal, which only the leader itself may make.
-        if !is_addressed || !is_admitted || message.term == 0 {
+        if !is_addressed || !is_admitted || message.term == 0 || self.raft.must_withstand(&message)
+        {
             return;
         }
         // Rejoining relies on no member entering a term before a majority has reached the one

@@ -31,6 +31,8 @@ const APPLY_BYTES: u64 = 1 << 20;
 
 /// The context of a vote from a member that is [proven](Raft::is_proven).
 const PROVEN: &[u8] = b"proven";
+/// The context of entries from a leader whose shard [has stopped](Raft::is_stopped).
+const STOPPED: &[u8] = b"stopped";
 
 pub(crate) struct Raft<L: LogReader> {
     node: RawNode<Log<L>>,
@@ -42,6 +44,8 @@ pub(crate) struct Raft<L: LogReader> {
     /// It has caught up with a leader that had opened the shard, since it started. So its disk is no
     /// old copy.
     pub(crate) is_proven: bool,
+    /// It leads a shard that has recorded that it lacks writes.
+    pub(crate) is_stopped: bool,
     /// The latest term in which proven members have voted for this one, and which they are.
     proven_votes: (Term, BTreeSet<u64>),
 }
@@ -74,6 +78,7 @@ impl<L: LogReader> Raft<L> {
             replies: Vec::new(),
             last_ready: 0,
             is_proven: false,
+            is_stopped: false,
             proven_votes: Default::default(),
         };
         if settings.size == 1 {
@@ -175,6 +180,11 @@ impl<L: LogReader> Raft<L> {
             // No store may get ahead of the leader's. A read that began while another member led may
             // still be using that member's store, and later reads must see all that it sees.
             message.commit = message.commit.min(applied);
+            if self.is_stopped
+                && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
+            {
+                message.context = STOPPED.into();
+            }
             // The follower copies a store by itself, and is told again at each heartbeat.
             if message.msg_type == MessageType::MsgSnapshot {
                 self.node.report_snapshot(to.0, SnapshotStatus::Failure);
@@ -221,6 +231,16 @@ impl<L: LogReader> Raft<L> {
     pub(crate) fn lacks(&self, position: LogPosition) -> bool {
         let log = &self.node.raft.raft_log;
         position.index > log.committed && !log.match_term(position.index, position.term.0)
+    }
+
+    /// Whether `message` would replace entries with those of a stopped shard. These may be the last
+    /// copy of the writes that it lacks.
+    pub(super) fn must_withstand(&self, message: &eraftpb::Message) -> bool {
+        let log = &self.node.raft.raft_log;
+        let differs =
+            |it: &Entry| it.index <= log.last_index() && !log.match_term(it.index, it.term);
+        let is_copy = message.msg_type == MessageType::MsgSnapshot && log.last_index() > 0;
+        message.context == STOPPED && (is_copy || message.entries.iter().any(differs))
     }
 
     /// Empties the log, for a store that has reached a position which the log [lacks](Self::lacks).

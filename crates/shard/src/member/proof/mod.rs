@@ -23,6 +23,7 @@ use self::links::Links;
 use self::opening::Inquiry;
 use self::tail::Signer;
 use super::message::Payload;
+use super::types::chain;
 use super::{Action, Applied, DiskError, Settings, Store};
 
 /// A larger entry is noted only after its commit, which costs its writes one more sync.
@@ -43,6 +44,8 @@ pub(super) struct Prover {
     applied: Applied,
     /// The writes that have been proposed and not applied, as far as they may be in a tail.
     tail: VecDeque<TailWrite>,
+    /// What [`Applied::checksum`] will be at the end of the log.
+    checksum: u32,
     /// The rest are indexes in the log. These are of its last entry, and of the last that changes keys.
     end: u64,
     last_write: u64,
@@ -76,8 +79,7 @@ impl Prover {
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Self, DiskError> {
-        let history = History::decode(store.get(HISTORY_KEY)?.unwrap_or_default());
-        let history = history.map_err(|it| DiskError::Damaged(format!("the history: {it}")))?;
+        let history = read_history(store)?;
         let applied = store.applied();
         let mut prover = Self {
             settings: settings.clone(),
@@ -92,6 +94,7 @@ impl Prover {
             order: Order::default(),
             applied,
             tail: VecDeque::new(),
+            checksum: applied.checksum,
             end: applied.position.index,
             last_write: applied.last_write,
             last_awaited: applied.last_write,
@@ -105,6 +108,16 @@ impl Prover {
 
     pub(super) fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open { .. })
+    }
+
+    /// Whether its stop has been committed.
+    pub(super) fn has_stopped(&self) -> bool {
+        matches!(self.phase, Phase::Stopped) && self.is_settled()
+    }
+
+    /// Whether the store has the history as this leader does.
+    fn is_settled(&self) -> bool {
+        !self.has_changed && self.applied.position.index >= self.last_change
     }
 
     /// How far the shard has come. One without witnesses may be an old copy that will yet be exchanged
@@ -205,9 +218,11 @@ impl Prover {
         clock_ms: u64,
         is_awaited: bool,
     ) -> Vec<u8> {
-        payload.is_proven = self.history.stop.is_none();
+        // A member that differs from a stopped shard may be the one that is right.
+        payload.checksum_before = self.history.stop.is_none().then_some(self.checksum);
         self.end += 1;
         let (data, after, index) = (payload.encode_to_vec(), self.last_write, self.end);
+        self.checksum = chain(self.checksum, &data);
         if !payload.has_effects() {
             return data;
         }
@@ -333,6 +348,11 @@ impl Prover {
         self.has_changed = true;
         self.follow_lists(now, actions);
     }
+}
+
+pub(super) fn read_history(store: &impl Store) -> Result<History, DiskError> {
+    let history = History::decode(store.get(HISTORY_KEY)?.unwrap_or_default());
+    history.map_err(|error| DiskError::Damaged(format!("the history: {error}")))
 }
 
 fn lists_of(history: &History) -> impl Iterator<Item = &WitnessList> {

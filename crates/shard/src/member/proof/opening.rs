@@ -165,7 +165,6 @@ impl Prover {
             payload.clock_ms = Some(write.clock_ms).filter(|it| *it > self.applied.clock_ms);
             last = write.index;
         }
-        payload.checksum_before = Some(self.applied.checksum);
 
         let (secret, position) = (Signer::new(&self.settings.secret), self.applied.position);
         let draw = |what: &[u8]| secret.digest([position.term.0, position.index, wall_ms, 0], what);
