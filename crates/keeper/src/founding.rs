@@ -33,6 +33,8 @@ enum Obstacle {
          data, or, to give up every object, empty the data folders of all nodes"
     )]
     CatalogLost(String),
+    #[error("waiting for `keelhaul recover` to load the catalog of this generation")]
+    NotLoaded,
 }
 
 /// Follows the cluster's map, after making it if the cluster is new. It waits as long as it takes.
@@ -49,7 +51,7 @@ pub(crate) async fn establish_map(
     let mut explained = Instant::now();
     loop {
         let found = tokio::select! {
-            found = find_or_make(catalog, &storage, &first) => found,
+            found = find_or_make(catalog, &storage, &first, config.node.generation) => found,
             () = witnesses::tell_addresses(catalog, &first) => continue,
         };
         match found {
@@ -73,9 +75,14 @@ async fn find_or_make(
     catalog: &Catalog,
     storage: &StorageAdmin,
     first: &Arc<ClusterMap>,
+    generation: u64,
 ) -> Result<Arc<ClusterMap>, Obstacle> {
     if catalog.has_map().await? {
         return Ok(catalog.refresh_map().await?);
+    }
+    // A recovered cluster is not new, even if all its storage nodes are.
+    if generation != 0 {
+        return Err(Obstacle::NotLoaded);
     }
     check_all_unused(&Survey::take(storage, first.clone(), &Status::default()).await)?;
     Ok(catalog.create_map(ClusterMap::clone(first)).await?)
