@@ -129,7 +129,6 @@ impl Cluster {
     }
 
     /// Runs `keelhaul serve` on the folder, and waits until it is ready.
-    #[expect(clippy::zombie_processes, reason = "`crashes` waits for it")]
     pub fn start_server(&self, arguments: &[String]) {
         let log = File::options().create(true).append(true).open(self.dir.join("log"));
         let mut command = self.command();
@@ -310,18 +309,30 @@ impl Cluster {
         command
     }
 
-    /// Starts all the nodes that are down at once.
+    /// Starts those of these nodes that are down, at once. It waits only until they run, and so suits
+    /// a cluster that cannot serve.
+    pub fn launch(&self, names: &[impl AsRef<str>]) {
+        let is_named = |node: &NodeStatus| names.iter().any(|name| name.as_ref() == node.name);
+        let down = self.nodes().into_iter().filter(|node| node.pid.is_none() && is_named(node));
+        let start = |node: NodeStatus| (self.starter(&node.name).spawn().expect("keelhaul"), node);
+        for (mut starter, node) in Vec::from_iter(down.map(start)) {
+            wait_until(&format!("{} runs", node.name), || node.get("/metrics").is_some());
+            starter.kill().and_then(|()| starter.wait()).expect("a child");
+        }
+    }
+
+    /// [`launch`](Self::launch)es every node.
     pub fn start_down_nodes(&self) {
+        self.launch(&Vec::from_iter(self.nodes().into_iter().map(|node| node.name)));
+    }
+
+    /// Starts all the nodes that are down at once, and waits until every node serves.
+    pub fn start_all(&self) {
         std::thread::scope(|scope| {
             for node in self.nodes().into_iter().filter(|node| node.pid.is_none()) {
                 scope.spawn(move || self.start_node(&node.name));
             }
         });
-    }
-
-    /// The same, and waits until every node serves.
-    pub fn start_all(&self) {
-        self.start_down_nodes();
         for node in self.nodes() {
             let what = format!("{} serves", node.name);
             wait_until(&what, || node.is_ready());

@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 
 use keelhaul_lab::{Cluster, wait_until};
 
-use crate::scene::{kill, start};
+use crate::scene::kill;
 
 /// The operator's own copy of the cluster's folder. The nodes see none of it until it is installed.
 pub(crate) struct Deployment<'a> {
@@ -62,7 +62,7 @@ impl<'a> Deployment<'a> {
     }
 
     /// Restarts these nodes in the new generation, with the shards made anew.
-    pub(crate) fn install(&self, nodes: &[impl AsRef<str> + Sync]) {
+    pub(crate) fn install(&self, nodes: &[impl AsRef<str>]) {
         kill(self.cluster, nodes);
         for name in nodes.iter().map(AsRef::as_ref) {
             let home = self.cluster.dir().join("nodes").join(name);
@@ -72,6 +72,6 @@ impl<'a> Deployment<'a> {
                 self.cluster.run(&["catalog", "--create", "--config", config.to_str().unwrap()]);
             }
         }
-        start(self.cluster, nodes);
+        self.cluster.launch(nodes);
     }
 }

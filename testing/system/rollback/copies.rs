@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
+use keelhaul_lab::folders::{change_folders, exchange};
 use keelhaul_lab::harness::Harness;
 use keelhaul_lab::{Cluster, random_bytes, wait_until};
 
 use crate::scene::{
-    OTHER, chunk_copies, dir, expect_all, expect_no_denial, expect_stop, kill,
-    restart_on_other_folders, save, set_a_copy_aside, start, stops, succeeds, with_shards,
+    OTHER, chunk_copies, copy_while_paused, dir, expect_no_denial, expect_stop, kill,
+    restart_on_other_folders, save, set_a_stops, succeeds, with_shards,
 };
 
 const LIMIT: [&str; 4] = ["admin", "limit", "guests", "--streams=5"];
@@ -91,7 +91,8 @@ fn go_back_while_no_keeper_runs(cluster: &Harness, shard: u32, write: impl Fn(&H
 /// The shard remembers, and refuses a gateway that has seen nothing too.
 fn expect_lasting_stop(cluster: &Harness, shard: u32) {
     expect_stop(cluster, shard);
-    cluster.restart("gateway-0");
+    cluster.kill("gateway-0");
+    cluster.launch(&["gateway-0"]);
     expect_stop(cluster, shard);
 }
 
@@ -226,20 +227,17 @@ fn p1_h_two_old_disks_of_five_do_not_vouch_for_each_other() {
     let folders = || old.iter().map(|member| cluster.node(member).data_dir);
     cluster.stop_repair();
     kill(&cluster, behind);
-    // They could not start again without a fourth.
-    old.iter().for_each(|member| cluster.pause(member));
-    folders().for_each(|folder| copy_aside(&folder));
-    old.iter().for_each(|member| cluster.resume(member));
+    copy_while_paused(&cluster, old);
     // In turn, so that they are more writes than the storage nodes can give back.
     ["first", "second", "saved"].iter().for_each(|prefix| save(&cluster, prefix));
 
     kill(&cluster, &[&old[0], &old[1], dead, "gateway-0"]);
     folders().for_each(|folder| exchange(&folder));
-    start(&cluster, &[old, behind, &["gateway-0".into(), "keeper-0".into()]].concat());
+    cluster.launch(&[old, behind, &["gateway-0".into(), "keeper-0".into()]].concat());
     expect_no_denial(&cluster, "saved");
     expect_stop(&cluster, 1);
 
-    // The member that has them is found, and nothing is lost.
-    cluster.recover(&[]);
-    expect_all(&cluster, "saved");
+    // Nor does the return of the member that had them make it serve without them.
+    cluster.launch(&[dead]);
+    expect_no_denial(&cluster, "saved");
 }

@@ -20,7 +20,7 @@ use keelhaul_model::object::{CreateMultipart, IdempotencyKey};
 use crate::by_hand::Deployment;
 use crate::scene::{
     OTHER, REFUSAL, ROOT, back_up, connect, dir, expect_stop, keeper_config, kill,
-    restart_on_other_folders, serves, set_a_copy_aside, start, wait_settled, with_shards,
+    restart_on_other_folders, serves, set_a_copy_aside, wait_settled, with_shards,
 };
 
 const LOST: BucketName<'static> = BucketName { tenant: "farm", name: "lost" };
@@ -249,7 +249,7 @@ fn p1_h_a_bucket_that_comes_and_goes_during_a_backup_leaves_no_record_behind() {
     let hold_at = |backup: &std::process::Child, members: [&str; 3]| {
         std::thread::sleep(Duration::from_secs(2));
         signal(backup, "-STOP");
-        start(&cluster, &members);
+        cluster.launch(&members);
     };
     cluster.fill("old", 40);
     let (file, config) =

@@ -13,7 +13,7 @@ use keelhaul_lab::{Cluster, isolated};
 use crate::by_hand::Deployment;
 use crate::scene::{
     NAMES, OTHER, PATIENCE, REFUSAL, ROOT, back_up, confirmed, dir, exchange_folders, expect_all,
-    found, kill, override_shard, save, set_a_copy_aside, start, with_shards,
+    found, kill, override_shard, save, set_a_copy_aside, with_shards,
 };
 
 const SLEEPER: &str = "gateway-1";
@@ -53,7 +53,7 @@ fn forget_a_shard<'a>(cluster: &'a Harness, sleepers: &[&str]) -> (Deployment<'a
         copy_aside(folder);
     });
     override_shard(cluster, ROOT);
-    start(cluster, &storage);
+    cluster.launch(&storage);
     let deployment = Deployment::of(cluster);
     deployment.recover(&[], sleepers);
     (deployment, client)
@@ -96,7 +96,7 @@ fn p1_h_a_forgotten_shard_does_not_serve_again_if_the_root_goes_back_twice() {
     kill(&cluster, &[&ROOT[..], &["gateway-0", "keeper-0", "keeper-1"]].concat());
     exchange_folders(&cluster, 0);
     ROOT.iter().zip(configs).for_each(|(member, old)| fs::write(config(member), old).unwrap());
-    start(&cluster, &ROOT);
+    cluster.launch(&ROOT);
     cluster.resume(SLEEPER);
     (0..2).for_each(|_| expect_silence(&cluster, &client));
 }
@@ -121,7 +121,7 @@ fn p1_h_a_recovery_waits_for_every_shard_and_then_each_refuses_a_gateway_that_mi
         deployment.refusal(&[&backup]).contains("--abandon"),
         "the other shard may still serve"
     );
-    start(&cluster, &OTHER);
+    cluster.launch(&OTHER);
     deployment.recover(&[&backup], &[SLEEPER]);
     let fresh = runtime.block_on(async { client_at(&cluster, "gateway-0") });
     runtime.block_on(fresh.create_bucket("late")).unwrap();
@@ -160,6 +160,7 @@ fn replace_the_island(cluster: &Cluster, deployment: &Deployment) {
     let file = cluster.dir().join("next.toml");
     fs::write(&file, topology.to_string()).unwrap();
     cluster.run(&["generate", file.to_str().unwrap(), deployment.dir.to_str().unwrap()]);
+    deployment.install(&["new-storage-0", "new-storage-1", "new-storage-2"]);
 }
 
 /// Nothing can stop an island that has a gateway, a shard and every storage node. So the recovery

@@ -12,7 +12,7 @@ use crate::by_hand::Deployment;
 use crate::scene::{
     OTHER, REFUSAL, ROOT, confirmed, connect, dir, exchange_folders, expect_all, expect_stop,
     found, keeper_config, kill, override_shard, recover_if_stopped, restart_on_other_folders, save,
-    serves, set_a_copy_aside, start, succeeds, wait_settled, with_shards,
+    serves, set_a_copy_aside, succeeds, wait_settled, with_shards,
 };
 
 /// Has one more shard added and its move planned. The test is then the only mover.
@@ -82,7 +82,7 @@ fn p1_h_the_status_names_a_destination_that_has_forgotten_the_end_of_a_move() {
     cluster.fill("lost", 40);
     cluster.delete("lost");
     change_folders(&cluster, 1, exchange);
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     assert!(has_problem(&expect_stop(&cluster, 1), "keelhaul recover"), "the way out is not named");
     cluster.recover(&[]);
     go_on(&cluster);
@@ -95,7 +95,7 @@ fn p1_h_a_destination_on_a_copy_from_before_it_had_keys_takes_those_names_once_i
     move_until(&cluster, Step::Finished);
     change_folders(&cluster, 1, exchange);
     override_shard(&cluster, OTHER);
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     expect_stop(&cluster, 1);
     let plan = cluster.recover(&[]);
     assert!(plan.contains("shard 1") && plan.contains("lacks"), "{plan}");
@@ -178,7 +178,7 @@ fn p1_h_the_keys_of_a_shard_that_has_left_outlive_an_override_of_the_root() {
     let (cluster, points) = about_to_move(1);
     move_until(&cluster, Step::Finished);
     fs::write(points.path().join("Frozen"), "").unwrap();
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     cluster.excuse_exit("keeper-0");
     let mut removal = cluster.command();
     let mut removal =
@@ -190,7 +190,7 @@ fn p1_h_the_keys_of_a_shard_that_has_left_outlive_an_override_of_the_root() {
     move_until(&cluster, Step::Finished);
     leave_behind(&cluster, ROOT);
 
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     let (_node, catalog) = connect(&cluster, keeper_config(&cluster));
     let shards = || cluster.runtime.block_on(catalog.refresh_map()).map(|map| map.shards.len());
     wait_until("the shard is off the map", || shards().is_ok_and(|count| count == 1));
@@ -254,7 +254,7 @@ fn p1_h_an_old_source_does_not_go_by_a_root_that_is_as_old() {
     cluster.kill("gateway-0");
     (0..2).for_each(|shard| change_folders(&cluster, shard, exchange));
     override_shard(&cluster, OTHER);
-    cluster.start_node("gateway-0");
+    cluster.launch(&["gateway-0"]);
     expect_stop(&cluster, 0);
 
     restart_on_other_folders(&cluster, 0);
@@ -270,7 +270,7 @@ fn p1_h_a_root_from_before_a_move_stays_stopped_until_its_latest_folders_are_bac
     cluster.stop_repair();
     override_shard(&cluster, ROOT);
     expect_stop(&cluster, 0);
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     assert!(!succeeds(&cluster, &["admin", "resume-collection", "--timeout=2s"]));
     expect_stop(&cluster, 0);
 
@@ -285,7 +285,7 @@ fn give_the_move_up(shards: u32) {
     (0..shards).for_each(|shard| exchange_folders(&cluster, shard));
     let (added, others): (Vec<_>, Vec<_>) = (cluster.nodes().into_iter().map(|node| node.name))
         .partition(|name| name.starts_with(&format!("catalog-{shards}-")));
-    start(&cluster, &others);
+    cluster.launch(&others);
     expect_stop(&cluster, 0);
     let deployment = Deployment::of(&cluster);
     assert!(deployment.refusal(&[]).contains("--abandon"), "the added shard is forgotten");
@@ -309,7 +309,7 @@ fn p1_h_a_move_and_an_override_of_the_root_wait_for_two_failure_domains() {
     let (cluster, _points) = about_to_move(1);
     let absent = &cluster.names("storage")[1..];
     kill(&cluster, absent);
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     let (_node, catalog) = connect(&cluster, keeper_config(&cluster));
     let ranges = || cluster.runtime.block_on(catalog.refresh_map()).map(|map| map.ranges.len());
     wait_until("the keeper has failed to move keys", || {
@@ -319,10 +319,10 @@ fn p1_h_a_move_and_an_override_of_the_root_wait_for_two_failure_domains() {
     cluster.stop_repair();
     leave_behind(&cluster, ROOT);
     override_shard(&cluster, ROOT);
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     cluster.wait_status("the wait is named", |it| has_problem(it, "catalog open"));
 
-    cluster.start_node(&absent[0]);
+    cluster.launch(&[&absent[0]]);
     wait_until("it serves", || serves(&cluster));
     wait_until("the keys have moved", || ranges() == Ok(2));
     cluster.verify();

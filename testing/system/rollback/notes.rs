@@ -12,9 +12,9 @@ use keelhaul_lab::{Cluster, Lab, wait_until};
 
 use crate::by_hand::Deployment;
 use crate::scene::{
-    NAMES, OTHER, PATIENCE, REFUSAL, ROOT, chunk_copies, confirmed, dir, exchange_folders,
-    expect_all, expect_no_denial, expect_stop, found, kill, restart_on_other_folders, save, serves,
-    set_a_copy_aside, start, stops, succeeds, with_shards,
+    NAMES, OTHER, PATIENCE, REFUSAL, ROOT, chunk_copies, confirmed, copy_while_paused, dir,
+    exchange_folders, expect_all, expect_no_denial, expect_stop, found, kill,
+    restart_on_other_folders, save, serves, set_a_copy_aside, stops, succeeds, with_shards,
 };
 
 /// Has one object, and a copy of its only shard. Only the shard and the gateway still run.
@@ -31,9 +31,9 @@ fn without_storage() -> Harness {
 fn confirm_with_the_second_domain(cluster: &Harness, send: impl Fn(u64) -> bool) {
     // The gateway forgets the first attempt, so a resend must get its own proof.
     cluster.restart("gateway-0");
-    cluster.start_node("storage-1");
+    cluster.launch(&["storage-1"]);
     assert!(!send(4), "it is confirmed, and only one domain has its note");
-    cluster.start_node("storage-2");
+    cluster.launch(&["storage-2"]);
     assert!(send(60));
 }
 
@@ -89,14 +89,14 @@ fn p1_h_an_old_copy_does_not_crowd_out_the_notes_that_it_lacks_while_no_keeper_r
     ["kh://one", "kh://two", "kh://lost"].iter().for_each(|it| drop(cluster.run(&["mb", it])));
     cluster.kill("gateway-0");
     change_folders(&cluster, 0, exchange);
-    cluster.start_node("gateway-0");
+    cluster.launch(&["gateway-0"]);
     // Each is sent to another leader.
     for number in 0..4 {
         change_folders(&cluster, 0, |_| {});
         let make = ["mb", &format!("kh://later-{number}"), "--timeout=2s"];
         assert!(!succeeds(&cluster, &make), "the old copy has outlasted the notes that it lacks");
     }
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     expect_stop(&cluster, 0);
 }
 
@@ -124,10 +124,10 @@ fn expect_wait_for(cluster: &Cluster, node: &str) {
 fn p1_h_a_shard_that_starts_hears_the_storage_nodes_before_it_serves() {
     let cluster = Harness::start(with_shards(1));
     lose_writes_and_kill_all(&cluster, 0);
-    start(&cluster, &[&ROOT[..], &["gateway-0"]].concat());
+    cluster.launch(&[&ROOT[..], &["gateway-0"]].concat());
     expect_no_denial(&cluster, "lost");
     expect_wait_for(&cluster, "storage-0");
-    cluster.start_node("storage-0");
+    cluster.launch(&["storage-0"]);
     expect_stop(&cluster, 0);
 }
 
@@ -137,9 +137,9 @@ fn p1_h_a_storage_node_that_has_lost_its_disk_does_not_count_as_heard() {
     lose_writes_and_kill_all(&cluster, 0);
     let empty = ["storage-0", "storage-1"];
     empty.iter().for_each(|node| cluster.wipe(node));
-    start(&cluster, &[&ROOT[..], &empty, &["gateway-0"]].concat());
+    cluster.launch(&[&ROOT[..], &empty, &["gateway-0"]].concat());
     expect_no_denial(&cluster, "lost");
-    cluster.start_node("storage-2");
+    cluster.launch(&["storage-2"]);
     expect_stop(&cluster, 0);
 }
 
@@ -148,7 +148,7 @@ fn p1_h_a_gateway_that_has_confirmed_nothing_gets_no_old_answer_when_a_shard_res
     let cluster = Harness::start(with_shards(1));
     lose_writes_and_kill_all(&cluster, 0);
     exchange_folders(&cluster, 0);
-    start(&cluster, &[&ROOT[..], &["storage-0", "storage-1", "storage-2", "gateway-0"]].concat());
+    cluster.launch(&[&ROOT[..], &["storage-0", "storage-1", "storage-2", "gateway-0"]].concat());
     cluster.run(&["stat", "kh://media/lost/0"]);
     change_folders(&cluster, 0, exchange);
     expect_no_denial(&cluster, "lost");
@@ -157,14 +157,14 @@ fn p1_h_a_gateway_that_has_confirmed_nothing_gets_no_old_answer_when_a_shard_res
 
 #[test]
 fn p1_h_nothing_is_collected_by_an_old_copy_while_the_nodes_that_have_its_notes_are_down() {
-    let builder = with_shards(2).storage(6).set("keeper.abandon_after=2s");
+    let builder = Cluster::builder().catalog_shards(2).storage(6).set("keeper.abandon_after=2s");
     let cluster = Harness::start(builder.set("keeper.dead_after=1h"));
     let witnesses = lose_writes_and_kill_all(&cluster, 1);
     // The notes may be on all of them. It is then noticed at once.
     let absent = &witnesses[..witnesses.len().min(5)];
     let mut others = cluster.nodes();
     others.retain(|node| !absent.contains(&node.name));
-    start(&cluster, &Vec::from_iter(others.into_iter().map(|node| node.name)));
+    cluster.launch(&Vec::from_iter(others.into_iter().map(|node| node.name)));
     let copies = chunk_copies(&cluster);
     // Twice is long enough for an orphan to be noted, to have its time, and to be deleted.
     (0..2).for_each(|_| expect_no_denial(&cluster, "lost"));
@@ -183,18 +183,17 @@ fn lose_writes_and_their_witnesses(cluster: &Harness) -> [&'static str; 3] {
         (["storage-0", "storage-1", "storage-2"], &cluster.names("storage")[3..]);
     cluster.stop_repair();
     kill(cluster, others);
+    copy_while_paused(cluster, &OTHER);
     ["first", "second", "saved"].iter().for_each(|prefix| save(cluster, prefix));
     kill(cluster, &[&witnesses[..], &OTHER, &["gateway-0"]].concat());
     exchange_folders(cluster, 1);
-    start(cluster, others);
-    start(cluster, &[&OTHER[..], &["gateway-0", "keeper-0"]].concat());
+    cluster.launch(others);
+    cluster.launch(&[&OTHER[..], &["gateway-0", "keeper-0"]].concat());
     witnesses
 }
 
 fn seven_nodes() -> Harness {
-    let cluster = Harness::start(with_shards(2).storage(7).set("keeper.dead_after=1h"));
-    set_a_copy_aside(&cluster, 1);
-    cluster
+    Harness::start(Cluster::builder().catalog_shards(2).storage(7).set("keeper.dead_after=1h"))
 }
 
 #[test]
@@ -203,7 +202,7 @@ fn p1_h_an_old_shard_waits_while_its_witnesses_are_down() {
     let witnesses = lose_writes_and_their_witnesses(&cluster);
     (0..2).for_each(|_| expect_no_denial(&cluster, "saved"));
     expect_wait_for(&cluster, witnesses[0]);
-    start(&cluster, &witnesses);
+    cluster.launch(&witnesses);
     expect_stop(&cluster, 1);
 }
 
@@ -214,12 +213,14 @@ fn p1_h_one_loss_needs_one_recovery_though_its_witnesses_return_later() {
     let witnesses = lose_writes_and_their_witnesses(&cluster);
     let deployment = Deployment::of(&cluster);
     assert!(deployment.refusal(&[]).contains("--abandon"));
-    deployment.recover(&["--abandon", &witnesses.join(",")], &witnesses);
+    // Two return with their notes once the salvage is made, and the third after the recovery.
+    let last = &witnesses[..1];
+    deployment.recover(&["--abandon", &witnesses.join(",")], last);
     save(&cluster, "later");
 
-    start(&cluster, &witnesses);
+    cluster.launch(last);
     save(&cluster, "later");
-    deployment.install(&witnesses);
+    deployment.install(last);
     cluster.start_all();
     cluster.wait_healthy();
     cluster.restart_all();
@@ -234,7 +235,7 @@ fn p1_h_a_shard_starts_with_one_domain_dead_and_with_more_once_they_are_declared
         cluster.stop_repair();
         cluster.kill(node);
         change_folders(&cluster, 0, |_| {});
-        cluster.start_node("keeper-0");
+        cluster.launch(&["keeper-0"]);
     };
     let collects = || cluster.keeper_metric(r#"passes_total{task="sweep"}"#) > 0.0;
     restart_without("storage-0");
@@ -260,7 +261,7 @@ fn p1_h_writes_are_confirmed_though_every_storage_node_takes_seconds_to_sync_a_n
 
 /// The shard was added, as were the storage nodes beyond `first`.
 fn serves_without_the_root(first: usize, added: usize, down: &[&str]) {
-    let cluster = Harness::start(with_shards(1).storage(first));
+    let cluster = Harness::start(Cluster::builder().catalog_shards(1).storage(first));
     for _ in 0..added {
         cluster.run(&["cluster", "add", dir(&cluster), "storage", "--no-wait"]);
     }

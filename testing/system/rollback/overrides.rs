@@ -5,8 +5,7 @@ use keelhaul_lab::harness::{Harness, has_problem};
 use keelhaul_lab::{Cluster, wait_until};
 
 use crate::scene::{
-    OTHER, ROOT, dir, expect_stop, keeper_config, kill, override_shard, serves, start, stops,
-    with_shards,
+    OTHER, ROOT, dir, expect_stop, keeper_config, kill, override_shard, serves, stops, with_shards,
 };
 
 #[test]
@@ -20,10 +19,10 @@ fn p1_h_a_last_member_that_has_every_write_serves_once_it_has_heard_the_storage_
     let absent = ["storage-1", "storage-2"];
     kill(&cluster, &[&OTHER[..], &absent].concat());
     override_shard(&cluster, ROOT);
-    cluster.start_node("keeper-0");
+    cluster.launch(&["keeper-0"]);
     cluster.wait_status("the wait is named", |it| has_problem(it, "catalog open"));
 
-    start(&cluster, &absent);
+    cluster.launch(&absent);
     cluster.wait_status("the other shard is missed", |it| has_problem(it, "shard 1"));
     cluster.start_all();
     cluster.wait_healthy();

@@ -43,16 +43,17 @@ pub(crate) fn kill(cluster: &Cluster, nodes: &[impl AsRef<str>]) {
     nodes.iter().for_each(|node| cluster.kill(node.as_ref()));
 }
 
-/// All at once, since a start waits a while for its node to serve.
-pub(crate) fn start(cluster: &Cluster, nodes: &[impl AsRef<str> + Sync]) {
-    std::thread::scope(|scope| {
-        nodes.iter().for_each(|node| _ = scope.spawn(|| cluster.start_node(node.as_ref())));
-    });
-}
-
 pub(crate) fn set_a_copy_aside(cluster: &Cluster, shard: u32) {
     change_folders(cluster, shard, copy_aside);
     wait_until("the shard has opened again", || serves(cluster));
+}
+
+/// Sets copies of some members' folders aside. Unlike a restart, that begins no new reign.
+pub(crate) fn copy_while_paused(cluster: &Cluster, members: &[impl AsRef<str>]) {
+    let members = || members.iter().map(AsRef::as_ref);
+    members().for_each(|member| cluster.pause(member));
+    members().for_each(|member| copy_aside(&cluster.node(member).data_dir));
+    members().for_each(|member| cluster.resume(member));
 }
 
 /// Kills every node, exchanges a shard's folders with those that were set aside, and starts all.
@@ -72,7 +73,7 @@ pub(crate) fn exchange_folders(cluster: &Cluster, shard: u32) {
 pub(crate) fn override_shard(cluster: &Cluster, members: [&str; 3]) {
     kill(cluster, &members);
     members[1..].iter().for_each(|member| cluster.wipe(member));
-    start(cluster, &members);
+    cluster.launch(&members);
     wait_until("the override has taken effect", || {
         fs::write(cluster.node(members[1]).data_dir.join("proceed-without-proof"), "").ok();
         members.iter().all(|member| cluster.node(member).is_ready())
