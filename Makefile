@@ -14,7 +14,7 @@ export CGO_ENABLED := 0
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going --output-sync=recurse
 CORES := $(shell nproc)
 
-.PHONY: advisories bench build checker crates debug demo dist sim sim-shard sim-mutants soak known-bugs licences format setup clean
+.PHONY: advisories bench build checker crates debug demo dist sim sim-shard sim-proof sim-mutants soak known-bugs licences format setup clean
 .PHONY: ci-programs ci-tools fuzz fuzz-go fuzz-programs lint run-known-bugs
 .PHONY: test test-dist test-packages test-programs test-python test-rustls test-s3 test-units
 
@@ -136,6 +136,10 @@ sim: setup
 ## The same for one catalog shard alone, which is far faster, and checked more closely.
 sim-shard: setup
 	$(SIMULATE) shard $(SEED:%=--seed=%) --seeds=$(or $(SEEDS),10000) $(SIM)
+
+## The same for one shard on old disks, with the storage nodes that keep its notes.
+sim-proof: setup
+	$(SIMULATE) proof $(SEED:%=--seed=%) --seeds=$(or $(SEEDS),10000) $(SIM)
 
 ## Takes each safeguard out of a copy of the source, and fails unless the simulator notices.
 sim-mutants: setup

@@ -1,4 +1,4 @@
-//! A Raft log in memory, for both simulations.
+//! A Raft log in memory, for all the simulations.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,4 @@
-//! The program behind `make sim` and `make sim-shard`.
+//! The program behind `make sim`, `make sim-shard` and `make sim-proof`.
 //!
 //! The simulation of a cluster is here and not in the library, because its `kernel` replaces parts of
 //! the C library in whatever program it is linked into.
@@ -18,9 +18,13 @@ enum Command {
     Cluster(runner::cluster::Arguments),
     /// Simulates one catalog shard, once for each seed.
     Shard(runner::shard::Arguments),
+    /// Simulates one shard on old disks, with the storage nodes that keep its notes.
+    Proof(runner::proof::Arguments),
     /// Runs one history of a cluster. Its last line is a report in JSON.
     History {
         seed: u64,
+        #[arg(long)]
+        only_rollbacks: bool,
         /// Prints what is logged at this level or above.
         #[arg(long, value_name = "LEVEL")]
         trace: Option<tracing::Level>,
@@ -31,7 +35,10 @@ fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Cluster(arguments) => runner::cluster::run(&arguments),
         Command::Shard(arguments) => runner::shard::run(&arguments),
-        Command::History { seed, trace } => cluster::run(seed, trace),
+        Command::Proof(arguments) => runner::proof::run(&arguments),
+        Command::History { seed, only_rollbacks, trace } => {
+            cluster::run(seed, only_rollbacks, trace)
+        }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

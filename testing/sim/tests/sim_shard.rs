@@ -1,10 +1,10 @@
-//! A short run of the shard simulator. `make sim-shard` is the long one.
+//! A short run of the simulations of one shard. `make sim-shard` and `make sim-proof` are the long ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use keelhaul_sim::for_each_seed;
 use keelhaul_sim::shard::{self, Counts, Options};
+use keelhaul_sim::{for_each_seed, proof};
 
 /// Every seed that has ever failed. A change to the simulator gives a seed another history, so a bug
 /// that one found should also get a mutant.
@@ -40,6 +40,25 @@ fn a_seed_always_gives_the_same_history() {
         assert!(!first.trace.is_empty() && first.trace == second.trace, "seed {seed}");
         assert_eq!(first.counts, shard::run(seed, Options::default()).counts, "seed {seed}");
     }
+}
+
+#[test]
+fn a_shard_on_old_disks_has_every_confirmed_write_or_serves_nobody() {
+    let mut events = BTreeSet::new();
+    for_each_seed(
+        0..400,
+        2,
+        |seed| proof::run(seed, false),
+        |seed, report| {
+            assert_eq!(
+                report.violation, None,
+                "replay it with: make sim-proof SEEDS=1 SEED={seed}"
+            );
+            events.extend(report.events);
+        },
+    );
+    assert!(events.contains("a write was back") && events.contains("a shard stopped"));
+    assert_eq!(proof::run(0, true).trace, proof::run(0, true).trace);
 }
 
 #[test]

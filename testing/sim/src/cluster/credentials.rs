@@ -4,6 +4,7 @@
 //! Their number must not, since it decides when they arrive. An ECDSA signature has one of several
 //! lengths, so these certificates use Ed25519.
 
+use std::cell::RefCell;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -19,7 +20,9 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(1000 * 86_400);
 pub(super) struct Credentials {
     folder: PathBuf,
     issuer: Issuer<'static, KeyPair>,
-    signer: Signer,
+    signer: RefCell<Signer>,
+    /// The second is made beforehand, since a history may not draw on real randomness.
+    next_signer: RefCell<Option<Signer>>,
 }
 
 impl Credentials {
@@ -28,11 +31,20 @@ impl Credentials {
         let (mut params, key) = params_and_key("authority", Vec::new());
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         let certificate = params.self_signed(&key).expect("a certificate");
-        let signer = Signer::generate().expect("a key");
-        let credentials = Self { folder, issuer: Issuer::new(params, key), signer };
+        let [signer, next] = [(); 2].map(|()| Signer::generate().expect("a key"));
+        let (signer, next_signer) = (signer.into(), Some(next).into());
+        let credentials = Self { folder, issuer: Issuer::new(params, key), signer, next_signer };
         credentials.write("ca.pem", &certificate.pem());
-        credentials.write("token.pub", &credentials.signer.public_pem());
         credentials
+    }
+
+    /// A file with the public key that a gateway is to trust from now on. No other gateway reads it.
+    pub(super) fn token_key(&self, gateway: &str) -> PathBuf {
+        self.write(&format!("{gateway}.pub"), &self.signer.borrow().public_pem())
+    }
+
+    pub(super) fn replace_token_key(&self) {
+        self.signer.replace(self.next_signer.take().expect("a history replaces it only once"));
     }
 
     /// The paths of a new certificate and of its key.
@@ -44,7 +56,8 @@ impl Credentials {
     }
 
     pub(super) fn token(&self, tenant: &str) -> String {
-        self.signer.sign(&Claims::unrestricted(tenant, "sim", TOKEN_LIFETIME)).expect("a token")
+        let claims = Claims::unrestricted(tenant, "sim", TOKEN_LIFETIME);
+        self.signer.borrow().sign(&claims).expect("a token")
     }
 
     pub(super) fn path(&self, name: &str) -> PathBuf {

@@ -86,7 +86,8 @@ impl Ending<'_> {
             paths.map(|(from, to)| network().bytes_carried(from, to)).sum()
         };
         let kept = self.operator.await_status(Check::Recovery, |it| it.healthy).await.chunks;
-        let send = load::send_parts_twice(&self.operator.client, REPEATED_PARTS);
+        let client = self.operator.client();
+        let send = load::send_parts_twice(&client, REPEATED_PARTS);
         faults::hold_down_during(&keepers, Machine::kill, send).await;
         let (before, started) = (bytes_read(), Instant::now());
         let has_collected =
@@ -108,7 +109,7 @@ impl Ending<'_> {
         let says_so = |it: &Report| it.shards.first().is_some_and(|root| root.is_full());
         self.operator.await_status(Check::Health, |it| !it.healthy && says_so(it)).await;
         self.world.with_role(Some(Role::Keeper)).iter().for_each(|keeper| keeper.kill());
-        load::delete_everything(&self.operator.client).await;
+        load::delete_everything(&self.operator.client()).await;
         let is_all_that_is_wrong = |it: &Report| says_so(it) && it.problems.len() == 1;
         self.operator
             .await_status(Check::Garbage, |it| is_all_that_is_wrong(it) && it.chunks == 0)
@@ -120,7 +121,7 @@ impl Ending<'_> {
     /// What it has kept is then the only copy of some garbage, and may not even say whose it was.
     async fn delete_without_one_node(&self) {
         let nodes = self.world.with_role(Some(Role::Storage));
-        let (absent, client) = ([kernel::pick(&nodes)], &self.operator.client);
+        let (absent, client) = ([kernel::pick(&nodes)], &self.operator.client());
         let damage = async {
             sleep(self.world.plan.settings.grace + 4 * POLL).await;
             faults::destroy(Kind::Damage, &absent);
@@ -146,7 +147,7 @@ impl Ending<'_> {
     /// While every storage node is down, no disk outside its shard could tell a delete from one that
     /// was never made. So it must be neither confirmed nor denied, and must succeed afterwards.
     async fn check_delete_waits_for(&self, nodes: &[Rc<Machine>]) {
-        let client = &self.operator.client;
+        let client = &self.operator.client();
         let (delete, version) = load::prepare_delete(client).await;
         let early = faults::hold_down_during(nodes, Machine::kill, delete(5 * POLL)).await;
         let is_unknown = early.as_ref().is_err_and(|error| error.is_outcome_unknown());
@@ -164,7 +165,7 @@ impl Ending<'_> {
     /// One node deletes later than the others, which no report may take for a lack of copies.
     async fn delete_beside_a_slow_disk(&self) {
         let delete = async {
-            load::delete_everything(&self.operator.client).await;
+            load::delete_everything(&self.operator.client()).await;
             sleep(self.world.plan.settings.grace + 8 * POLL).await;
         };
         let has_bad_sectors = self.world.machines().iter().any(|it| it.has_bad_sectors.get());
@@ -201,7 +202,7 @@ impl Ending<'_> {
         faults::destroy(kind, &victims);
         if kind == Kind::Damage {
             // No report can know of it until a read or the scrub has met it.
-            let impatient = self.operator.client.with_timeout(5 * POLL);
+            let impatient = self.operator.client().with_timeout(5 * POLL);
             let lost = load::first_unreadable(&impatient).await;
             let is_false = lost.is_some() && self.operator.status().await.healthy;
             require!(!is_false, Check::Health, "healthy, yet {lost:?}");
@@ -213,7 +214,7 @@ impl Ending<'_> {
         for _ in 0..8 {
             sleep(POLL).await;
             if self.operator.status().await.healthy {
-                let lost = load::first_unreadable(&self.operator.client).await;
+                let lost = load::first_unreadable(&self.operator.client()).await;
                 require!(lost.is_none(), Check::Health, "healthy, yet {lost:?}");
                 return count("ending: a disaster lost nothing");
             }

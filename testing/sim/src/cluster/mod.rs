@@ -5,6 +5,7 @@
 //!   with a client that makes the `load`.
 //! - `network` and `disk` are what those run on.
 //! - `scenario` is the course of a history, up to its `ending`. It calls on `faults` and on the `operator`.
+//! - `rollback` is its last part but one, in which the catalog loses disks.
 //! - `verdict` lists the checks, and `trace` shows what happened.
 //!
 //! A real process runs one history, since nothing that a killed node held is ever freed.
@@ -18,6 +19,7 @@ mod machine;
 mod network;
 mod operator;
 mod plan;
+mod rollback;
 mod scenario;
 mod servers;
 mod trace;
@@ -34,10 +36,10 @@ use self::world::World;
 use crate::kernel::{self, Pid};
 
 /// Runs the history that `seed` stands for, prints its [`Report`], and ends the process.
-pub(crate) fn run(seed: u64, trace: Option<tracing::Level>) -> ! {
+pub(crate) fn run(seed: u64, only_rollbacks: bool, trace: Option<tracing::Level>) -> ! {
     let folder = tempfile::tempdir().expect("a temporary folder").keep();
-    let credentials =
-        Credentials::generate(verdict::TEMPORARY_FOLDER.get_or_init(|| folder).clone());
+    let folder = verdict::TEMPORARY_FOLDER.get_or_init(|| folder).clone();
+    let credentials = Box::new(Credentials::generate(folder));
     tracing::subscriber::set_global_default(trace::Trace(trace)).expect("there is no other");
     std::panic::set_hook(Box::new(move |panic| {
         if trace.is_some() {
@@ -47,6 +49,8 @@ pub(crate) fn run(seed: u64, trace: Option<tracing::Level>) -> ! {
     }));
 
     let plan = Plan::draw(seed);
+    // A thread begins with 1 KiB at most.
+    let plan = Box::new(if only_rollbacks { plan.only_rollbacks() } else { plan });
     network::install(plan.network);
     let scheduling_delay = plan.scheduling_delay;
     let direct = move || {
@@ -54,7 +58,7 @@ pub(crate) fn run(seed: u64, trace: Option<tracing::Level>) -> ! {
         network::network().place(Pid::current(), operator::ADDRESS);
         let runtime =
             keelhaul_env::runtime::build(&mut tokio::runtime::Builder::new_current_thread());
-        let (runtime, world) = (runtime.expect("a runtime"), World::new(plan, credentials));
+        let (runtime, world) = (runtime.expect("a runtime"), World::new(*plan, *credentials));
         runtime.block_on(scenario::play(&world));
         verdict::end(None)
     };
@@ -67,5 +71,5 @@ pub(crate) fn expected_counts() -> impl Iterator<Item = String> {
     let events = faults
         .chain(Change::ALL.map(Change::counted_as))
         .chain(Neighbour::ALL.map(Neighbour::counted_as));
-    events.chain(trace::MILESTONES.map(String::from))
+    events.chain(trace::MILESTONES.into_iter().chain(rollback::EVENTS).map(String::from))
 }

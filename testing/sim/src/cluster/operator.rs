@@ -1,12 +1,13 @@
 //! The operator, who reads the health report and changes the cluster's size, through the gateways.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelhaul_client::{Client, ErrorKind};
+use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_keeper::status::{Report, WarningKind};
+use keelhaul_model::cluster::policy_change;
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep};
 
@@ -55,7 +56,7 @@ impl Change {
 
 pub(super) struct Operator<'a> {
     world: &'a World,
-    pub(super) client: Client,
+    client: RefCell<Client>,
     /// The most storage nodes that the cluster has had, which decides how its groups are coded.
     most_storage_nodes: Cell<usize>,
     /// More disks have been destroyed than the cluster can bear.
@@ -64,15 +65,33 @@ pub(super) struct Operator<'a> {
 
 impl<'a> Operator<'a> {
     pub(super) fn new(world: &'a World) -> Self {
-        let mut config = world.client_config(TENANT, "operator".into());
-        config.connections = 1;
-        let client = Client::new(config).expect("the config is valid");
         Self {
             world,
-            client,
+            client: new_client(world).into(),
             most_storage_nodes: world.plan.size.storage_nodes.into(),
             expects_losses: false.into(),
         }
+    }
+
+    pub(super) fn client(&self) -> Client {
+        self.client.borrow().clone()
+    }
+
+    /// Takes a new token.
+    pub(super) fn connect(&self) {
+        self.client.replace(new_client(self.world));
+    }
+
+    /// Lifts the hold that a recovery has left, if one has.
+    pub(super) async fn resume_collection(&self) {
+        use policy_change::Change::{PrepareResumption, ResumeCollection};
+        let client = self.client();
+        let resume = async {
+            let seen = client.admin_policy(Some(PrepareResumption(Default::default()))).await?;
+            client.admin_policy(seen.resumption.map(ResumeCollection)).await
+        };
+        let resumed = resume.await.map(drop);
+        require!(resumed.is_ok(), Check::Recovery, "collection cannot be resumed: {resumed:?}");
     }
 
     /// Asks for a report, and holds it against what is known of the servers.
@@ -81,7 +100,7 @@ impl<'a> Operator<'a> {
         let mut down = self.world.machines();
         down.retain(|it| self.world.is_listed(it) && it.process().is_none());
         let starts = Vec::from_iter(down.iter().map(|it| it.starts.get()));
-        let status: Report = match self.client.admin_status().await {
+        let status: Report = match self.client().admin_status().await {
             Ok(json) => serde_json::from_str(&json).expect("the report is JSON"),
             Err(error) => Report { problems: vec![error.to_string()], ..Report::default() },
         };
@@ -150,6 +169,7 @@ impl<'a> Operator<'a> {
             |it: &Report| it.healthy && it.changes.is_empty() && it.roster_revision == revision;
         self.await_status(Check::Recovery, is_settled).await;
         tracing::info!("SETTLED");
+        self.world.ledger.borrow_mut().confirm(&self.world.roster.borrow());
         for machine in self.world.machines() {
             if machine.role.is_some() && !self.world.is_listed(&machine) {
                 self.world.retire(&machine);
@@ -157,21 +177,26 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Makes a change to the roster, if it suits the cluster, and returns once a keeper has it.
-    pub(super) async fn make(&self, change: Change) {
+    /// Makes a change to the roster, and returns once a keeper has it. Says whether it suited the cluster.
+    pub(super) async fn make(&self, change: Change) -> bool {
         if !self.edit_roster(change) {
-            return;
+            return false;
         }
         tracing::info!("CHANGE {change:?}");
         count(change.counted_as());
-        self.world.roster.borrow_mut().revision += 1;
-        let json = serde_json::to_vec(&*self.world.roster.borrow()).expect("it is plain data");
+        self.world.revise_roster();
         let deadline = Instant::now() + 2 * PATIENCE;
-        while let Err(error) = self.client.admin_apply(CLUSTER_ID, &json).await {
+        while let Err(error) = self.try_apply().await {
             let may_yet = error.kind() != ErrorKind::Invalid && Instant::now() < deadline;
             require!(may_yet, Check::Recovery, "the roster cannot be applied: {error}");
             sleep(POLL).await;
         }
+        true
+    }
+
+    pub(super) async fn try_apply(&self) -> keelhaul_client::Result<()> {
+        let json = serde_json::to_vec(&*self.world.roster.borrow()).expect("it is plain data");
+        self.client().admin_apply(CLUSTER_ID, &json).await
     }
 
     fn edit_roster(&self, change: Change) -> bool {
@@ -206,4 +231,9 @@ impl<'a> Operator<'a> {
         }
         true
     }
+}
+
+fn new_client(world: &World) -> Client {
+    let config = world.client_config(TENANT, "operator".into());
+    Client::new(Config { connections: 1, ..config }).expect("the config is valid")
 }

@@ -22,6 +22,8 @@ pub(super) struct Plan {
     pub(super) disk_latency: Duration,
     /// The first client's, in every round. In the calm, a folder is copied over it.
     pub(super) bad_link: Option<network::Link>,
+    /// How many disasters the catalog has before the ending.
+    pub(super) rollbacks: u32,
 }
 
 #[derive(Debug)]
@@ -140,7 +142,14 @@ impl Plan {
                 let (rate, delay) = (dice.pick(&[625_000, 6_250_000]), dice.millis(&[10, 40]));
                 network::Link::new(rate, delay, dice.pick(&[0.0, 0.01, 0.1]))
             }),
+            rollbacks: dice.pick(&[0, 1, 2, 3]),
         }
+    }
+
+    /// Leaves out the rounds and all else that takes long, for more rollbacks in the same time.
+    pub(super) fn only_rollbacks(self) -> Self {
+        let faults = Faults { rounds: 0, neighbour: None, repeats_parts: false, ..self.faults };
+        Self { faults, bad_link: None, rollbacks: 6, ..self }
     }
 }
 

@@ -13,6 +13,7 @@ use super::load::{self, Application, Phase};
 use super::machine::Machine;
 use super::network::{Link, network};
 use super::operator::{self, Change, Operator, PATIENCE};
+use super::rollback;
 use super::verdict::{Check, count, require};
 use super::world::World;
 use crate::kernel;
@@ -47,7 +48,7 @@ impl Scenario<'_> {
     async fn play(&self) {
         let Self { world, operator } = self;
         operator.await_healthy().await;
-        load::make_buckets(&operator.client).await;
+        load::make_buckets(&operator.client()).await;
         for number in 0..world.plan.load.clients {
             let config = world.client_config(load::TENANT, format!("client-{number}"));
             world.add_client(Application::new(number, config, &world.plan));
@@ -64,9 +65,9 @@ impl Scenario<'_> {
         *network().link(far_client) = Link::default();
         operator.await_settled().await;
         self.check_service().await;
-        load::try_everything(&operator.client).await;
+        load::try_everything(&operator.client()).await;
         if std::env::var("KEELHAUL_DEFECT").is_ok_and(|it| it == "lost-records") {
-            load::lose_records(&operator.client).await;
+            load::lose_records(&operator.client()).await;
         }
         if let Some(neighbour) = world.plan.faults.neighbour {
             tracing::info!("NEIGHBOUR {neighbour:?}");
@@ -76,18 +77,29 @@ impl Scenario<'_> {
         if let Some(link) = world.plan.bad_link {
             tracing::info!("BAD LINK {link:?}");
             *network().link(operator::ADDRESS) = link;
-            load::copy_folder(world.client_config(load::TENANT, "far".into())).await;
+            // With `abandon_after` cut to seconds, a keeper would end every slow upload.
+            let copy = load::copy_folder(world.client_config(load::TENANT, "far".into()));
+            faults::hold_down_during(&world.with_role(Some(Role::Keeper)), Machine::kill, copy)
+                .await;
             *network().link(operator::ADDRESS) = Link::default();
         }
-        load::read_back(&operator.client).await;
+        load::read_back(&operator.client()).await;
         tracing::info!("BLACKOUT");
         faults::black_out(world, Duration::ZERO).await;
         operator.await_healthy().await;
-        load::read_back(&operator.client).await;
+        load::read_back(&operator.client()).await;
         load::judge(&world.credentials.path("history.jsonl"));
-        let lost = load::first_unreadable(&operator.client).await;
+        let lost = load::first_unreadable(&operator.client()).await;
         require!(lost.is_none(), Check::NoLoss, "{lost:?}");
         self.check_one_rack_has_everything().await;
+        if world.plan.rollbacks > 0 {
+            self.await_repair(has_damage).await;
+            operator.await_settled().await;
+            if !rollback::play(world, operator).await {
+                return;
+            }
+            operator.resume_collection().await;
+        }
 
         if world.plan.faults.ends_in_disaster {
             Ending { world, operator }.check_disaster_is_reported().await;
@@ -112,9 +124,9 @@ impl Scenario<'_> {
         let disturb = async {
             if is_outage {
                 // Some stripes are saved before it, and some are on their way when it begins.
-                load::put_large_objects(&self.operator.client).await;
+                load::put_large_objects(&self.operator.client()).await;
                 join(
-                    load::put_large_objects(&self.operator.client),
+                    load::put_large_objects(&self.operator.client()),
                     faults::outage(self.world, time),
                 )
                 .await;
@@ -193,7 +205,7 @@ impl Scenario<'_> {
             return;
         }
         let read = async {
-            let lost = load::first_unreadable(&self.operator.client).await;
+            let lost = load::first_unreadable(&self.operator.client()).await;
             require!(lost.is_none(), Check::Health, "healthy, yet from {rack} alone {lost:?}");
         };
         faults::hold_down_during(&others, Machine::kill, read).await;

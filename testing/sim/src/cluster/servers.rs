@@ -36,7 +36,7 @@ impl Server {
     /// `roster` must list the machine already. `members` are those of its shard, if it has one.
     pub(super) fn configure(
         (machine, role): (&Machine, Role),
-        (settings, credentials): (&Settings, &Credentials),
+        (settings, credentials, generation): (&Settings, &Credentials, u64),
         roster: &Roster,
         shard: Option<(ShardId, Vec<MemberConfig>)>,
     ) -> Self {
@@ -48,7 +48,7 @@ impl Server {
         let node = keelhaul_node::Config {
             name: machine.name.to_owned(),
             cluster_id: CLUSTER_ID.to_owned(),
-            generation: 0,
+            generation,
             listen: machine.address(),
             metrics: None,
             ca: credentials.path("ca.pem").into(),
@@ -65,7 +65,10 @@ impl Server {
                 max_streams: settings.max_streams,
                 max_chunk_age: Time(settings.max_chunk_age),
                 drain_timeout: Time::secs(1),
-                ..keelhaul_gateway::Config::new(node, vec![credentials.path("token.pub").into()])
+                ..keelhaul_gateway::Config::new(
+                    node,
+                    vec![credentials.token_key(machine.name).into()],
+                )
             }),
             Role::S3 => unreachable!("a front is no part of the cluster"),
             Role::Keeper => Self::Keeper(keeper(node, catalog, settings, roster)),
@@ -92,6 +95,15 @@ impl Server {
                     )
                 })
             }
+        }
+    }
+
+    pub(super) fn node(&self) -> &keelhaul_node::Config {
+        match self {
+            Self::Gateway(config) => &config.node,
+            Self::Keeper(config) => &config.node,
+            Self::Storage(config, _) => &config.node,
+            Self::Catalog(config) => &config.node,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use keelhaul_admin::recovery::Ledger;
 use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_node::Role;
@@ -20,9 +21,12 @@ pub(super) struct World {
     pub(super) credentials: Credentials,
     /// As the operator last wrote it.
     pub(super) roster: RefCell<Roster>,
+    /// It has the generation that new configs get.
+    pub(super) ledger: RefCell<Ledger>,
     /// Those that have not been retired.
     machines: RefCell<Vec<Rc<Machine>>>,
     last_number: Cell<u8>,
+    /// How often a shard's number has become free for another creation.
     shards_removed: Cell<u64>,
 }
 
@@ -40,15 +44,17 @@ impl World {
             storage: Default::default(),
         };
         let (roster, machines, last_number) = (roster.into(), RefCell::default(), Cell::new(1));
-        let shards_removed = Cell::new(0);
-        let world = Self { plan, credentials, roster, machines, last_number, shards_removed };
+        let (ledger, shards_removed) = Default::default();
+        let world =
+            Self { plan, credentials, roster, ledger, machines, last_number, shards_removed };
         let size = &world.plan.size;
         (0..size.shards).for_each(|_| world.add_shard());
         (0..size.storage_nodes).for_each(|_| world.add(Role::Storage));
         (0..size.gateways).for_each(|_| world.add(Role::Gateway));
         // Each keeper's config has the whole roster, with the other keepers in it.
         let keepers = Vec::from_iter((0..size.keepers).map(|_| world.enrol(Role::Keeper)));
-        keepers.iter().for_each(|keeper| world.install(keeper, None));
+        keepers.iter().for_each(|keeper| world.install(keeper));
+        world.ledger.borrow_mut().add(&world.roster.borrow());
         world
     }
 
@@ -71,20 +77,52 @@ impl World {
 
     /// Adds a server to the roster. A storage node gets a failure domain of its own.
     pub(super) fn add(&self, role: Role) {
-        self.install(&self.enrol(role), None);
+        self.install(&self.enrol(role));
+    }
+
+    /// The members of each shard of the roster.
+    pub(super) fn shards(&self) -> Vec<Vec<Rc<Machine>>> {
+        let members = |addresses: &Vec<String>| {
+            let mut machines = self.machines();
+            machines.retain(|it| addresses.contains(&it.address().to_string()));
+            machines
+        };
+        self.roster.borrow().shards.iter().map(members).collect()
     }
 
     pub(super) fn add_shard(&self) {
+        self.roster.borrow_mut().shards.push(Vec::new());
+        self.replace_shard(self.shards().len() - 1);
+    }
+
+    /// Creates the shard with this number on new machines.
+    pub(super) fn replace_shard(&self, number: usize) {
         let new = |_| self.new_machine(Some(Role::Catalog));
         let machines = Vec::from_iter((0..self.plan.size.members).map(new));
-        let member = |it: &Rc<Machine>| MemberConfig {
-            name: it.name.into(),
-            address: it.address().to_string(),
-        };
-        let members = Vec::from_iter(machines.iter().map(member));
-        let shard = ShardId(self.roster.borrow().shards.len() as u32);
-        self.roster.borrow_mut().shards.push(members.iter().map(|it| it.address.clone()).collect());
-        machines.iter().for_each(|machine| self.install(machine, Some((shard, members.clone()))));
+        let addresses = machines.iter().map(|it| it.address().to_string()).collect();
+        self.roster.borrow_mut().shards[number] = addresses;
+        machines.iter().for_each(|machine| self.install(machine));
+    }
+
+    /// Does what `keelhaul generate` does after a change.
+    pub(super) fn revise_roster(&self) {
+        self.roster.borrow_mut().revision += 1;
+        self.ledger.borrow_mut().add(&self.roster.borrow());
+    }
+
+    /// Gives a server its config anew, and restarts it. A member's shard is created anew.
+    pub(super) fn reinstall(&self, machine: &Rc<Machine>) {
+        machine.kill();
+        self.configure(machine);
+        if machine.role == Some(Role::Catalog) {
+            machine.disk.replace(Some(self.new_member_disk(machine.device())));
+        }
+    }
+
+    /// The config with which an operator's command reaches the nodes.
+    pub(super) fn keeper_node(&self) -> keelhaul_node::Config {
+        let keeper = &self.with_role(Some(Role::Keeper))[0];
+        self.server_of(keeper).node().clone()
     }
 
     pub(super) fn remove_last_shard(&self) {
@@ -134,18 +172,36 @@ impl World {
         machine
     }
 
-    fn install(&self, machine: &Machine, shard: Option<(ShardId, Vec<MemberConfig>)>) {
-        let (role, device) = (machine.role.expect("a server"), Device::default());
+    fn install(&self, machine: &Rc<Machine>) {
+        let device = Device::default();
         device.condition().latency = self.plan.disk_latency;
-        machine.disk.replace(match role {
-            Role::Storage => Some(Disk::Storage(StorageDisk::empty(device))),
-            Role::Catalog => {
-                Some(Disk::Catalog(CatalogDisk::created(device, self.shards_removed.get())))
-            }
-            Role::Gateway | Role::Keeper | Role::S3 => None,
+        machine.disk.replace(match machine.role {
+            Some(Role::Storage) => Some(Disk::Storage(StorageDisk::empty(device))),
+            Some(Role::Catalog) => Some(self.new_member_disk(device)),
+            _ => None,
         });
-        let common = (&self.plan.settings, &self.credentials);
-        let server = Server::configure((machine, role), common, &self.roster.borrow(), shard);
-        machine.program.replace(Some(Program::Server(server.into())));
+        self.configure(machine);
+    }
+
+    fn new_member_disk(&self, device: Device) -> Disk {
+        let generation = self.ledger.borrow().generation;
+        Disk::Catalog(CatalogDisk::created(device, self.shards_removed.get(), generation))
+    }
+
+    fn configure(&self, machine: &Rc<Machine>) {
+        machine.program.replace(Some(Program::Server(self.server_of(machine).into())));
+    }
+
+    fn server_of(&self, machine: &Rc<Machine>) -> Server {
+        let member = |it: &Rc<Machine>| MemberConfig {
+            name: it.name.into(),
+            address: it.address().to_string(),
+        };
+        let shard = (self.shards().into_iter().zip(0..))
+            .find(|(members, _)| members.iter().any(|it| Rc::ptr_eq(it, machine)))
+            .map(|(members, number)| (ShardId(number), members.iter().map(member).collect()));
+        let (role, generation) = (machine.role.expect("a server"), self.ledger.borrow().generation);
+        let common = (&self.plan.settings, &self.credentials, generation);
+        Server::configure((machine, role), common, &self.roster.borrow(), shard)
     }
 }

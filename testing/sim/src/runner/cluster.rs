@@ -20,10 +20,14 @@ pub(crate) struct Arguments {
     /// Begins no more histories once one has failed.
     #[arg(long)]
     fail_fast: bool,
+    /// Leaves out the rounds of other faults, and has six rollbacks of the catalog in each history.
+    #[arg(long)]
+    only_rollbacks: bool,
 }
 
-pub(crate) fn run(Arguments { seeds, level, fail_fast }: &Arguments) -> bool {
+pub(crate) fn run(Arguments { seeds, level, fail_fast, only_rollbacks }: &Arguments) -> bool {
     let program = std::env::current_exe().expect("its own path");
+    let focus = only_rollbacks.then_some("--only-rollbacks");
     let trace = (seeds.seeds == 1).then_some(*level);
     let (mut counts, mut simulated_ms) = (BTreeMap::<_, u64>::new(), 0);
     let mut failures = Failures::new();
@@ -41,23 +45,33 @@ pub(crate) fn run(Arguments { seeds, level, fail_fast }: &Arguments) -> bool {
             failures.add(seed, check, what);
         }
     };
-    let run = |seed| (!is_over.load(Relaxed)).then(|| run_history(&program, seed, trace));
+    let run = |seed| (!is_over.load(Relaxed)).then(|| run_history(&program, seed, focus, trace));
     seeds.for_each(|seed| run(seed).unwrap_or_default(), collect);
 
     counts.iter().for_each(|(what, count)| println!("{count:12}  {what}"));
     let faults: u64 =
         counts.iter().filter(|(what, _)| what.starts_with(FAULT)).map(|it| it.1).sum();
     println!("{faults} faults, in {:.1} simulated hours", simulated_ms as f64 / 3.6e6);
-    let missing = Vec::from_iter(cluster::expected_counts().filter(|it| !counts.contains_key(it)));
+    let expected =
+        cluster::expected_counts().filter(|it| focus.is_none() || it.starts_with("rollback"));
+    let missing = Vec::from_iter(expected.filter(|it| !counts.contains_key(it)));
     let defect = std::env::var("KEELHAUL_DEFECT").map(|name| format!("KEELHAUL_DEFECT={name} "));
     let defect = defect.unwrap_or_default();
-    failures.conclude(seeds, &missing, |seed| format!("{defect}make sim SEEDS=1 SEED={seed}"))
+    let focus = focus.map(|flag| format!(" SIM={flag}")).unwrap_or_default();
+    let replay = |seed| format!("{defect}make sim SEEDS=1 SEED={seed}{focus}");
+    failures.conclude(seeds, &missing, replay)
 }
 
-fn run_history(program: &Path, seed: u64, trace: Option<tracing::Level>) -> Report {
+fn run_history(
+    program: &Path,
+    seed: u64,
+    focus: Option<&str>,
+    trace: Option<tracing::Level>,
+) -> Report {
     let mut command = Command::new(program);
     command
         .args(["history", &seed.to_string()])
+        .args(focus)
         .args(trace.map(|level| format!("--trace={level}")));
     // A sixth faster, with the C library's allocator keeping more of what is freed at hand.
     command.env("GLIBC_TUNABLES", "glibc.malloc.tcache_count=2000");

@@ -1,6 +1,7 @@
 //! Runs many seeds side by side, and sums up what came of them.
 
 pub(crate) mod cluster;
+pub(crate) mod proof;
 pub(crate) mod shard;
 
 use std::collections::BTreeMap;

@@ -22,14 +22,14 @@ pub(super) enum Loss {
 
 /// What a power cut would leave of a member.
 #[derive(Clone, Default)]
-pub(super) struct Disk {
-    pub(super) log: MemoryLog,
+pub(crate) struct Disk {
+    pub(crate) log: MemoryLog,
     pub(super) store: MemoryStore,
 }
 
 impl Disk {
     /// The disk of a member of a shard that has never run.
-    pub(super) fn created() -> Self {
+    pub(crate) fn created() -> Self {
         let mut disk = Self::default();
         disk.log.state.is_intact = true;
         disk
@@ -71,7 +71,7 @@ impl Keys for Contents {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct MemoryStore {
+pub(crate) struct MemoryStore {
     pub(super) applied: Applied,
     pub(super) contents: Contents,
 }
@@ -94,9 +94,9 @@ impl Store for MemoryStore {
 
 /// Reads only what has been synced, as the real log does.
 #[derive(Clone)]
-pub(super) struct Reader {
-    pub(super) disk: Rc<RefCell<Disk>>,
-    pub(super) reads: Rc<Cell<u64>>,
+pub(crate) struct Reader {
+    pub(crate) disk: Rc<RefCell<Disk>>,
+    pub(crate) reads: Rc<Cell<u64>>,
 }
 
 impl LogReader for Reader {

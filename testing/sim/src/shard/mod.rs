@@ -30,13 +30,13 @@ macro_rules! require {
 mod attacks;
 mod clients;
 mod counts;
-mod disk;
+pub(crate) mod disk;
 mod elections;
 mod faults;
 mod member;
 mod network;
 mod oracle;
-mod plan;
+pub(crate) mod plan;
 mod rules;
 mod scenario;
 mod world;
@@ -129,9 +129,7 @@ type Verdict<T = ()> = Result<T, Violation>;
 pub fn run(seed: u64, options: Options) -> Report {
     let mut world = World::new(seed, options);
     let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<&str>().map(|text| (*text).to_owned());
-        let what = text.or_else(|| panic.downcast_ref::<String>().cloned()).unwrap_or_default();
-        Err(Violation { check: Check::NoPanic, what })
+        Err(Violation { check: Check::NoPanic, what: crate::panic_text(&*panic) })
     });
     let violation = verdict.err().or(world.broken_lemma);
     Report { violation, counts: world.counts, trace: world.trace.unwrap_or_default() }

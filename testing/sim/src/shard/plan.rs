@@ -174,7 +174,7 @@ impl Plan {
 }
 
 /// The random choices that the simulator makes.
-pub(super) trait Draw {
+pub(crate) trait Draw {
     fn chance(&mut self, probability: f64) -> bool;
     fn pick<T: Copy>(&mut self, options: &[T]) -> T;
     /// A time of at most `most`.

@@ -48,6 +48,7 @@ struct State {
     /// The store that is in use, of which `flushed` is an earlier state.
     current: Arc<Mutex<Contents>>,
     is_damaged: bool,
+    has_override: bool,
 }
 
 /// A clone is cheap, and does not see later changes.
@@ -80,8 +81,9 @@ impl CatalogDisk {
 
     /// The disk of a member of a shard that has never run. Once a shard has been removed, a new one
     /// may have its number, and needs a mark that tells the two apart, as `--create` gives it.
-    pub(crate) fn created(device: Device, shards_removed: u64) -> Self {
+    pub(crate) fn created(device: Device, shards_removed: u64, generation: u64) -> Self {
         let disk = Self::empty(device);
+        lock(&disk.state).tenure = Tenure::new(generation);
         let marks = (shards_removed > 0).then_some((1, shards_removed)).into_iter().collect();
         let marks = Marks::decode(&*MarksByMember { marks }.encode_to_vec());
         lock(&disk.state).marks = marks.expect("both have one encoding");
@@ -92,6 +94,11 @@ impl CatalogDisk {
     pub(super) fn after_power_cut(&self) -> Self {
         let state = lock(&self.state).clone();
         Self { device: self.device.clone(), state: Arc::new(state.into()) }
+    }
+
+    /// Stands for the file `proceed-without-proof`.
+    pub(crate) fn leave_override(&self) {
+        lock(&self.state).has_override = true;
     }
 
     pub(super) fn damage(&self) {
@@ -164,9 +171,8 @@ impl Engine for CatalogDisk {
         false
     }
 
-    /// A simulated operator never overrides the wait for the other members.
     fn take_override(&self) -> bool {
-        false
+        std::mem::take(&mut lock(&self.state).has_override)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -4,11 +4,13 @@
 //! - `scripts` are short sequences that check their own results.
 //! - `feeds` follows the changes to its own names, and waits for them.
 //! - `front` has scripts that go through an S3 front.
+//! - `facts` takes the place of all these while shards go back in time.
 //! - `neighbours` are rude on purpose.
 //! - `body` makes and checks the bytes.
 
 mod body;
 mod calls;
+mod facts;
 mod feeds;
 mod front;
 mod history;
@@ -32,6 +34,7 @@ use tokio::task::JoinSet;
 
 use self::body::{Body, content};
 use self::calls::Worker;
+pub(super) use self::facts::{Excuse, Facts, client_at};
 pub(super) use self::history::{end_calls_of, judge, unfinished_call};
 pub(super) use self::neighbours::Neighbour;
 pub(super) use self::scripts::try_everything;

@@ -1,0 +1,70 @@
+//! One catalog shard with the storage nodes that keep its notes: the production
+//! [`Member`](keelhaul_shard::member::Member)s and [`Notebook`](keelhaul_model::note::Notebook)s.
+//!
+//! [`shard`](crate::shard) checks Raft, and so never loses a committed entry. Here any may be lost, and
+//! the shard must then serve nobody, or get the write back.
+//!
+//! - `scenario` is the course of a history: one disaster after another.
+//! - `world` carries messages and calls, and judges the answers.
+//! - `process` runs a member, and can bring it back with its memory.
+
+mod process;
+mod scenario;
+mod world;
+
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use self::world::World;
+
+/// What is checked in every history. The gravest come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// Whoever answers a call has every write that was confirmed before the call began.
+    Confirmed,
+    /// If an old storage disk beside a silent node hides a loss, that shows once the node is back.
+    Reported,
+    /// Nothing panics.
+    NoPanic,
+    /// A shard stops only on old disks, and serves again on its latest.
+    FalseStop,
+    /// Once the faults end, the shard serves or has stopped.
+    Recovery,
+}
+
+/// What came of one history.
+#[derive(Debug)]
+pub struct Report {
+    /// Why it failed, if it did.
+    pub violation: Option<(Check, String)>,
+    /// Those of [`EVENTS`] that happened in it.
+    pub events: BTreeSet<&'static str>,
+    /// One line for each event.
+    pub trace: String,
+}
+
+/// What any long run must have seen.
+pub const EVENTS: [&str; 8] = [
+    "a shard stopped",
+    "a shard on old disks served",
+    "the latest disks were put back",
+    "a list of witnesses was changed",
+    "a deposed leader woke",
+    "members came back with their memory",
+    "a write was back",
+    "a hidden loss was reported",
+];
+
+type Verdict<T = ()> = Result<T, (Check, String)>;
+
+/// Runs the history that `seed` stands for. Keeping its trace does not change it.
+pub fn run(seed: u64, keeps_trace: bool) -> Report {
+    let mut world = World::new(seed, keeps_trace);
+    let verdict = catch_unwind(AssertUnwindSafe(|| world.play()))
+        .unwrap_or_else(|panic| Err((Check::NoPanic, crate::panic_text(&*panic))));
+    Report {
+        violation: verdict.err(),
+        events: world.events,
+        trace: world.trace.unwrap_or_default(),
+    }
+}
