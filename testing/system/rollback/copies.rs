@@ -8,7 +8,7 @@ use keelhaul_lab::{Cluster, random_bytes, wait_until};
 
 use crate::scene::{
     OTHER, chunk_copies, copy_while_paused, dir, expect_no_denial, expect_stop, kill,
-    restart_on_other_folders, save, set_a_stops, succeeds, with_shards,
+    restart_on_other_folders, save, set_a_copy_aside, stops, succeeds, with_shards,
 };
 
 const LIMIT: [&str; 4] = ["admin", "limit", "guests", "--streams=5"];

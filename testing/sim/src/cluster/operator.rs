@@ -27,7 +27,7 @@ pub(super) const POLL: Duration = Duration::from_secs(1);
 /// From this many failure domains on, chunks are coded.
 const CODED_FROM: usize = 7;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Change {
     AddStorage,
     RemoveStorage,

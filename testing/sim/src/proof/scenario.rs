@@ -111,7 +111,18 @@ impl World {
         self.strike(disaster, copies, leader, &behind, &listed);
         self.has_opened = false;
         self.endure(disaster, leader, &behind, &silent)?;
+        self.resolve(disaster, has_lost_writes, latest)
+    }
 
+    /// Judges what has come of a disaster, and mends it if the `latest` disks can. Says whether the
+    /// shard serves then.
+    fn resolve(
+        &mut self,
+        disaster: Disaster,
+        has_lost_writes: bool,
+        latest: Vec<Disk>,
+    ) -> Verdict<bool> {
+        use Disaster::{AllOld, AllOldWithNode, PowerCut};
         let standing = self.await_outcome()?;
         if disaster == AllOldWithNode {
             return self.check_loss_is_reported(&standing).map(|()| false);

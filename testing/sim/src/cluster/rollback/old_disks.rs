@@ -34,6 +34,19 @@ enum Blow {
 
 type Disks = Vec<(Rc<Machine>, Disk)>;
 
+/// The shards that a rollback strikes.
+struct Target {
+    blow: Blow,
+    members: Machines,
+    /// The members of one of those shards. Those behind are down while the copies are outdated.
+    ahead: Machines,
+    behind: Machines,
+    /// What the operator has just asked for.
+    change: Option<Change>,
+    /// That change moves keys to one of those shards.
+    has_got_keys: bool,
+}
+
 /// What a recovery may lose.
 #[derive(Clone, Copy)]
 pub(super) struct Exposure {
@@ -59,15 +72,65 @@ fn put_in(disks: impl IntoIterator<Item = (Rc<Machine>, Disk)>) {
 
 impl Rollbacks<'_> {
     pub(super) async fn go_back(&self) {
-        let (world, settled_at) = (self.world, kernel::now() - POLL);
-        let mut shards = world.shards();
+        let settled_at = kernel::now() - POLL;
+        let target = self.choose_target().await;
+        let Target { blow, members, behind, change, .. } = &target;
+        let (silent, heard) = self.draw_silence(*change);
+        tracing::info!("ROLLBACK {blow:?} of {:?}", names(members));
+        tracing::info!("SILENT {:?}, and behind are {:?}", names(&silent), names(behind));
+        let cut = paths_between(members, &silent);
+        network().cut(&cut);
+        let storage = self.world.with_role(Some(Role::Storage));
+        let outdate = async {
+            sleep(up_to(&[0, 0, 300, 3000])).await;
+            let (copies, copied_at) = (copy(&[&members[..], &storage].concat()), kernel::now());
+            (copies, copied_at, self.outdate_copies(*change).await)
+        };
+        let (copies, copied_at, is_far_behind) =
+            hold_down_during(behind, Machine::kill, outdate).await;
+
+        // Nothing runs between the last confirmation and this.
+        let latest = copy(members);
+        let (absent, has_evidence) = self.crash(&target, copies);
+        network().mend(&cut);
+        let since = if *blow == Blow::MostEmpty { settled_at } else { copied_at };
+        let exposure = Exposure { since, has_lost_keys: target.has_got_keys, has_evidence };
+        if !has_evidence {
+            count("rollback: storage nodes were on old disks");
+            self.facts.excuse(since, Excuse::NoEvidence);
+            self.give_up_on_chunks();
+        }
+
+        let is_overridden = *blow == Blow::MostEmpty && kernel::chance(0.7);
+        let cut = paths_between(members, &self.draw_later_silence(heard));
+        network().cut(&cut);
+        let endure = async {
+            sleep(POLL).await;
+            if is_overridden {
+                override_at(&target.ahead[0]);
+            }
+            sleep(if cut.is_empty() { POLL } else { SILENCE }).await;
+        };
+        hold_down_during(&absent, Machine::kill, endure).await;
+        network().mend(&cut);
+
+        // Such a shard never opens, so it leaves no trace on any other node.
+        let must_stop = *blow == Blow::AllOld && is_far_behind && has_evidence && change.is_none();
+        let has_no_leader = *blow == Blow::MostEmpty && !is_overridden;
+        if has_no_leader || !self.serves_without_recovery(latest, must_stop).await {
+            self.recover(Some(exposure), &[]).await;
+        }
+    }
+
+    async fn choose_target(&self) -> Target {
+        let before = self.world.shards();
         let change = self.begin_change().await;
-        shards = if world.shards().len() > shards.len() { world.shards() } else { shards };
-        let first = kernel::pick(&Vec::from_iter(0..shards.len()));
+        let shards = if change == Some(Change::AddShard) { self.world.shards() } else { before };
+        let (last, numbers) = (shards.len() - 1, Vec::from_iter(0..shards.len()));
+        let first = kernel::pick(&numbers);
         let struck =
-            Vec::from_iter((0..shards.len()).filter(|it| *it == first || kernel::chance(0.2)));
-        let members = Vec::from_iter(struck.iter().flat_map(|shard| shards[*shard].clone()));
-        let blow = match world.plan.size.members {
+            Vec::from_iter(numbers.into_iter().filter(|it| *it == first || kernel::chance(0.2)));
+        let blow = match self.world.plan.size.members {
             1 => Blow::AllOld,
             _ => kernel::pick(&[
                 Blow::AllOld,
@@ -77,112 +140,74 @@ impl Rollbacks<'_> {
                 Blow::MostEmpty,
             ]),
         };
-
-        let (silent, heard) = self.draw_silence(change);
-        let behind = match blow {
-            Blow::AllOld => Vec::new(),
-            _ => shuffled(shards[first].clone()).split_off(shards[first].len() / 2 + 1),
+        let mut ahead = shuffled(shards[first].clone());
+        let majority = ahead.len() / 2 + 1;
+        let behind = if blow == Blow::AllOld { Vec::new() } else { ahead.split_off(majority) };
+        let has_got_keys = match change {
+            Some(Change::AddShard) => struck.contains(&last),
+            Some(Change::RemoveShard) => struck != [last],
+            _ => false,
         };
-        tracing::info!(
-            "ROLLBACK {blow:?} of {struck:?}; silent: {:?}; behind: {:?}",
-            names(&silent),
-            names(&behind)
-        );
-        let cut = paths_between(&members, &silent);
-        network().cut(&cut);
-        let storage = world.with_role(Some(Role::Storage));
-        let outdate = async {
-            sleep(up_to(&[0, 0, 300, 3000])).await;
-            let (copies, copied_at) = (copy(&[&members[..], &storage].concat()), kernel::now());
-            (copies, copied_at, self.outdate_copies(change).await)
-        };
-        let (copies, copied_at, is_far_behind) =
-            hold_down_during(&behind, Machine::kill, outdate).await;
+        let members = struck.iter().flat_map(|shard| shards[*shard].clone()).collect();
+        Target { blow, members, ahead, behind, change, has_got_keys }
+    }
 
-        // Nothing runs between the last confirmation and this.
-        let latest = copy(&members);
-        let old = match blow {
-            Blow::AllOld => members.clone(),
-            Blow::SomeOld => {
-                Vec::from_iter(some_of(&members, 0.7).into_iter().filter(|it| !has(&behind, it)))
-            }
-            Blow::MostEmpty => some_of(&members, 0.3),
+    /// Gives the members that are to stay down for a while, and whether no storage node is on an old disk.
+    fn crash(
+        &self,
+        Target { blow, members, ahead, behind, .. }: &Target,
+        copies: Disks,
+    ) -> (Machines, bool) {
+        let without = |mut machines: Machines, others: &[Rc<Machine>]| {
+            machines.retain(|it| !has(others, it));
+            machines
         };
         let (old_storage, wiped_storage) = self.draw_storage_faults();
+        let (old, wiped, absent) = match blow {
+            Blow::AllOld => (members.clone(), Vec::new(), Vec::new()),
+            Blow::MostEmpty => (some_of(members, 0.3), ahead.clone(), Vec::new()),
+            Blow::SomeOld => {
+                let old = without(some_of(members, 0.7), behind);
+                let absent = without(some_of(ahead, 0.7), &old);
+                (old, Vec::new(), absent)
+            }
+        };
+        let (old, wiped) = ([&old[..], &old_storage].concat(), [wiped, wiped_storage].concat());
         tracing::info!(
-            "CRASH old: {:?}; empty: {:?}",
-            names(&[&old[..], &old_storage].concat()),
-            names(&wiped_storage)
+            "CRASH old: {:?}; empty: {:?}; down: {:?}",
+            names(&old),
+            names(&wiped),
+            names(&absent)
         );
         members.iter().for_each(|member| member.kill());
-        put_in(copies.into_iter().filter(|(it, _)| has(&old, it) || has(&old_storage, it)));
-        let mut wiped = wiped_storage.clone();
-        if blow == Blow::MostEmpty {
-            wiped.extend(shards[first].iter().filter(|it| !has(&behind, it)).cloned());
-        }
+        put_in(copies.into_iter().filter(|(machine, _)| has(&old, machine)));
         put_in(copy(&wiped).into_iter().map(|(machine, disk)| (machine, disk.emptied())));
         if kernel::chance(0.8) {
-            let stateless = [Role::Gateway, Role::Keeper].map(|role| world.with_role(Some(role)));
+            let stateless =
+                [Role::Gateway, Role::Keeper].map(|role| self.world.with_role(Some(role)));
             stateless.iter().flatten().for_each(|machine| machine.kill());
         }
-        network().mend(&cut);
+        (absent, old_storage.is_empty())
+    }
 
-        let exposure = Exposure {
-            since: if blow == Blow::MostEmpty { settled_at } else { copied_at },
-            has_lost_keys: match change {
-                Some(Change::AddShard) => struck.contains(&(shards.len() - 1)),
-                Some(Change::RemoveShard) => first != shards.len() - 1 || struck.len() > 1,
-                _ => false,
-            },
-            has_evidence: old_storage.is_empty(),
-        };
-        if !exposure.has_evidence {
-            count("rollback: storage nodes were on old disks");
-            self.facts.excuse(exposure.since, Excuse::NoEvidence);
-            self.give_up_on_chunks();
-        }
-        let is_overridden = blow == Blow::MostEmpty && kernel::chance(0.7);
-        let absent = match blow {
-            Blow::SomeOld => some_of(
-                &Vec::from_iter(
-                    members.iter().filter(|it| !has(&old, it) && !has(&behind, it)).cloned(),
-                ),
-                0.7,
-            ),
-            _ => Vec::new(),
-        };
-        let cut = paths_between(&members, &self.draw_later_silence(heard));
-        network().cut(&cut);
-        let endure = async {
-            sleep(POLL).await;
-            if is_overridden {
-                self.override_shard(&shards[first], &behind);
-            }
-            sleep(if cut.is_empty() { POLL } else { SILENCE }).await;
-        };
-        hold_down_during(&absent, Machine::kill, endure).await;
-        network().mend(&cut);
-
-        if blow == Blow::MostEmpty && !is_overridden {
-            return self.recover(Some(exposure), &[]).await;
-        }
-        // Such a shard never opens, so it leaves no trace on any other node.
-        let must_stop =
-            blow == Blow::AllOld && is_far_behind && exposure.has_evidence && change.is_none();
+    /// If a shard has stopped, the operator may put the `latest` disks back.
+    async fn serves_without_recovery(&self, latest: Disks, must_stop: bool) -> bool {
         if self.await_service().await {
             require!(!must_stop, Check::Rollback, "a shard that lacks many writes has not stopped");
-            return count("rollback: a shard on old disks had every write");
+            count("rollback: a shard on old disks had every write");
+            return true;
         }
         count("rollback: a shard stopped");
         if kernel::chance(0.5) {
             tracing::info!("THE LATEST DISKS ARE BACK");
             put_in(latest);
             if self.await_service().await {
-                return count("rollback: the latest disks were put back");
+                count("rollback: the latest disks were put back");
+                return true;
             }
             require!(!must_stop, Check::Recovery, "a shard has stopped on its latest disks");
         }
-        self.recover(Some(exposure), &[]).await;
+        false
     }
 
     /// Some rollbacks meet the move of a key range, or a change of the nodes that keep the notes.
@@ -238,13 +263,12 @@ impl Rollbacks<'_> {
             _ => (Vec::new(), Vec::new()),
         }
     }
+}
 
-    fn override_shard(&self, members: &[Rc<Machine>], survivors: &[Rc<Machine>]) {
-        let empty = members.iter().find(|it| !has(survivors, it)).expect("most are empty");
-        if let Some(Disk::Catalog(disk)) = &*empty.disk.borrow() {
-            tracing::info!("OVERRIDE of {}", empty.name);
-            count("rollback: a shard was overridden");
-            disk.leave_override();
-        }
+fn override_at(member: &Machine) {
+    if let Some(Disk::Catalog(disk)) = &*member.disk.borrow() {
+        tracing::info!("OVERRIDE at {}", member.name);
+        count("rollback: a shard was overridden");
+        disk.leave_override();
     }
 }
