@@ -61,6 +61,8 @@ the order of keys, and still loads one shard at a time.
   is on disk.
 - **A keeper founded an empty catalog** before the load, in the simulator, when every storage node was
   new. Only generation 0 founds one now.
+- **Starting a member to salvage it could destroy its writes.** It joined a shard that had gone back,
+  whose leader overwrote it. Such a member now starts with `only_recovery`, and joins nothing.
 - **Guards alone lost a moved range** whose source had been swept, and whose destination survived only
   from before it got its guard. Rows that had arrived now count, below any guard of the same epoch.
 

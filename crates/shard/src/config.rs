@@ -58,6 +58,10 @@ pub struct Config {
     /// The most at which it sends its store to a member that has lost its own. Default: 1 GB/s.
     #[serde(default = "refill_rate")]
     pub refill_rate: Rate,
+    /// It takes no part in its shard, and only shows its files to `keelhaul recover`. A leader that has
+    /// gone back in time would otherwise overwrite them.
+    #[serde(default)]
+    pub only_recovery: bool,
 }
 
 /// One member of a shard. Its name is for ever, and its address may change.
@@ -96,6 +100,7 @@ impl Config {
             cache: None,
             quota: None,
             refill_rate: refill_rate(),
+            only_recovery: false,
         }
     }
 

@@ -160,3 +160,28 @@ async fn a_plan_promises_nothing_that_the_notes_cannot_show() {
     assert!(plans[0].contains("shard 0: ") && !plans[0].contains("may lack"), "{}", plans[0]);
     assert!(plans[1].contains("may lack") && !plans[1].contains("No confirmed"), "{}", plans[1]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_one_member_with_the_last_writes_is_not_overwritten_by_a_shard_that_has_gone_back() {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).catalog_members(5);
+    let mut farm = Farm::on(cluster.start(), |_| {}).await;
+    let put_back = snapshot(&farm.cluster, 0);
+    save(&farm, 0..20, KIB).await;
+    let cluster = &farm.cluster;
+    cluster.wait_healthy();
+    cluster.kill_all();
+    let (latest, aside) = (cluster.node("catalog-0-4").data_dir, cluster.dir().join("latest"));
+    fs::rename(&latest, &aside).unwrap();
+    put_back(cluster);
+    cluster.wipe("catalog-0-4");
+    fs::rename(aside, latest).unwrap();
+    let others = cluster.nodes().into_iter().filter(|node| node.name != "catalog-0-4");
+    others.for_each(|node| cluster.start_node(&node.name));
+    cluster.wait_status("it has stopped", |it| it["problems"].to_string().contains("gone back"));
+
+    let plan = refusal(&mut recover(cluster, cluster.dir(), &[]));
+    assert!(plan.contains("on catalog-0-4") || plan.contains("as catalog-0-4 has it"), "{plan}");
+    assert_eq!(cluster.node("catalog-0-4").pid, None);
+    cluster.recover(&[]);
+    assert_eq!(count(&mut farm, 0..20, KIB).await, 20);
+}

@@ -5,9 +5,20 @@ use std::path::Path;
 
 use anyhow::Context;
 use keelhaul_node::{Role, config};
+use rustix::process::Signal;
 
-use super::{Cluster, TOPOLOGY, Unit, lock};
+use super::{Cluster, TOPOLOGY, Unit, lock, stop};
 use crate::deploy::{self, Shards};
+
+/// The members that were started only to be salvaged. They are stopped when it is dropped.
+pub(crate) struct Salvaging(Vec<Unit>);
+
+impl Drop for Salvaging {
+    fn drop(&mut self) {
+        let members = Vec::from_iter(self.0.iter().map(|unit| &unit.pid));
+        stop(&members, Signal::TERM).unwrap_or_else(|error| eprintln!("warning: {error}"));
+    }
+}
 
 impl Cluster {
     /// The cluster in `dir`, if its nodes run from there. A topology file alone does not show that.
@@ -17,28 +28,40 @@ impl Cluster {
         Ok(cluster.filter(has_run))
     }
 
-    /// Starts the `wanted` members and storage nodes, and waits until they listen. Gives the addresses
-    /// of all that do not run.
-    pub(crate) fn start_those_with_data(&self, wanted: impl Fn(&str) -> bool) -> BTreeSet<String> {
-        let has_data =
-            |role| self.topology.single_process || matches!(role, Role::Catalog | Role::Storage);
-        // A member that has only just been put in the topology has no config until the shards are renewed.
-        let is_new = |unit: &Unit| {
-            unit.shard.is_some() && !deploy::config_path(&self.dir, &unit.name).exists()
+    /// Starts the `wanted` members and storage nodes. Those members take no part in their shards.
+    pub(crate) fn start_for_salvage(&self, wanted: impl Fn(&str) -> bool) -> Salvaging {
+        let units = Unit::all(&self.dir, &self.topology).into_iter().chain(self.draining());
+        let mut started =
+            self.start_with_data(units.filter(|it| wanted(&it.name)).map(Unit::for_salvage));
+        started.retain(|unit| unit.role == Role::Catalog);
+        Salvaging(started)
+    }
+
+    /// Starts the nodes that a load needs.
+    pub(crate) fn start_for_load(&self) {
+        self.start_with_data(Unit::all(&self.dir, &self.topology).into_iter());
+    }
+
+    /// Gives those that it has started, once they listen.
+    fn start_with_data(&self, units: impl Iterator<Item = Unit>) -> Vec<Unit> {
+        // A member that has just been put in the topology has no config until the shards are renewed.
+        let has_data = |unit: &Unit| match unit.role {
+            Role::Catalog => deploy::config_path(&self.dir, &unit.name).exists(),
+            role => role == Role::Storage || self.topology.single_process,
         };
-        let draining = Vec::from_iter(self.draining());
-        let units = self
-            .units
-            .iter()
-            .chain(&draining)
-            .filter(|it| has_data(it.role) && wanted(&it.name) && !is_new(it));
-        let started = Vec::from_iter(units.map(|unit| (unit, self.spawn(unit))));
-        for (unit, is_started) in started {
-            let listens = |_| unit.await_its_folder().and_then(|()| unit.expect_running());
-            if let Err(error) = is_started.and_then(listens) {
-                eprintln!("warning: {error:#}");
-            }
-        }
+        let spawned = Vec::from_iter(units.filter(has_data).map(|unit| (self.spawn(&unit), unit)));
+        let listens = |(is_started, unit): (anyhow::Result<bool>, Unit)| {
+            let runs =
+                |it| unit.await_its_folder().and_then(|()| unit.expect_running()).map(|()| it);
+            let is_started =
+                is_started.and_then(runs).inspect_err(|it| eprintln!("warning: {it:#}"));
+            is_started.unwrap_or(false).then_some(unit)
+        };
+        spawned.into_iter().filter_map(listens).collect()
+    }
+
+    /// The addresses of the nodes that do not run.
+    pub(crate) fn stopped(&self) -> BTreeSet<String> {
         let is_stopped = |name: &str| {
             let mut units =
                 self.units.iter().filter(|it| self.topology.single_process || it.name == name);

@@ -33,6 +33,7 @@ pub struct Unit {
     pub(super) shard: Option<ShardId>,
     pub(super) pid: PidFile,
     arguments: Vec<PathBuf>,
+    is_only_for_recovery: bool,
     address: String,
     metrics: String,
     folder: PathBuf,
@@ -88,12 +89,18 @@ impl Unit {
             shard: is_member.then(|| node.shard.unwrap_or(ShardId(0))),
             pid: PidFile::new(folder.join("pid")),
             arguments: vec![node.role.as_str().into(), "--config".into(), config],
+            is_only_for_recovery: false,
             log_start: AtomicU64::new(0),
             address: topology.address(node),
             metrics: topology.machine(node).address(node.metrics_port()),
             data_dir: folder.join(node.data_dir()),
             folder,
         }
+    }
+
+    /// A member is then started only to be salvaged, and ends with this process on Ctrl-C.
+    pub(super) fn for_salvage(self) -> Self {
+        Self { is_only_for_recovery: self.role == Role::Catalog, ..self }
     }
 
     /// How it stands at this moment.
@@ -135,6 +142,7 @@ impl Unit {
                 "--config".into(),
                 deploy::config_path(dir, name),
             ],
+            is_only_for_recovery: false,
             log_start: AtomicU64::new(0),
             address: String::new(),
             metrics: String::new(),
@@ -218,7 +226,11 @@ impl Unit {
         let gate = ["-c", r#"read _ && exec "$0" "$@" </dev/null; kill $$"#];
         let mut shell = Command::new("/bin/sh");
         let command = self.with_arguments(shell.args(gate).arg(std::env::current_exe()?))?;
-        let child = command.stdin(Stdio::piped()).process_group(0).spawn();
+        match self.is_only_for_recovery {
+            true => command.arg("--set=only_recovery=true"),
+            false => command.process_group(0),
+        };
+        let child = command.stdin(Stdio::piped()).spawn();
         let child = child.with_context(|| format!("cannot start {}", self.name))?;
         self.pid.record(child.id())?;
         Ok(child.stdin.context("it has no input")?.write_all(b"\n")?)

@@ -121,7 +121,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     let salvage = pending.salvage(dir);
     if pending.done == Stage::Installed {
         match &cluster {
-            Some(cluster) => drop(cluster.start_those_with_data(|_| true)),
+            Some(cluster) => cluster.start_for_load(),
             None => eprintln!(
                 "Install the new configs. On every machine, stop the nodes, copy their folders from {} again, \
              run each catalog member once with --create, and start the nodes.",
@@ -162,10 +162,9 @@ async fn begin(
         ensure!(*of == recovery.keeper.cluster_id, "the backup is of cluster {of}");
         recovery.backup = Some(backup.into());
     }
-    if let Some(cluster) = cluster {
-        recovery.stopped =
-            cluster.start_those_with_data(|name| !recovery.abandon.iter().any(|it| it == name));
-    }
+    let is_wanted = |name: &str| recovery.abandon.iter().all(|it| it != name);
+    let _salvaging = cluster.map(|cluster| cluster.start_for_salvage(is_wanted));
+    recovery.stopped = cluster.map(Cluster::stopped).unwrap_or_default();
     let plan = recovery.plan().await?;
     // Before anything is retired, in case it cannot be made.
     let draft = File::options()

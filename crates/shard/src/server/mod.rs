@@ -158,7 +158,7 @@ impl Server {
         let (may_serve, files) = blocking(open).await?;
         // Retiring ends the run too.
         let ((log, store), stop) = (files?, shutdown.child_token());
-        if !may_serve {
+        if !may_serve || self.config.only_recovery {
             let holdings = Holdings { server: self.clone(), folder, log, store, stop };
             return holdings.serve_retired(shutdown).await;
         }

@@ -50,7 +50,10 @@ impl<E: Engine> Holdings<E> {
     pub(super) async fn serve_retired(self, shutdown: &Shutdown) -> Result<(), Error> {
         let (node, generation) = (self.server.node.clone(), self.server.config.node.generation);
         node.set_ready(false);
-        self.folder.tenure().map_err(DiskError::from)?.explain(generation);
+        match self.server.config.only_recovery {
+            true => tracing::warn!("this member serves only `keelhaul recover`, as it was told to"),
+            false => self.folder.tenure().map_err(DiskError::from)?.explain(generation),
+        }
         let (tls, budget) = (node.server_tls(), node.budget().clone());
         let transport = keelhaul_mux::Server { tls, budget, config: protocol::transport() };
         let service = Recoverable::<Run<E>>::new(None, move || self.host());
