@@ -178,6 +178,7 @@
 - [The cluster map has three parts, and one encoding](parts-of-the-map.md). Parts in the code need not be parts on the disk.
 - [A range of keys is copied while it is written, and no process locks the move](range-moves.md). Pausing writes for the whole copy took 11 s for 100,000 objects.
 - [A write stores its result in the commit of its object](receipts.md). Every retry must get the same answer.
+- [A loss ends the cluster's generation, and one command builds the next](recovery.md). Accepting a loss in place gave two histories one identity.
 - [Late retries are refused by spans of dates](refusing-old-dates.md). With one cut-off date, a clock that was ahead blocked every write.
 - [A catalog member rejoins by moving its shard to a new term](rejoin-term.md). Its disk may be old, and it cannot tell.
 - [A restore writes the catalog's records anew, and holds back collection](restore.md). An image of its files would repeat versions, and have later uploads deleted.
@@ -309,6 +310,7 @@
 - [A change gave up waiting when one request for the status timed out](bugs/change-gives-up-on-one-late-status.md).
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
 - [No client left a gateway that was already slow when it was dialled](bugs/clients-stay-on-a-gateway-that-was-slow-when-dialled.md).
+- [`cluster up` waited for a root that waited for nodes which it had not started](bugs/cluster-up-waits-for-nodes-it-has-not-started.md). A new wait can close a circle with an old one.
 - [Three commands did more or less than they were asked](bugs/commands-do-more-or-less-than-asked.md).
 - [A copy could fail while one gateway was cut off from one shard](bugs/copy-stays-with-a-gateway-that-lacks-a-shard.md).
 - [`cp -r` of many large files failed behind its own uploads](bugs/cp-of-many-large-files-times-out-behind-itself.md).
