@@ -74,7 +74,7 @@ CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-
 RUST_SUITES := $(sort $(basename $(notdir $(wildcard bench/*/tests/* crates/*/tests/* testing/*/tests/* testing/system/*))))
 # The longest come first, so that none of them is left to run alone at the end.
 TEST_PARTS := test-python test-s3 $(GO_MODULES:%=test-go/%) test-units test-packages \
-	$(addprefix test-rust/,security keeper neighbours $(filter-out faults,$(RUST_SUITES)))
+	$(addprefix test-rust/,rollback recover security keeper neighbours $(filter-out faults,$(RUST_SUITES)))
 
 test-programs: setup
 	scripts/setup debian go nspawn observers venv
@@ -188,6 +188,7 @@ lint: export CARGO_TARGET_DIR := $(TARGET)/lint
 lint: setup $(RUFF)
 	scripts/setup go rustfmt clippy
 	scripts/check-layout
+	scripts/check-circles
 	scripts/journal-index --check
 	testing/known-bugs/run --check-list
 	scripts/check-types $(LINTERS)/mypy --cache-dir $(TARGET)/linters/cache
