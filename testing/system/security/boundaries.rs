@@ -9,6 +9,7 @@ use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_client::{Config, CopyOptions, ErrorKind, ListOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, keyed};
 use keelhaul_lab::{Cluster, eventually};
+use keelhaul_model::chunk;
 use keelhaul_model::cluster::node_request::Operation;
 use keelhaul_model::cluster::{NodeRequest, Revocation};
 use keelhaul_model::object::{Hello, Request, request};
@@ -145,10 +146,16 @@ async fn inner_nodes_take_no_token_and_no_certificate_of_another_authority_or_ro
     assert!(
         !is_admitted(&cluster, &as_role(&ours, Role::Storage), "keeper-0", Role::Keeper, &[]).await
     );
-    assert!(
-        !is_admitted(&cluster, &as_role(&ours, Role::Catalog), "storage-0", Role::Storage, &[])
-            .await
-    );
+    // A member leaves its notes on storage nodes, and may ask nothing else of them.
+    for (role, is_served) in [(Role::Keeper, true), (Role::Catalog, false)] {
+        let (tls, address) = (as_role(&ours, role), cluster.node("storage-0").address);
+        let dialer = Dialer { tls, budget: Budget::new(1 << 24), config: Default::default() };
+        let (link, _) = dialer.dial(&address, &Role::Storage.dns_name(), "".into()).await.unwrap();
+        let operation = Some(chunk::request::Operation::Echo(vec![1]));
+        let echo = chunk::Request { id: 1, operation, ..Default::default() }.encode_to_vec();
+        let stream = link.open(keelhaul_mux::Open::new(echo)).await.unwrap();
+        assert_eq!(stream.answer().await.is_ok(), is_served, "{role}");
+    }
     // A certificate is no token, and a storage node cannot pass for a gateway.
     assert!(is_admitted(&cluster, &client, "gateway-0", Role::Gateway, &hello).await);
     assert!(!is_admitted(&cluster, &keeper, "gateway-0", Role::Gateway, &[]).await);

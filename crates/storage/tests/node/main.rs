@@ -164,7 +164,10 @@ async fn p5_g_many_appends_get_through_a_tiny_budget() {
 async fn callers_may_do_only_what_their_role_allows() {
     let site = Site::new();
     let node = site.start(site.config("a")).await;
-    assert_eq!(site.try_call(Role::Catalog, &node).await.err(), Some(ErrorKind::Unauthenticated));
+    // A member may only leave notes.
+    let member = site.call(Role::Catalog, &node).await;
+    let order = Operation::DropGroup(DropGroup { column: ColumnId(3), epoch: Epoch(1) });
+    assert!(member.ask::<()>(order).await.is_err());
     for role in [Role::Gateway, Role::Storage] {
         let caller = site.call(role, &node).await;
         let order = Operation::DropGroup(DropGroup { column: ColumnId(3), epoch: Epoch(1) });
