@@ -185,3 +185,25 @@ async fn the_one_member_with_the_last_writes_is_not_overwritten_by_a_shard_that_
     cluster.recover(&[]);
     assert_eq!(count(&mut farm, 0..20, KIB).await, 20);
 }
+
+/// As an interrupted `cluster remove` leaves it: one shard is to be drained, and one has been deleted.
+#[tokio::test(flavor = "multi_thread")]
+async fn shards_that_are_being_removed_give_their_keys_and_hold_nothing_up() {
+    let mut farm = farm(3, 3).await;
+    save(&farm, 0..60, KIB).await;
+    farm.cluster.kill_all();
+    let path = farm.cluster.dir().join("topology.toml");
+    let mut topology: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    let nodes = topology["nodes"].as_array_mut().unwrap();
+    nodes.retain(|node| node.get("shard") != Some(&2.into()));
+    for node in nodes.iter_mut().filter(|node| node.get("shard") == Some(&1.into())) {
+        node.as_table_mut().unwrap().insert("drain".into(), true.into());
+    }
+    fs::write(path, topology.to_string()).unwrap();
+
+    farm.cluster.recover(&[]);
+    assert_eq!(count(&mut farm, 0..60, KIB).await, 60);
+    farm.cluster.wait_status("one shard is left", |it| {
+        it["healthy"] == true && it["shards"].as_array().unwrap().len() == 1
+    });
+}

@@ -75,7 +75,7 @@ impl Cluster {
     pub(crate) fn renew_shards(&self) -> anyhow::Result<()> {
         let _lock = lock(&self.dir)?;
         deploy::generate(&self.topology, &self.dir, Shards::MadeAnew)?;
-        for member in self.topology.staying(Role::Catalog) {
+        for member in self.topology.of(Role::Catalog) {
             match keelhaul_shard::create(&config::load(
                 &deploy::config_path(&self.dir, &member.name),
                 &[],
