@@ -44,18 +44,26 @@ refused, since one that delegates its `close` has no frame. So the code is no sh
 
 ## DuckDB
 
-DuckDB 2.0 opens a file on one of its threads or its caller's, and closes it on any other. Most such closes were refused.
-One is now accepted if the opener had no Python caller, or if the closer has none and the opener is still
-within the call that opened the file. A trace of every attribute that DuckDB touches was the same for a `COPY` that
-failed and one that did not, up to and including the `close`; only an `rm` follows. So a failed `COPY` to a new name saves its part
-until that `rm`. It did so before whenever one thread made both calls, which was most failures in the trace. To replace an object it writes
-`tmp_NAME` and moves that.
+DuckDB 2.0 opens a file on one of its threads or its caller's, and closes it on any other. A trace of every attribute that it touches was the same for a `COPY` that
+failed and one that did not, up to and including the `close`. After a failure come `isfile` and `rm`. After a success nothing comes, unless it replaces an object: then it has
+written `tmp_NAME`, and moves that.
+
+| Option | Verdict |
+|---|---|
+| Refuse a close from another thread, as for any job | Most good queries failed, and with one thread a failed one saved its part. |
+| Accept its closes | Tried. A failed `COPY` saved its part until the `rm`: a feed's readers saw it, and a crash would have kept it. |
+| Accept only the closes of its own threads | In the trace, a failure was always closed by the caller's thread, but so were some successes. Good queries would fail at random. |
+| Save when the query returns, which a trace function could tell | Not tried. It would displace debuggers, and a hook that never fired would drop a file in silence. |
+| **Refuse a file that one native call both opens and closes, unless it is in a transaction** | Chosen. The transaction's end is a positive sign, and so is the move. The `rm` discards the file, so a job may catch the error within the block. |
+
+The cost is that a bare `COPY ... TO 'kh://...'` always fails, with a message that names the transaction.
 
 ## No patched classes
 
-`FSMap.__new__` and four methods of `CachingFileSystem` were replaced for the whole process. Caches and codecs now come from fsspec's registries.
-A cache that is built from its class, or before our module is imported, hides errors in `exists` with a bare `except`, and nothing
-beneath it can refuse. `fsspec.get_mapper` has no hook. To refuse it would have stopped zarr and xarray on every fsspec before 2027.1, so the one mapping
-that is being made is given our class when it asks us to strip its root. A mapping on `dir://` never asks, and its keys that look like patterns are refused.
+`FSMap.__new__` and four methods of `CachingFileSystem` were replaced for the whole process. Caches, `dir://` and codecs now come from fsspec's registries.
+
+That alone left three layers that took an outage for an absence: a cache that is built from its class, one that is built before our module is imported, and any
+mapping before fsspec 2027.1. They hide errors with a bare `except`, so nothing beneath them can refuse a call. To refuse to be built on would have stopped zarr and xarray.
+But each reads the `protocol` of its base while it is being built, so that one instance is then given our class. Layers on other file systems are left as they are.
 
 **Topic:** In the clients and commands.

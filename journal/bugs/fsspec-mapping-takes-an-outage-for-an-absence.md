@@ -17,6 +17,6 @@ exits with 0.
 plain, behind each cache, through `dir://`, pickled, copied and made by hand. None reported an
 absence. Only `getitems` gave a short answer, when it had been told to omit what fails.
 
-**Cost.** We set one attribute on a class of fsspec's. An application's own subclass of `FSMap` is left as it is.
+**Cost.** We set one attribute on a class of fsspec's, [until that was replaced](../python-close.md#no-patched-classes). An application's own subclass of `FSMap` is left as it is.
 
 **Topic:** In the clients and commands.

@@ -7,16 +7,17 @@ import os
 import pickle
 import posixpath
 import re
+import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
 from operator import contains
 
 import fsspec
 import keelhaul
 import pytest
-from conftest import noise
+from conftest import noise, run
 from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.tests import abstract
 
 
@@ -389,12 +390,11 @@ def test_the_folder_beneath_a_mapping_is_no_pattern(fs, bucket, folder):
     mapping = fsspec.filesystem("dir", path=f"{bucket}/{folder}", fs=fs).get_mapper("m")
     others = {f"{bucket}/a1/m/{key}": b"another's" for key in "xy"}
     fs.pipe(others)
-    for call in [mapping.get, lambda key: mapping.delitems([key])]:
-        with pytest.raises(ValueError, match="pattern"):
-            call("x")
-    for call in [mapping.clear, lambda: mapping.__delitem__("x")]:
-        with suppress(KeyError, ValueError):
-            call()
+    mapping.setitems({"x": b"", "y": b"its own"})
+    mapping.delitems(["x"])
+    assert fs.cat(fs.find(f"{bucket}/a1")) == others
+    assert dict(mapping) == {"y": b"its own"}
+    mapping.clear()
     assert fs.cat(fs.find(bucket)) == others
 
 
@@ -421,8 +421,6 @@ def test_a_compressed_file_from_an_open_file_is_saved_when_it_is_closed(fs, buck
 
 @pytest.mark.parametrize("layer", ["", "simplecache::", "dir::"])
 def test_nor_does_a_mapping_that_fsspec_makes_itself(unreachable, bucket, layer):
-    if layer == "dir::" and fsspec.__version__ < "2027":
-        pytest.skip("the limit: that mapping is fsspec's own, which hid errors until 2027.1")
     url = f"{layer}kh://{bucket}/m"
     made = fsspec.get_mapper(url, kh={"config": unreachable, "timeout": 0.1})
     for mapping in [made, pickle.loads(pickle.dumps(made))]:
@@ -459,6 +457,50 @@ def test_p4_a_a_cache_does_not_take_an_outage_for_an_absence(fs, unreachable, bu
     assert [files for *_, files in cached.walk(f"{bucket}/a")] == [["b"]]
     other, path = fsspec.url_to_fs(f"{cache}::memory://nothing")
     assert not other.exists(path) and not list(other.walk(path))
+
+
+class OwnCache(SimpleCacheFileSystem):
+    pass
+
+
+class OwnFolder(DirFileSystem):
+    pass
+
+
+@pytest.mark.parametrize("kind", [CachingFileSystem, SimpleCacheFileSystem, OwnCache])
+def test_p4_a_nor_does_a_cache_that_is_built_from_its_class(unreachable, bucket, kind):
+    options = {"config": unreachable, "timeout": 0.1}
+    down, by_name = fsspec.filesystem("kh", **options), {"target_protocol": "kh"}
+    by_name["target_options"] = options
+    # fsspec will give this one again, and not build another.
+    fsspec.filesystem("dir", path=bucket, **by_name)
+    caches = [kind(fs=it) for it in [down, kind(fs=down), OwnFolder(bucket, down)]]
+    in_folder = partial(kind, target_protocol="dir")
+    caches += [kind(**by_name), in_folder(target_options={"path": bucket, **by_name})]
+    for cache in [*caches, pickle.loads(pickle.dumps(caches[0]))]:
+        assert isinstance(cache, kind)
+        for test in [cache.exists, cache.isfile, cache.isdir]:
+            with pytest.raises(keelhaul.Unavailable):
+                test(f"{bucket}/a")
+    assert type(in_folder(target_options={"path": "a", "target_protocol": "memory"})) is kind
+
+
+def test_p4_a_nor_does_a_cache_that_is_built_before_our_module_is_imported(unreachable):
+    script = f"""
+import fsspec, keelhaul, pytest
+options = dict(config={str(unreachable)!r}, timeout=0.1)
+cache = fsspec.filesystem("filecache", target_protocol="kh", target_options=options)
+pytest.raises(keelhaul.Unavailable, cache.exists, "b/a")
+"""
+    run(sys.executable, "-c", script)
+
+
+@pytest.mark.parametrize("kind", [DirFileSystem, OwnFolder])
+def test_p4_a_nor_does_a_mapping_on_a_folder_that_is_built_from_its_class(unreachable, kind):
+    mapping = kind("b", fsspec.filesystem("kh", config=unreachable, timeout=0.1)).get_mapper("m")
+    for call in [mapping.clear, partial(mapping.__delitem__, "a[1]")]:
+        with pytest.raises(keelhaul.Unavailable):
+            call()
 
 
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])
@@ -602,9 +644,10 @@ def test_a_caches_transaction_that_defers_nothing_does_not_fail(fs, bucket):
 
 
 def test_other_file_systems_are_left_as_they_are(fs):
-    for patched in [fsspec.FSMap, CachingFileSystem]:
+    for patched in [fsspec.FSMap, CachingFileSystem, DirFileSystem]:
         assert "keelhaul" not in repr(
             [getattr(it, "__module__", "") for it in vars(patched).values()]
         )
     cache, _ = fsspec.url_to_fs("simplecache::memory://a")
     assert type(cache) is SimpleCacheFileSystem
+    assert type(fsspec.url_to_fs("dir::memory://a")[0]) is DirFileSystem

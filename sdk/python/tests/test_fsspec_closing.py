@@ -137,9 +137,12 @@ def test_p2_c_a_close_from_another_job_is_refused(client, old, wrap):
         "class Job:\n def __del__(_): writer.__exit__(None, None, None)\nJob()",
     ],
 )
-def test_p2_c_a_finalizer_does_not_save(old, end):
-    opened = "fsspec.filesystem('kh').open('{}/{}', 'wb')".format(*old)
-    script = f"import atexit, fsspec, weakref\nwriter = {opened}\n{end}"
+@pytest.mark.parametrize(
+    "opened",
+    ["fsspec.filesystem('kh').open('{}/{}', 'wb')", "keelhaul.Client().writer('{}', '{}')"],
+)
+def test_p2_c_a_finalizer_does_not_save(old, opened, end):
+    script = f"import atexit, fsspec, keelhaul, weakref\nwriter = {opened.format(*old)}\n{end}"
     command = [sys.executable, "-c", script]
     done = subprocess.run(command, capture_output=True, check=False, timeout=TIMEOUT_S)
     assert b"a finalizer cannot tell" in done.stderr
@@ -341,11 +344,14 @@ def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(
     monkeypatch.setattr(sys, "unraisablehook", id)
 
     def interrupt(frame, event, _):
-        # A line that runs for each caller is tried only once.
-        if (place := (frame.f_code, frame.f_lineno, event)) not in seen:
+        # These two change nothing, and run a line for each caller. Such a line is tried only once.
+        place = frame.f_code, frame.f_lineno, event
+        if place in seen:
+            return interrupt
+        if frame.f_globals["__name__"] in ("keelhaul._stack", "keelhaul._vetoes"):
             seen.add(place)
-            if next(steps) == point:
-                raise KeyboardInterrupt
+        if next(steps) == point:
+            raise KeyboardInterrupt
         return interrupt
 
     # Each has a frame of its own. What earlier interrupts leave behind would give a shared one more

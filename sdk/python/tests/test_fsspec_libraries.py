@@ -1,5 +1,7 @@
 """pandas, pyarrow and DuckDB, writing as their users do."""
 
+import uuid
+
 import duckdb
 import fsspec
 import pandas as pd
@@ -68,17 +70,54 @@ def test_p2_c_pyarrow_saves_nothing_if_its_job_fails(fs, old):
         raise ZeroDivisionError
 
 
-@pytest.mark.parametrize("kind", ["csv", "parquet"])
-def test_duckdb_saves_on_whichever_threads_and_leaves_nothing_if_it_fails(fs, old, kind):
-    database, bucket = duckdb.connect(config={"threads": 4}), old[0]
+@pytest.fixture(params=[1, 4])
+def database(fs, request):
+    database = duckdb.connect(config={"threads": request.param})
     database.register_filesystem(fs)
     database.execute(f"create table t as select range n from range({ROWS})")
+    return database
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_duckdb_saves_in_a_transaction_on_whichever_threads(fs, database, bucket, kind):
     url = f"kh://{bucket}/a.{kind}"
-    for _ in range(6):
-        database.execute(f"copy t to '{url}'")
-    assert database.sql(f"select count(*) from '{url}'").fetchall() == [(ROWS,)]
+    for less in range(6):
+        with fs.transaction:
+            database.execute(f"copy (select 'replaced' n) to '{url}'")
+            database.execute(f"copy (from t where n >= {less}) to '{url}'")
+        assert database.sql(f"select count(*) from '{url}'").fetchall() == [(ROWS - less,)]
+    assert fs.find(bucket) == [f"{bucket}/a.{kind}"]
+    with fs.transaction:
+        how = f"format {kind}, partition_by p, overwrite_or_ignore"
+        database.execute(f"copy (select n, n % 3 p from t) to 'kh://{bucket}/set' ({how})")
+    parts = f"kh://{bucket}/set/*/*.{kind}"
+    assert database.sql(f"select count(*) from '{parts}'").fetchall() == [(ROWS,)]
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_p2_c_duckdb_never_saves_a_part_even_for_a_moment(client, fs, database, kind):
+    def copy(query, name, error):
+        with pytest.raises(Exception, match=error):
+            database.execute(f"copy ({query}) to 'kh://{bucket}/{name}' (format {kind})")
+
+    bucket = f"fed-{uuid.uuid4()}"
+    client.create_bucket(bucket, feed=True)
+    client.put(bucket, "old", b"old")
+    changes = client.watch(bucket)
     failing = f"select if(n = {ROWS - 1}, error('half way'), n) from t"
-    for name in ["old", "new"]:
-        with pytest.raises(duckdb.Error, match="half way"):
-            database.execute(f"copy ({failing}) to 'kh://{bucket}/{name}' (format {kind})")
-    assert fs.find(bucket) == [f"{bucket}/a.{kind}", f"{bucket}/old"]
+    for name in ["old", "new"] * 3:
+        copy(failing, name, "half way")
+        # Its close is the same, so this is refused too.
+        copy("from t", name, "fs.transaction")
+        with fs.transaction:
+            copy(failing, name, "half way")
+    client.put(bucket, "last", b"")
+    assert next(changes).name == "last"
+
+
+def test_a_job_that_opens_and_closes_through_one_helper_is_not_taken_for_duckdb(fs, bucket):
+    def retried(call, *arguments):
+        return call(*arguments)
+
+    retried(retried(fs.open, f"{bucket}/a", "wb").close)
+    assert fs.find(bucket) == [f"{bucket}/a"]

@@ -3,7 +3,7 @@
 import sys
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from contextvars import ContextVar
 from itertools import dropwhile
@@ -33,14 +33,27 @@ class File(Writer):
         self.abort()
 
     def _on_close(self) -> None:
+        if self._opener.is_one_native_call():
+            return self._on_native_close()
         if not self._opener.is_current():
             reason = "close() cannot tell whether a job on another thread or task has ended well"
             self._refuse(RuntimeError(reason))
         self._on_clean_end()
 
+    def _on_native_close(self) -> None:
+        reason = "native code, such as DuckDB, closes a file in the same way after a failure"
+        self._refuse(RuntimeError(f"{reason}: call it in `with fs.transaction`"))
+
 
 class DeferredFile(File):
     """In a transaction, which commits or discards it later."""
+
+    in_doubt_at: tuple[str, str] | None = None
+    """Its bucket and name, once native code has closed it. DuckDB then removes it if it is a part."""
+
+    def __init__(self, upload: _native.Upload, at: tuple[str, str]):
+        super().__init__(upload)
+        self._at = at
 
     @_native.AbortsOnError
     def commit(self) -> Written:
@@ -50,6 +63,10 @@ class DeferredFile(File):
         return super().commit()
 
     def _on_clean_end(self) -> None:
+        self._stop_writing()
+
+    def _on_native_close(self) -> None:
+        self.in_doubt_at = self._at
         self._stop_writing()
 
 
@@ -133,11 +150,12 @@ class _Job:
     def __init__(self) -> None:
         self._token, self._call = _probe.set(None), _call_in_pool()
         self._thread, frames = threading.get_ident(), _outer_callers()
-        self._place = _place(frames[0]) if frames else None
+        self._places = _places(frames)
         self._is_arrows = [it.f_code.co_name for it in frames[-1:]] == ["open_output_stream"]
 
     def is_current(self) -> bool:
-        if self._is_native_librarys():
+        # Arrow passes its files among threads that run no Python job.
+        if self._is_arrows and not _outer_callers():
             return True
         try:
             # Each thread and each task has a context of its own, and only that takes the token.
@@ -147,26 +165,26 @@ class _Job:
         self._token = _probe.set(None)
         return self._call == _call_in_pool()
 
-    def _is_native_librarys(self) -> bool:
-        """Arrow and DuckDB pass their files among threads that run no Python job.
+    def is_one_native_call(self) -> bool:
+        """Whether native code has both opened the file and come to close it, as DuckDB does.
 
-        DuckDB's caller is one of those threads, for as long as it waits in its query.
+        It uses its own threads, which run no Python job, and that of its caller.
         """
-        if self._place is None:
-            return True
-        if _outer_callers():
-            return False
-        waiting = from_frame(sys._current_frames().get(self._thread))
-        return self._is_arrows or self._place in map(_place, waiting)
+        if self._is_arrows or not self._places:
+            return not self._is_arrows
+        if closer := list(dropwhile(lambda it: is_in(it, "keelhaul"), callers())):
+            return self._places == _places(closer) and self._call == _call_in_pool()
+        waiting = _places(from_frame(sys._current_frames().get(self._thread)))
+        return self._places == waiting[-len(self._places) :]
 
 
 def _outer_callers() -> list[FrameType]:
     return list(dropwhile(lambda it: is_in(it, "keelhaul", "fsspec"), callers()))
 
 
-def _place(frame: FrameType) -> tuple[int, ...]:
-    """To hold the frame itself would keep a dropped file from being aborted."""
-    return id(frame), id(frame.f_code), frame.f_lasti
+def _places(frames: Iterable[FrameType]) -> list[tuple[int, ...]]:
+    """To hold the frames themselves would keep a dropped file from being aborted."""
+    return [(id(it), id(it.f_code), it.f_lasti) for it in frames]
 
 
 def _call_in_pool() -> object:

@@ -1,13 +1,15 @@
 """What fsspec puts on top of our file system: mappings, caches and archives.
 
-Caches and codecs are chosen through its registries. It has no hook for the rest, and tells the
-file system beneath nothing, so there the callers are all that we have to go by.
+Caches, folders and codecs are chosen through its registries. It has no hook for the rest, and tells
+the file system beneath nothing, so there the callers are all that we have to go by.
 """
 
 import sys
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import cache
 from glob import escape, has_magic
+from inspect import getattr_static
 from itertools import dropwhile, filterfalse, takewhile
 from pathlib import Path
 from types import FrameType
@@ -17,6 +19,7 @@ import fsspec
 from fsspec.implementations import cached
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.mapping import FSMap
+from fsspec.spec import make_instance
 
 from ._stack import callers, finalizer, given_to_exit, is_in
 
@@ -75,19 +78,53 @@ class Mapping(FSMap):  # type: ignore[misc]
             raise KeyError(key) from error
 
 
-class _Cache:
-    """fsspec's caches take every error for an absence. Those of other file systems stay its own."""
+class Base:
+    """Our file system, or a layer on it. A layer that is built on one of these gets our class too.
+
+    Each kind of layer asks for its base's `protocol` as it is built, and no registry hears of one
+    that is built from its class.
+    """
+
+    protocol: Any
+    # So fsspec asks for it even when it gives an instance that it has made before.
+    _extra_tokenize_attributes = ("protocol",)
+
+    def __init_subclass__(cls) -> None:
+        if isinstance(names := getattr_static(cls, "protocol", None), str | tuple):
+            cls.protocol = _WatchedProtocol(names)
+
+
+class _WatchedProtocol:
+    def __init__(self, names: object):
+        self._names = names
+
+    def __get__(self, *_: object) -> object:
+        for frame in takewhile(lambda it: is_in(it, "keelhaul", "fsspec"), callers()):
+            match frame.f_code.co_qualname:
+                case "FSMap.__init__" if type(mapping := frame.f_locals["self"]) is FSMap:
+                    if _leads_to_us(frame.f_locals):
+                        mapping.__class__ = Mapping
+                case "CachingFileSystem.__init__" | "DirFileSystem.__init__":
+                    layer = frame.f_locals["self"]
+                    if not isinstance(layer, Base) and _leads_to_us(frame.f_locals):
+                        layer.__class__ = _our_class(layer.__class__)
+        return self._names
+
+
+class _Layer(Base):
+    """For fsspec's registry. The layers of other file systems stay its own."""
+
+    def __new__(cls, *arguments: object, **options: Any) -> Any:
+        if _leads_to_us(options) or cls not in _LAYERS.values():
+            return super().__new__(cls)
+        return cls.__bases__[-1](*arguments, **options, skip_instance_cache=True)
+
+
+class _Cache(_Layer):
+    """fsspec's caches take every error for an absence."""
 
     fs: Any
     info: Callable[..., dict[str, Any]]
-
-    def __new__(cls, *arguments: object, **options: Any) -> Any:
-        beneath = options
-        while "target_protocol" in beneath and beneath["target_protocol"] != "kh":
-            beneath = beneath.get("target_options") or {}
-        if "target_protocol" in beneath or _is_ours(beneath.get("fs")):
-            return super().__new__(cls)
-        return cls.__bases__[-1](*arguments, **options, skip_instance_cache=True)
 
     def exists(self, path: str, **options: object) -> bool:
         return _type(self, path, options) is not None
@@ -121,20 +158,42 @@ class _SimpleCache(_Cache, cached.SimpleCacheFileSystem):  # type: ignore[misc]
     pass
 
 
-def register_caches() -> None:
-    ours = {"blockcache": _BlockCache, "filecache": _FileCache, "simplecache": _SimpleCache}
-    for protocol, cache in ours.items():
-        if fsspec.get_filesystem_class(protocol) is cache.__bases__[-1]:
-            fsspec.register_implementation(protocol, cache, clobber=True)
+class _Folder(_Layer, DirFileSystem):  # type: ignore[misc]
+    pass
 
 
-def meet_new_layer() -> None:
-    """For `_strip_protocol`, which is all that we hear of a mapping or a cached file being made."""
+# A subclass comes before its base.
+_LAYERS: dict[str, type] = {
+    "simplecache": _SimpleCache,
+    "filecache": _FileCache,
+    "blockcache": _BlockCache,
+    "dir": _Folder,
+}
+
+
+def register() -> None:
+    for protocol, layer in _LAYERS.items():
+        if fsspec.get_filesystem_class(protocol) is layer.__bases__[-1]:
+            fsspec.register_implementation(protocol, layer, clobber=True)
+
+
+@cache
+def _our_class(own: type) -> type:
+    """What stands for one of fsspec's layers, or for a program's subclass of one."""
+
+    def reduce(layer: Any) -> object:
+        return make_instance, (own, layer.storage_args, layer.storage_options)
+
+    ours = next(it for it in _LAYERS.values() if issubclass(own, it.__bases__[-1]))
+    if issubclass(ours, own):
+        return ours
+    return type(own.__name__, (own, ours), {"__module__": own.__module__, "__reduce__": reduce})
+
+
+def refuse_unsafe_layers() -> None:
+    """For `_strip_protocol`, which is all that we hear of an archive or a cached file being made."""
     for frame in _callers_in_fsspec():
         match frame.f_code.co_qualname:
-            case "FSMap.__init__" if type(mapping := frame.f_locals["self"]) is FSMap:
-                # `fsspec.get_mapper` and `pickle` make one without asking the file system.
-                mapping.__class__ = Mapping
             case "ZipFileSystem.__init__" if frame.f_locals["mode"] != "r":
                 raise ValueError(
                     "zip:// would save only when it is collected: give it an open file"
@@ -144,15 +203,6 @@ def meet_new_layer() -> None:
                 is_deferred = not frame.f_locals["kwargs"].get("autocommit", True)
                 if is_deferred and frame.f_locals["mode"] != "rb":
                     raise RuntimeError(_UNVOUCHED)
-
-
-def unless_a_key_is_a_pattern(call: Callable[..., Any], path: Any, *rest: Any, **how: Any) -> Any:
-    """A mapping that `dir://` makes is fsspec's own, and would read or remove other keys."""
-    paths = path if isinstance(path, list) else [path]
-    is_for_mapping = any(it.f_code.co_qualname.startswith("FSMap.") for it in _callers_in_fsspec())
-    if is_for_mapping and any(map(has_magic, paths)):
-        raise ValueError(f"{path} would be taken for a pattern: use a mapping with no dir://")
-    return call(path, *rest, **how)
 
 
 def upload_if_whole(upload: Callable[..., Any], lpath: Any, *rest: Any, **how: Any) -> Any:
@@ -220,4 +270,12 @@ def _beneath(fs: Any, path: str = "") -> tuple[Any, str]:
 
 def _is_ours(fs: object) -> bool:
     """Whether it is our file system, or a cache or a folder on top of that."""
-    return getattr(_beneath(fs)[0], "protocol", None) == "kh"
+    return isinstance(_beneath(fs)[0], Base)
+
+
+def _leads_to_us(options: dict[str, Any]) -> bool:
+    """Whether a layer that is given these arguments is on top of our file system."""
+    if options.get("fs") is not None:
+        return _is_ours(options["fs"])
+    beneath = options.get("target_options") or {}
+    return options.get("target_protocol") == "kh" or (bool(beneath) and _leads_to_us(beneath))

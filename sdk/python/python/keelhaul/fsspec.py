@@ -8,7 +8,7 @@ import errno
 import inspect
 import os
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, suppress
 from fnmatch import fnmatchcase
 from functools import partial
@@ -29,10 +29,10 @@ from .errors import _from_kind
 
 _WRITING = frozenset(Options.__slots__)
 
-layers.register_caches()
+layers.register()
 
 
-class KeelhaulFileSystem(asyn.AsyncFileSystem):
+class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     """Takes the arguments of `keelhaul.Client` as its storage options."""
 
     protocol = "kh"
@@ -55,8 +55,6 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         # Not methods of the class, which a cache on top of a cache would call unbound.
         self.put = partial(layers.upload_if_whole, partial(self._wait, self._put))
         self.put_file = partial(layers.upload_if_whole, partial(self._wait, self._put_file))
-        self.rm = partial(layers.unless_a_key_is_a_pattern, partial(self._wait, self._rm))
-        self.cat = partial(layers.unless_a_key_is_a_pattern, partial(self._wait, self._cat))
         self.walk = self._blocking_walk
         Codec.register()
 
@@ -72,7 +70,7 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
-        layers.meet_new_layer()
+        layers.refuse_unsafe_layers()
         return super()._strip_protocol(path)
 
     def _split(self, path):
@@ -111,8 +109,19 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
     async def _isdir(self, path):
         return await self._type(path) == "directory"
 
+    def _in_doubt(self, path: object) -> list[DeferredFile]:
+        """What DuckDB has closed there in this transaction, and may yet remove or move."""
+        files = list(self.transaction.files) if self._intrans and isinstance(path, str) else []
+        return [it for it in files if getattr(it, "in_doubt_at", None) == self._split(path)]
+
+    def _settle(self, path: object, end: Callable[[DeferredFile], object]) -> bool:
+        for file in (files := self._in_doubt(path)):
+            end(file)
+            self.transaction.files.remove(file)
+        return bool(files)
+
     async def _isfile(self, path):
-        return await self._type(path) == "file"
+        return bool(self._in_doubt(path)) or await self._type(path) == "file"
 
     async def _expand_path(
         self,
@@ -360,7 +369,11 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         await self._each(self.client.delete(*source, if_version=it) for source, _, it in moves)
         await self._each(self._rm_marker(*folder) for folder in folders)
 
-    mv = asyn.sync_wrapper(_mv)
+    def mv(self, path1: Any, path2: Any, *arguments: object, **options: object) -> None:
+        # DuckDB replaces an object by moving a file to it, once that is whole.
+        self._settle(path1, DeferredFile.commit)
+        self._wait(self._mv, path1, path2, *arguments, **options)
+        self._settle(path2, DeferredFile.discard)
 
     async def _mv_file(self, path1, path2):
         await self._mv([path1], [path2])
@@ -386,6 +399,8 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
 
     async def _rm(self, path, recursive=False, batch_size=None, maxdepth=None, **options):
         """Removes objects. A bucket stays, until `rmdir`."""
+        if self._settle(path, DeferredFile.discard):
+            return
         is_one = isinstance(path, str) and not recursive and not has_magic(path)
         if _heed(options, *(["if_version", "idempotency_key"] if is_one else [])):
             return await self._rm_file(path, **options)
@@ -455,7 +470,7 @@ class KeelhaulFileSystem(asyn.AsyncFileSystem):
         Codec.register()
         how = Options(**_writing(options, "create" if mode == "xb" else "overwrite"))
         upload = self.client._pool.upload(self._split(path), None, how)
-        return File(upload) if autocommit else DeferredFile(upload)
+        return File(upload) if autocommit else DeferredFile(upload, self._split(path))
 
 
 class _File(AbstractBufferedFile):
