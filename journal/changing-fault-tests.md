@@ -106,4 +106,27 @@ Each was made with the fix that it links to, and checked by someone else.
 | The script of [the short timeout](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md) gives way to `o_75_a_gateway_that_lacks_a_shard_leaves_a_hasty_call_time_for_another` | The script passes unchanged. The test has puts as well as heads, all at the gateway that is cut off, and lets none fail. Its timeout is the script's 5 s. At first it was 8 s, which a second reader found laxer than the script, since a gateway that always gave up after 6 s would have passed. The script lives on with copies in place of heads. The script passed unchanged for that reader too. Another second reader finds the test as strict as the script in its timeout, and stricter in its calls. With 5 s it passed 15 times in 15 on a busy machine, and that reader did not run it without the fix. |
 | The script `one-loss-needs-two-acceptances.py` loses two acceptances, where it lost one | [The case of one has been fixed](bugs/old-shard-serves-until-a-keeper-compares-it.md#a-pardon-that-was-lost), and the script shows what is left. A second reader ran both on the fix: the earlier script passes unchanged, and this one still shows the bug. |
 
+## The clients, the S3 front, slow links and room
+
+Each was read beside the test or script that it replaced, by someone who wrote neither.
+
+| Change | Verdict |
+|---|---|
+| Python's tests of `close()` move from `Writer` to fsspec's file | As strict, since `Writer` now refuses every such close. But none ended a `Writer`'s block from a finalizer any more. The finalizers' test now has both. |
+| Ctrl-C at each point of a wrapper's close tries each line once, and goes on until no point is left | **Laxer** in the first: a line that writes or saves was not interrupted when it ran again. Now only the lines that search the stack are tried once. To try every step passed too, but took 43 s. With the tests of a block's end and of fsspec's own close, it is as strict as the script with a timer. |
+| A close from another job wants a `RuntimeError`, where one case wanted the job's own error | As strict about what is saved. |
+| A mapping on `dir://` had to refuse brackets, and its outage was skipped on older fsspec | **Laxer, and it hid a regression.** [That is mended](python-close.md#no-patched-classes), and both tests are as they were. |
+| The scripts of an unseen exception, of `BufReader` and of a tree's copy become ordinary tests | As strict. The first two pin their limits, and the third forbids the exit code that its script's verdict needs. |
+| The script of a start by another user becomes a unit test | It lacked the script's own stranger, whose answer has no signature at all. It has that now. |
+| A long S3 copy is held for 15 s, with a unit test of an hour | As strict about silence, and stricter about errors. The script passed unchanged for the reader too. |
+| Two fronts' answers to a completion differ in `Location` | As strict. It must be exact, and the rest must be equal. |
+| Go's `peer.open` takes a clock, and the gateway's relay can be slow | No limit or assertion changed. |
+| The scripts of a hasty copy, and of a copy and a Go call that outlast their timeouts | As strict, with the same bounds. The first has 24 copies for 40, but all begin at the gateway that is cut off. |
+| The script of a lone connection to a slow gateway | **Laxer:** it allowed 20 s, and its tests allowed 60 s in Rust and 30 s in Go. Both now allow 20 s. |
+| A full shard's last check, and its script, give way to a test of the bound on orphans | The check required the bug. But the test was **laxer** than the script, since no keeper had to reclaim anything. `p2_f_orphans_are_reclaimed_while_their_shard_is_full` now has that scene. |
+| Tests of a member's memory give 80 MiB for 32 | As strict: the budget and the limits are the same, and the peak is now bounded too. The script passed with 64 MiB, the least that is now taken. |
+| The scripts of paused uploads, a paused download and a full btrfs | The first two tests are as strict. The third has only a simulated disk. Its script passed on a real btrfs, by hand. So did that of the uploads, though 2 of its 16,000 ended as `Superseded`, whose cause was not traced. |
+
+No other test of the clients, the front, the gateway or storage's space was loosened or deleted.
+
 **Topic:** Testing and measuring. Reviews found two changes too lax.

@@ -124,7 +124,11 @@ func TestALoneConnectionLeavesAGatewayThatWasSlowWhenItWasDialled(t *testing.T) 
 		c.Gateways, c.NoDiscovery, c.Connections = relays, true, 1
 	})
 	s.put("a", nil)
+	began := time.Now()
 	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, *slow.Load()) })
+	if took := time.Since(began); took > 20*time.Second {
+		t.Errorf("it stayed for %v", took)
+	}
 }
 
 func TestAFirstBurstIsSpreadOverThePoolsConnections(t *testing.T) {

@@ -538,11 +538,11 @@ async fn a_lone_connection_leaves_a_gateway_that_was_slow_when_it_was_dialled() 
     client.ready().await.unwrap();
     let slow = log.gateway_at(0);
     relays[usize::from(slow == "gateway-0")].1.send_replace(Duration::ZERO);
-    eventually("it has moved to the prompt one", async || {
+    let moved = eventually("it has moved to the prompt one", async || {
         client.head(BUCKET, "thumb", None).await.unwrap();
         log.gateway_at(0) != slow
-    })
-    .await;
+    });
+    tokio::time::timeout(Duration::from_secs(20), moved).await.expect("it has stayed for 20 s");
 }
 
 #[tokio::test(flavor = "multi_thread")]

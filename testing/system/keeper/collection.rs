@@ -213,6 +213,35 @@ fn p2_f_orphans_are_reclaimed_though_no_keeper_lasts() {
     reclaim_with_restarts(&cluster, since);
 }
 
+#[test]
+fn p2_f_orphans_are_reclaimed_while_their_shard_is_full() {
+    let builder = Cluster::builder().storage(3).catalog_shards(1).set("keeper.abandon_after=5s");
+    let cluster = Harness::start(builder);
+    let (keepers, members) = (cluster.names("keeper"), cluster.names("catalog"));
+    keepers.iter().for_each(|node| cluster.kill(node));
+    let chunks = || {
+        let nodes = cluster.names("storage");
+        nodes.iter().map(|node| cluster.metric(node, "keelhaul_storage_chunks")).sum::<f64>()
+    };
+    cluster.runtime.block_on(async {
+        let mut attempt = cluster.client.upload(BUCKET, "abandoned", None, PutOptions::default());
+        attempt.write(random_bytes(1, MIB)).await.unwrap();
+        let uploaded = || cluster.metric("gateway-0", "keelhaul_uploaded_bytes_total");
+        wait_until("it is under way", || uploaded() > 0.0);
+        // So that the catalog never hears of its chunk.
+        members.iter().for_each(|node| cluster.kill(node));
+        let ending = tokio::spawn(attempt.finish());
+        wait_until("its chunk is sealed", || chunks() >= 3.0);
+        cluster.kill("gateway-0");
+        ending.abort();
+    });
+    let dir = cluster.dir().to_str().unwrap();
+    cluster.run(&["cluster", "up", dir, "--detach", "--set", "catalog.quota=1B"]);
+    cluster.wait_status("the shard is full", |it| it["problems"].to_string().contains("0 is full"));
+    assert!(chunks() > 0.0, "it went before the shard was full");
+    wait_until("its chunk is reclaimed", || chunks() == 0.0);
+}
+
 fn copy_folder(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().expect("cp").success());
 }

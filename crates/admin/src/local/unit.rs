@@ -322,11 +322,11 @@ mod tests {
         let unit = Unit::all(dir.path(), &toml::from_str(&topology).unwrap()).remove(0);
         let mut node = Command::new("sleep").arg("60").spawn().unwrap();
         unit.pid.record(node.id()).unwrap();
-        let signatures = [("g", 1), ("other", node.id()), ("g", node.id())];
+        let signatures = [None, Some(("g", 1)), Some(("other", node.id())), Some(("g", node.id()))];
         std::thread::spawn(move || {
-            for ((name, pid), mut peer) in signatures.into_iter().zip(listener.incoming().flatten())
-            {
-                let signature = keelhaul_node::signature(name, pid);
+            for (signer, mut peer) in signatures.into_iter().zip(listener.incoming().flatten()) {
+                let signature = signer.map(|(name, pid)| keelhaul_node::signature(name, pid));
+                let signature = signature.unwrap_or_default();
                 _ = peer.read(&mut [0; 4096]);
                 _ = write!(peer, "HTTP/1.0 200 OK\r\n\r\nready\n{signature}");
             }
@@ -341,6 +341,6 @@ mod tests {
         let answers = std::thread::spawn(without_capabilities).join().unwrap();
         node.kill().unwrap();
         node.wait().unwrap();
-        assert_eq!(answers, [false, false, true]);
+        assert_eq!(answers, [false, false, false, true]);
     }
 }
