@@ -538,3 +538,14 @@ async def fill_a_small_member(nemesis):
     what = f"a member with {budget_mib} + {cache_mib} MiB held {peak} MiB, after {count} puts"
     nemesis.claim([73], peak <= budget_mib + cache_mib + slack_mib, what)
     member.kill()
+
+
+@fault(146)
+def values_with_two_meanings(nemesis):
+    farm, folder = nemesis.farm, f"kh://settings/{new_prefix()}"
+    times = [["expire", folder, f"--after={it}"] for it in ("6M", "30", "1,5h", "6mo", "1h30")]
+    sizes = [["limit", "unsure", f"--memory={it}"] for it in ("64", "1,5GB", "1e9")]
+    for words in times + sizes:
+        done, policy = farm.run("admin", *words), shell(*farm.command("admin", "policy"))
+        is_kept = folder.removeprefix("kh://settings/") in policy or "unsure" in policy
+        nemesis.claim([146], done.returncode and not is_kept, f"{words} was not refused")
