@@ -1,6 +1,6 @@
 # The audits of the promises, up to `ef32bf44`
 
-**The latest results are under [The list of promises](#the-list-of-promises).** The other audits on this page
+**The last results of that time are under [The list of promises](#the-list-of-promises),** and [a later audit](audit-of-notes-and-recovery.md) has its own page. The other audits on this page
 are of earlier commits, and missed [many bugs](../INDEX.md#bugs) that were found later.
 
 Someone who wrote none of Keelhaul listed its promises from the documents, recorded what clients sent and got back while nodes failed under load,
