@@ -437,6 +437,7 @@
 
 ## Runs
 
+- [The audit of notes, recovery and bad links](runs/audit-of-notes-and-recovery.md).
 - [The audits of the promises, up to `ef32bf44`](runs/audits.md).
 - [Benchmarks of the catalog](runs/catalog.md).
 - [Benchmarks of erasure coding](runs/coding.md).

@@ -26,7 +26,9 @@ the last run apart with 8 of its 28 scenes undone, for want of disk. Those 8, an
 
 All 76 scenarios of misuse held, at `c7c383ed` or `0cf5af38`. One failed at first: it deleted a name that its own
 load had deleted, and a full shard refuses a delete of nothing. Of the searches, 14 power cuts were
-played and held, among them all 7 of a recovery. `failed_calls` was not run.
+played and held, among them all 7 of a recovery. Three of `several_dead_machines`, with cuts after 20 to 200 ms, had not ended after
+one to two minutes, and were stopped. They destroy two storage nodes just before the cut, so the shards probably wait
+for `catalog open`, which the scenario never runs. The other power cuts and `failed_calls` were not run.
 
 ## What they found
 
