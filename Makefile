@@ -16,6 +16,7 @@ CORES := $(shell nproc)
 
 .PHONY: advisories bench build checker crates debug demo dist sim sim-shard sim-proof sim-mutants soak known-bugs licences format setup clean
 .PHONY: ci-programs ci-tools fuzz fuzz-go fuzz-programs lint run-known-bugs
+.PHONY: other-test-programs python-test-programs rust-test-programs
 .PHONY: test test-dist test-packages test-programs test-python test-rustls test-s3 test-units
 
 ## Leaves target/release/keelhaul. It needs no Go.
@@ -78,11 +79,18 @@ TEST_PARTS := test-python test-s3 $(GO_MODULES:%=test-go/%) test-units test-pack
 
 test-programs: setup
 	scripts/setup debian go nspawn observers venv
+	@$(SIDE_BY_SIDE) --jobs=3 rust-test-programs other-test-programs python-test-programs
+
+rust-test-programs:
 	$(CARGO_TEST) --no-run
+
+other-test-programs:
 	scripts/build-checker $(TARGET)/debug
 	testing/interop/install $(TARGET)
-	sdk/python/install $(TARGET) dev
-	scripts/dist $(TARGET)/debug/keelhaul $(TARGET)/python-dev/wheel/*.whl $(TARGET)/dist
+
+python-test-programs:
+	$(OWN_JOBS) sdk/python/install $(TARGET) dev
+	rm -rf $(TARGET)/test-wheel && cp -r $(TARGET)/python-dev/wheel $(TARGET)/test-wheel
 
 test-rust/%:
 	$(CARGO_TEST) --test $*
@@ -96,6 +104,7 @@ test-go/%:
 
 ## The first tries the packages of the debug build, and the second those of `make dist`.
 test-packages:
+	scripts/dist $(TARGET)/debug/keelhaul $(TARGET)/test-wheel/*.whl $(TARGET)/dist
 	PACKAGES=$(TARGET)/dist python3 -m unittest discover testing/packages
 
 test-dist: dist
@@ -150,7 +159,7 @@ sim-mutants: setup
 ## Go gets a count of runs instead, since it can take its own deadline for a failure.
 FUZZ_SECONDS ?= 10
 FUZZ_TARGETS := $(basename $(notdir $(wildcard testing/fuzz/fuzz_targets/*.rs)))
-FUZZ_OPTIONS := --fuzz-dir testing/fuzz --sanitizer none --debug-assertions
+FUZZ_OPTIONS := --fuzz-dir testing/fuzz --sanitizer none --debug-assertions --codegen-units 16
 fuzz: fuzz-programs
 	@$(SIDE_BY_SIDE) --jobs=$(CORES) $(FUZZ_TARGETS:%=fuzz/%) fuzz-go
 
@@ -159,7 +168,8 @@ fuzz-programs: setup
 	$(OWN_JOBS) $(CARGO) fuzz build $(FUZZ_OPTIONS)
 
 fuzz/%:
-	$(OWN_JOBS) $(CARGO) fuzz run $(FUZZ_OPTIONS) $* -- \
+	mkdir -p $(TARGET)/fuzz-data/$*
+	TMPDIR=$(TARGET)/fuzz-data/$* $(OWN_JOBS) $(CARGO) fuzz run $(FUZZ_OPTIONS) $* -- \
 		-max_total_time=$(FUZZ_SECONDS) -len_control=0 -verbosity=0 -print_funcs=0 -print_final_stats=1
 
 fuzz-go:

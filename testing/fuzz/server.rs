@@ -7,7 +7,8 @@ use std::time::Duration;
 use keelhaul_catalog::Catalog;
 use keelhaul_client::{Client, Config, PutOptions};
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode, Topology};
-use keelhaul_model::{Epoch, NodeId};
+use keelhaul_model::note::{Order, Witness, WitnessList};
+use keelhaul_model::{Epoch, NodeId, ShardId};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Node, Role, Shutdown};
@@ -36,16 +37,16 @@ pub(crate) async fn start() -> Config {
     keelhaul_shard::create(&member).unwrap();
     tokio::spawn(keelhaul_shard::run(member, None, Shutdown::new()));
     let keeper = Node::start(&keeper, Role::Keeper).await.unwrap();
-    Catalog::connect(endpoints.clone(), &keeper.client_tls()).create_map(map).await.unwrap();
+    let mut storage = keelhaul_storage::Config::new(storage, dir.join("data"));
+    storage.catalog.endpoints = endpoints.clone();
+    tokio::spawn(keelhaul_storage::run(storage, Shutdown::new()));
+    found(&Catalog::connect(endpoints.clone(), &keeper.client_tls()), map).await;
     std::fs::write(dir.join("token.pub"), signer.public_pem()).unwrap();
 
     let address = gateway.listen.to_string();
     let node = Node::start(&gateway, Role::Gateway).await.unwrap();
-    let catalog = Catalog::connect(endpoints.clone(), &node.client_tls());
-    let mut storage = keelhaul_storage::Config::new(storage, dir.join("data"));
-    storage.catalog.endpoints = endpoints;
+    let catalog = Catalog::connect(endpoints, &node.client_tls());
     let gateway = keelhaul_gateway::Config::new(gateway, vec![dir.join("token.pub").into()]);
-    tokio::spawn(keelhaul_storage::run(storage, Shutdown::new()));
     tokio::spawn(keelhaul_gateway::run(gateway, node, catalog, Shutdown::new()));
 
     // A tenant whose name cannot be guessed, or the fuzzer would revoke its own token.
@@ -56,6 +57,18 @@ pub(crate) async fn start() -> Config {
     client.create_bucket(NAME).await.unwrap();
     client.put(NAME, NAME, bytes::Bytes::from("some bytes"), PutOptions::default()).await.unwrap();
     config
+}
+
+/// As a keeper does, it gives the shard its witness, and then its first map.
+async fn found(catalog: &Catalog, map: ClusterMap) {
+    let StorageNode { name, domain, address, .. } = map.storage_nodes[0].clone();
+    let witnesses = Some(WitnessList { nodes: vec![Witness { name, domain, address }], epoch: 1 });
+    let order = Order { witnesses, ..Order::default() };
+    let patience = Duration::from_secs(30);
+    while catalog.order(ShardId(0), order.clone(), patience).await.unwrap().witnesses.is_none() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    catalog.create_map(map).await.unwrap();
 }
 
 fn free_address() -> SocketAddr {
