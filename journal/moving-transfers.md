@@ -4,7 +4,7 @@ Each connection keeps a small record of when its blocks last crossed. Timeouts, 
 judging of gateways all ask it before they act, and the scheduler bounds how long any stream waits.
 Congestion control is left to the host.
 
-**Status:** in force, in Rust and Go. It replaces the forcing of CUBIC in [the sending order](sending-order.md).
+**Status:** in force, in Rust and Go. It narrows the forcing of CUBIC in [the sending order](sending-order.md).
 
 ## The problem
 
@@ -36,6 +36,10 @@ connection's own queue lasts seconds, and four rules took that for a fault.
   client cannot know that its link is slow when it opens its first 256 puts.
 - **Congestion control.** CUBIC was forced because BBR cost the sender a fifth more CPU on loopback. On
   a lossy link it costs far more than that. [The benchmark](../docs/benchmarks/links.md) has the figures.
+  We first left it to the host everywhere, and two measurements said otherwise for a local network. With BBR, `bulk-get`
+  moved 2,923 MB/s at 5.01 s/GB, against 3,322 at 4.52 with CUBIC, and was worse in three pairs of three. And on a
+  link that had just been slowed to 2 MB/s, a small answer waited behind 1.5 to 2.2 MB, which failed the test of P5.h.
+  So a socket asks for CUBIC if the kernel timed its handshake at under 0.5 ms. That one reading of `TCP_INFO` is `unsafe`.
 
 ## Wrong guesses
 

@@ -121,6 +121,18 @@ impl TcpStream {
         }
     }
 
+    /// Asks for a congestion control if the kernel has measured a round trip of less than `nearer_than`.
+    /// The system may not have it, or may not let this user choose.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    pub fn prefer_congestion_control(&self, name: &str, nearer_than: Duration) {
+        #[cfg(target_os = "linux")]
+        if let Real(tcp) = &self.0
+            && round_trip(tcp).is_some_and(|it| it < nearer_than)
+        {
+            let _ = SockRef::from(tcp).set_tcp_congestion(name.as_bytes());
+        }
+    }
+
     /// Sets how much unsent data the kernel may hold. Nothing can overtake what it has been given.
     pub fn limit_unsent(&self, bytes: usize) -> io::Result<()> {
         match &self.0 {
@@ -140,6 +152,21 @@ impl TcpStream {
         }
         Ok(())
     }
+}
+
+/// The kernel's own figure, which a busy process does not lengthen. The handshake gives the first.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither socket2 nor rustix reads TCP_INFO")]
+fn round_trip(tcp: &tokio::net::TcpStream) -> Option<Duration> {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the structure has only integers, for which zeros are valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (place, mut size) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the socket is open, and the kernel writes at most `size` bytes, which `info` has.
+    let status = unsafe {
+        libc::getsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut size)
+    };
+    (status == 0 && info.tcpi_rtt > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
 }
 
 impl From<tokio::net::TcpStream> for TcpStream {

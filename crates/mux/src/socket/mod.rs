@@ -154,8 +154,13 @@ impl Socket {
     }
 }
 
+const LOCAL_ROUND_TRIP: std::time::Duration = std::time::Duration::from_micros(500);
+
 fn tune(tcp: &TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;
+    // On a local network BBR costs the sender more CPU, and fills the queue of a link that has just
+    // become slow. Further away the host knows best. See journal/moving-transfers.md.
+    tcp.prefer_congestion_control("cubic", LOCAL_ROUND_TRIP);
     tcp.limit_unsent(SMALL_BATCH / 2)
 }
 
