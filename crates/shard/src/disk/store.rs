@@ -50,7 +50,7 @@ impl Memory {
     /// An exported file is one log entry on the shard that ingests it. Other commits wait behind it,
     /// and its leader holds several copies of it. Smaller files would stay as more open files.
     fn export_bytes(self) -> u64 {
-        self.buffer_bytes / 4
+        (self.buffer_bytes / 8 * 3).min(4 << 20)
     }
 }
 
