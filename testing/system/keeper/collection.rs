@@ -132,7 +132,9 @@ fn garbage_is_collected_though_no_keeper_lasts_for_the_grace_time() {
     (0..2).for_each(|_| cluster.fill("hot", 5));
     wait_until("the old versions are gone", || {
         let options = GetOptions { version: Some(1), ..GetOptions::default() };
-        let pinned = cluster.runtime.block_on(cluster.client.get(BUCKET, "hot/0", options));
+        // A download that stayed open would keep the version.
+        let pinned =
+            cluster.runtime.block_on(cluster.client.get(BUCKET, "hot/0", options)).map(drop);
         std::thread::sleep(Duration::from_secs(2));
         cluster.restart(cluster.keepers().0);
         pinned.is_err_and(|error| error.kind() == ErrorKind::VersionGone)

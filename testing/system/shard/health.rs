@@ -70,7 +70,7 @@ async fn p1_e_a_member_that_is_silent_does_not_count_as_having_room() {
     let mut shard = Shard::start(3, "").await;
     shard.kill(&[0]);
     let mut command = shard.members[0].command();
-    command.arg("--set=quota=1");
+    command.arg("--set=quota=1B");
     shard.members[0].start_as(command);
     shard.wait_until_healthy().await;
     shard.kill(&[1]);

@@ -307,7 +307,9 @@ async fn the_keeper_lists_raises_epochs_removes_and_drops() {
 async fn p1_e_a_full_node_refuses_and_gets_real_space_back_by_deleting() {
     let site = Site::new();
     let node = site.start(Config { capacity: Some(Size::mib(40)), ..site.config("a") }).await;
-    assert!(disk_usage(&node) < 64 << 10);
+    let ballast = |number| fs::metadata(node.data_dir.join(format!(".ballast-{number}")));
+    let ballast_bytes: u64 = (0..8).flat_map(ballast).map(|file| file.blocks() * 512).sum();
+    assert!(ballast_bytes <= 1 << 20 && disk_usage(&node) - ballast_bytes < 64 << 10);
     let keeper = site.call(Role::Keeper, &node).await;
     let mut samples = Vec::new();
     let refusal = loop {
