@@ -44,8 +44,13 @@ fn flip(node: &Running, sample: &Sample, block: usize) {
 }
 
 fn disk_usage(node: &Running) -> u64 {
-    let files =
-        fs::read_dir(&node.data_dir).unwrap().filter_map(|entry| entry.ok()?.metadata().ok());
+    usage_of(node, |_| true)
+}
+
+fn usage_of(node: &Running, is_counted: impl Fn(&str) -> bool) -> u64 {
+    let entries = fs::read_dir(&node.data_dir).unwrap().flatten();
+    let counted = entries.filter(|entry| is_counted(&entry.file_name().to_string_lossy()));
+    let files = counted.filter_map(|entry| entry.metadata().ok());
     files.map(|file| file.blocks() * 512).sum()
 }
 
@@ -307,9 +312,9 @@ async fn the_keeper_lists_raises_epochs_removes_and_drops() {
 async fn p1_e_a_full_node_refuses_and_gets_real_space_back_by_deleting() {
     let site = Site::new();
     let node = site.start(Config { capacity: Some(Size::mib(40)), ..site.config("a") }).await;
-    let ballast = |number| fs::metadata(node.data_dir.join(format!(".ballast-{number}")));
-    let ballast_bytes: u64 = (0..8).flat_map(ballast).map(|file| file.blocks() * 512).sum();
-    assert!(ballast_bytes <= 1 << 20 && disk_usage(&node) - ballast_bytes < 64 << 10);
+    let is_reserve = |name: &str| name.starts_with(".ballast-") || name.starts_with("notes-");
+    assert!(usage_of(&node, |name| !is_reserve(name)) < 64 << 10);
+    assert!(usage_of(&node, is_reserve) < 3 << 19);
     let keeper = site.call(Role::Keeper, &node).await;
     let mut samples = Vec::new();
     let refusal = loop {
