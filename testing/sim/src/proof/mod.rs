@@ -44,7 +44,8 @@ pub struct Report {
 }
 
 /// What any long run must have seen.
-pub const EVENTS: [&str; 8] = [
+pub const EVENTS: [&str; 9] = [
+    "a history forked",
     "a shard stopped",
     "a shard on old disks served",
     "the latest disks were put back",

@@ -18,11 +18,13 @@ use crate::shard::disk::{Disk, MemoryStore, Reader};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A write sets the key that is its number. A read waits for no note.
+/// A write sets the key that is its number.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Request {
     pub(super) number: u64,
     pub(super) is_write: bool,
+    /// No read waits for notes, and nor does a write such as a change of the cluster map.
+    pub(super) is_awaited: bool,
     /// So many writes had been confirmed when it began.
     pub(super) after: usize,
 }
@@ -117,7 +119,7 @@ impl Process {
                 commands: Vec::from_iter(request.is_write.then(|| key(request.number))),
                 deadline: now + CALL_TIMEOUT,
                 prefetched: Default::default(),
-                proof: if request.is_write { Proof::Usual } else { Proof::None },
+                proof: if request.is_awaited { Proof::Usual } else { Proof::None },
                 shown: None,
                 is_first,
                 caller: request,

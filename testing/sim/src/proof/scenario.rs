@@ -49,9 +49,32 @@ impl World {
         self.start_all_but(&Nodes::new());
         self.require_service("at first")?;
         for _ in 0..ROUNDS {
-            if !self.round()? {
+            if self.members.len() > 1 && self.rng.chance(0.05) {
+                return self.fork();
+            } else if !self.round()? {
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// The shard begins a reign that no storage node hears of, and writes much in it. A copy from before
+    /// begins a reign of the same number, and has a few writes confirmed. Then the first is back.
+    fn fork(&mut self) -> Verdict {
+        self.note(format_args!("FORK"));
+        self.events.insert("a history forked");
+        let all_disks =
+            |world: &Self| Vec::from_iter((0..world.members.len()).map(|it| world.disk(it)));
+        self.members.iter_mut().for_each(|member| member.frozen = (0..NODES).collect());
+        let copies = all_disks(self);
+        self.crash(self.leader().map_or(0, |it| it.0));
+        self.start_all_but(&Nodes::new());
+        self.run_for(2 * SILENCE)?;
+        for disks in [copies, all_disks(self)] {
+            disks.into_iter().enumerate().for_each(|(seat, disk)| self.put_in(seat, disk));
+            self.members.iter_mut().for_each(|member| member.frozen.clear());
+            self.start_all_but(&Nodes::new());
+            self.await_outcome()?;
         }
         Ok(())
     }

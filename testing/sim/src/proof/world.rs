@@ -282,8 +282,9 @@ impl World {
                 && !machine.is_paused
             {
                 let (is_first, is_write) = (!machine.has_answered, self.rng.chance(0.7));
-                let request =
-                    Request { number: self.last_number, is_write, after: self.confirmed.len() };
+                let (number, after) = (self.last_number, self.confirmed.len());
+                let is_awaited = is_write && self.rng.chance(0.8);
+                let request = Request { number, is_write, is_awaited, after };
                 self.tell(Duration::ZERO, seat, Some(Input::Call(request, is_first)));
                 self.tell(Duration::ZERO, seat, Some(Input::Order(self.order.clone())));
             }
@@ -399,7 +400,7 @@ impl World {
             self.has_hidden_loss = true;
         }
         self.members[seat].has_answered = true;
-        if request.is_write {
+        if request.is_awaited {
             self.note(format_args!("m{} confirms {}", seat + 1, request.number));
             self.confirmed.push(request.number);
         }

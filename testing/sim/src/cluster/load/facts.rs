@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{join, join_all};
-use keelhaul_client::{Client, Config, ErrorKind};
+use keelhaul_client::{Client, Config, ErrorKind, Written};
 use keelhaul_node::Role;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -35,6 +35,7 @@ const LATEST: usize = 6;
 /// So many puts at once leave no shard out.
 const ROUND: usize = 24;
 
+#[derive(Default)]
 pub(crate) struct Facts {
     /// By their number, in the order in which they were confirmed.
     known: RefCell<BTreeMap<u64, Fact>>,
@@ -43,6 +44,9 @@ pub(crate) struct Facts {
     deleted: RefCell<Vec<(String, String)>>,
     doors: RefCell<Vec<Door>>,
     confirmed: Notify,
+    /// The highest version so far, and what that was when the last recovery ended.
+    highest_version: Cell<u64>,
+    earlier_versions: Cell<u64>,
     pub(crate) is_paused: Cell<bool>,
 }
 
@@ -91,8 +95,7 @@ impl Facts {
     pub(crate) async fn begin(world: &World, operator: &Client) -> Self {
         let made = operator.create_bucket(BUCKET).await;
         require!(made.is_ok(), Check::Recovery, "a healthy cluster makes no bucket: {made:?}");
-        let (known, excuses, deleted, doors, confirmed, is_paused) = Default::default();
-        let facts = Self { known, excuses, deleted, doors, confirmed, is_paused };
+        let facts = Self::default();
         facts.connect(world);
         facts
     }
@@ -101,6 +104,11 @@ impl Facts {
     pub(crate) fn connect(&self, world: &World) {
         let door = |gateway: Rc<_>| Door { client: client_at(world, &gateway), gateway };
         self.doors.replace(world.with_role(Some(Role::Gateway)).into_iter().map(door).collect());
+    }
+
+    /// Every put from now on must get a higher version than any before.
+    pub(crate) fn begin_generation(&self) {
+        self.earlier_versions.set(self.highest_version.get());
     }
 
     /// Writes and reads for ever.
@@ -225,11 +233,13 @@ impl Facts {
         let (number, began, witness) = (next_number(), kernel::now(), door.process());
         // An empty object needs no storage node for its bytes.
         let (name, body) = (number.to_string(), content(number, kernel::pick(&[0, 0, 100])));
+        let earlier = self.earlier_versions.get();
         let put = door.client.put(&bucket, &name, Body::plain(body), Default::default()).await;
-        put.map(|_| {
-            self.learn(Fact { bucket, name, exists: true, time: began..kernel::now(), witness })
-        })
-        .is_ok()
+        let Ok(Written { version, .. }) = put else { return false };
+        require!(version > earlier, Check::Rollback, "v{version} follows a recovery at v{earlier}");
+        self.highest_version.update(|highest| highest.max(version));
+        self.learn(Fact { bucket, name, exists: true, time: began..kernel::now(), witness });
+        true
     }
 
     async fn delete(&self, door: &Door) {

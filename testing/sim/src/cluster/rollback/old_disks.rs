@@ -182,7 +182,7 @@ impl Rollbacks<'_> {
         members.iter().for_each(|member| member.kill());
         put_in(copies.into_iter().filter(|(machine, _)| has(&old, machine)));
         put_in(copy(&wiped).into_iter().map(|(machine, disk)| (machine, disk.emptied())));
-        if kernel::chance(0.8) {
+        if kernel::chance(if old_storage.is_empty() { 0.8 } else { 0.3 }) {
             let stateless =
                 [Role::Gateway, Role::Keeper].map(|role| self.world.with_role(Some(role)));
             stateless.iter().flatten().for_each(|machine| machine.kill());

@@ -26,7 +26,8 @@ impl Rollbacks<'_> {
         let (world, island) = (self.world, self.draw_island());
         let mut rest = world.machines();
         rest.retain(|machine| !has(&island, machine));
-        let mut cut = paths_between(&island, &rest);
+        // Some islands are only out of the operator's reach.
+        let mut cut = if kernel::chance(0.7) { paths_between(&island, &rest) } else { Vec::new() };
         let with_disks = island.iter().filter(|machine| machine.disk.borrow().is_some());
         cut.extend(
             with_disks.flat_map(|it| [(operator::ADDRESS, it.ip), (it.ip, operator::ADDRESS)]),
@@ -146,6 +147,7 @@ impl Rollbacks<'_> {
             "the salvage is not loaded: {loaded:?}"
         );
         tracing::info!("RECOVERED");
+        self.facts.begin_generation();
         if island.is_empty() {
             if exposure.is_some() && !self.is_beyond_repair.get() {
                 self.facts.delete_what_was_given_up(&self.operator.client()).await;
