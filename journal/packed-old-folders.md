@@ -1,6 +1,6 @@
 # Folders of earlier programs are kept packed in the tests
 
-Seven small clusters that ef32bf44 wrote are in the repository, 235 KB in all, each with a record of what
+Seven small clusters that ef32bf44 wrote are in the repository, 237 KB in all, each with a record of what
 its clients were told. Every later program must open them whole. We chose this over building the old
 program in the tests, which takes minutes and stops working when its toolchain does.
 
@@ -28,4 +28,4 @@ give. The two moves come from its debug build, which alone has crash points.
 | Paths | The configs have none that is absolute. |
 | Retention, and the expiry of uploads and feeds | They go by the shard's logical clock, which stands still in an archive. Keys that a library makes are dated by the wall clock, so the receipts have chosen keys. |
 
-**Topic:** Testing. A format is only known to open if a real folder of it is opened.
+**Topic:** Testing and measuring. A format is only known to open if a real folder of it is opened.

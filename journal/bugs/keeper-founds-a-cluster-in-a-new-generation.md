@@ -16,4 +16,4 @@ been recovered: that takes a new folder from `generate`.
 **Tests.** The mutant `founds-in-any-generation`, and
 `p1_h_no_token_works_both_on_an_island_and_in_the_cluster_that_has_replaced_it`.
 
-**Topic:** The catalog. New storage nodes cannot say that a catalog was lost.
+**Topic:** In the keeper and storage. New storage nodes cannot say that a catalog was lost.

@@ -134,7 +134,9 @@ impl World {
         self.strike(disaster, copies, leader, &behind, &listed);
         self.has_opened = false;
         self.endure(disaster, leader, &behind, &silent)?;
-        self.resolve(disaster, has_lost_writes, latest)
+        let serves = self.resolve(disaster, has_lost_writes, latest)?;
+        self.has_unheard_marks |= changes_list && disaster != PowerCut;
+        Ok(serves)
     }
 
     /// Judges what has come of a disaster, and mends it if the `latest` disks can. Says whether the
@@ -157,7 +159,9 @@ impl World {
             return Ok(true);
         }
         self.events.insert("a shard stopped");
-        if disaster == PowerCut {
+        if self.has_unheard_marks {
+            return Ok(false);
+        } else if disaster == PowerCut {
             return Err((Check::FalseStop, format!("after a power cut: {}", standing.problem)));
         }
         // A copy that has opened has notes of its own, which the latest disks lack.

@@ -76,6 +76,9 @@ pub(super) struct World {
     pub(super) has_hidden_loss: bool,
     /// Some leader has had the shard open since this was last cleared.
     pub(super) has_opened: bool,
+    /// A node has left the list during a rollback, so it may return with the mark of a write that was
+    /// lost and never confirmed. That rightly stops the shard, at any time.
+    pub(super) has_unheard_marks: bool,
     pub(super) events: BTreeSet<&'static str>,
     pub(super) trace: Option<String>,
     now: Duration,
@@ -102,6 +105,7 @@ impl World {
             may_hide_loss: false,
             has_hidden_loss: false,
             has_opened: false,
+            has_unheard_marks: false,
             events: BTreeSet::new(),
             trace: keeps_trace.then(String::new),
             now: Duration::ZERO,
