@@ -136,7 +136,7 @@ pub fn refusal(bucket: &[u8], write: Option<(&str, &[u8])>) -> Bytes {
     Space::Refusal.suffixed(tenant_of(bucket), &row.to_be_bytes())
 }
 
-/// The first part of a bucket's [`tuple`].
+/// The first part of a bucket's [`tuple()`].
 pub fn tenant_of(bucket: &[u8]) -> &[u8] {
     bucket.split_inclusive(|byte| *byte == 0).next().unwrap_or_default()
 }
