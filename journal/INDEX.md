@@ -153,9 +153,11 @@
 - [What we inherit from fsspec, `object_store`, the Go CDK and `s3s` was listed and tried](inherited-behaviour.md). Their defaults dropped conditions and skipped XML.
 - [Known issues that no design can remove became limits](limits-of-any-design.md). In each, two runs look the same to every node.
 - [The load generator is cheap, and counts time from when an operation was due](load-generator.md). Its own faults would become our published figures.
+- [Folders of earlier programs are kept packed in the tests](packed-old-folders.md). A format is only known to open if a real folder of it is opened.
 - [The code is also read against each promise](reading-against-promises.md). That found two ways to break one.
 - [The farm was tested on many small machines, and in parts on a few](separate-machines.md). Only a slow gateway or a slow catalog leader was felt.
 - [A catalog shard is tested by simulation, and the simulator by removing safeguards](shard-simulator.md). Random faults alone missed five of the removed safeguards.
+- [Rollbacks are simulated twice, with an oracle of their own](simulating-rollbacks.md). The checker cannot judge a catalog that may lose unconfirmed writes.
 - [A long run under faults fails if anything keeps growing](soak-fails-on-growth.md). Three leaks had gone unnoticed.
 - [The tests run side by side, apart from the fault suite](test-time.md). Most of them wait, and the fault suite computes.
 - [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md). Three audits that only broke machines had missed twelve faults.
@@ -406,6 +408,7 @@
 - [The cluster was healthy while a path to a storage node lost large packets](bugs/healthy-while-large-packets-are-lost.md).
 - [Beside a hung disk, chunks never got their third copy](bugs/hung-disk-is-never-repaired.md).
 - [A storage node's index outgrew its memory budget](bugs/index-outgrows-the-budget.md).
+- [A keeper made an empty cluster in the middle of a recovery](bugs/keeper-founds-a-cluster-in-a-new-generation.md). New storage nodes cannot say that a catalog was lost.
 - [A keeper that reached no storage node kept the lead](bugs/keeper-that-reaches-no-disk-keeps-the-lead.md).
 - [A large cluster would have been unhealthy whenever groups moved](bugs/large-cluster-is-unhealthy-while-groups-move.md).
 - [An upload that committed after the audit hid the loss of its chunks](bugs/late-commit-escapes-the-audit.md).

@@ -23,7 +23,7 @@ pub struct WriteRequest<'a> {
     /// What a copy copies.
     pub source: Option<Source<'a>>,
     /// The version of this same name that the attempt read its bytes from. If another write has
-    /// come since, the attempt fails with [`Error::SourceChanged`] and the key gets no result.
+    /// come since, the attempt fails with `SourceChanged` and the key gets no result.
     /// It is no part of the request's digest, since each attempt may read another version.
     pub based_on: Option<u64>,
     /// New for every attempt.
