@@ -24,7 +24,46 @@ commit, which made a third sync in turn for every put.
 A model of the rules, with Raft abstracted to one history, holds in 957,000 states, and fails for each of 27
 changes to them.
 
+## What it gained
 
+`ef32bf44` and `0169d1b8` ran in turn, three times each, on a virtual machine with 32 cores (AMD EPYC) that ran
+nothing else. Each workload had a new cluster of one gateway, seven storage nodes and two shards, on 24 of the cores,
+over loopback. `lone-put` (one put at a time) and `small-put` kept all nodes' data on one ext4 disk, and the others
+kept it in memory. No call failed. The ratio is of the medians.
+
+| Workload | Figure | `ef32bf44` | `0169d1b8` | Ratio | `0169d1b8` with CUBIC |
+|---|---|---|---|---|---|
+| `lone-put` | p50, ms | 4.25, 2.77, 3.01 | 2.81, 2.99, 2.69 | 0.93 | |
+| | p99, ms | 6.37, 5.09, 4.70 | 4.16, 4.19, 4.05 | 0.82 | |
+| | CPU, us a put | 5710, 4040, 4053 | 4403, 4861, 4222 | 1.09 | |
+| `small-put` | puts a second | 12220, 12656, 14028 | 14035, 15944, 15189 | 1.20 | |
+| | p50, ms | 10.18, 9.86, 8.96 | 8.89, 7.84, 8.26 | 0.84 | |
+| | p99, ms | 16.25, 15.81, 13.57 | 14.59, 12.35, 12.80 | 0.81 | |
+| | CPU, us a put | 746, 703, 639 | 662, 628, 601 | 0.89 | |
+| `small-get` | gets a second | 49393, 54196, 53797 | 50901, 59808, 61756 | 1.11 | |
+| | p50, ms | 2.42, 2.19, 2.25 | 2.37, 2.05, 1.97 | 0.91 | |
+| | p99, ms | 5.66, 5.31, 4.74 | 5.28, 4.06, 4.48 | 0.84 | |
+| | CPU, us a get | 277, 262, 259 | 269, 248, 236 | 0.95 | |
+| `farm-mix` | get p50, ms | 2.02, 1.77, 1.80 | 1.77, 1.62, 1.50 | 0.90 | 1.78, 1.88, 1.85 |
+| | get p99, ms | 4.93, 4.25, 4.51 | 4.25, 4.35, 3.89 | 0.94 | 4.48, 4.54, 4.54 |
+| | put p50, ms | 4.38, 3.77, 3.89 | 3.29, 3.07, 2.75 | 0.79 | 3.28, 3.49, 3.50 |
+| | put p99, ms | 8.19, 6.97, 7.39 | 6.46, 6.69, 5.79 | 0.87 | 6.33, 6.72, 6.75 |
+| | MB/s | 384, 387, 385 | 395, 387, 384 | 1.01 | 383, 387, 382 |
+| | s/GB | 12.51, 11.03, 11.15 | 10.07, 9.96, 9.12 | 0.89 | 10.38, 10.74, 11.12 |
+| `bulk-put` | MB/s | 1613, 2109, 2081 | 2019, 2276, 2308 | 1.09 | 1816, 2228, 2233 |
+| | s/GB | 9.49, 7.77, 7.81 | 7.81, 7.32, 6.85 | 0.94 | 8.66, 7.56, 7.56 |
+| `bulk-get` | MB/s | 3091, 3150, 2947 | 2799, 2923, 3226 | 0.95 | 3322, 3097, 3659 |
+| | s/GB | 4.89, 4.90, 5.08 | 5.23, 5.01, 4.43 | 1.02 | 4.52, 4.82, 4.08 |
+
+**A prototype had cut a lone put's wait to 0.77, and these runs do not show that.** Its median is 0.93 of the old one,
+and within the old runs' range. Its p99, the rate of `small-put` and the puts of `farm-mix` are better in every run
+than in any old one. A lone put's median CPU is 9% higher, which is also within the old range. The commits differ by
+more than the notes, and three runs are few.
+
+One other difference is that sockets now use the host's congestion control, here BBR, where they chose CUBIC. The last
+column is the new program with CUBIC set on every socket, just before each of its runs. `bulk-get` was slower with BBR
+in all three pairs, by 6% to 16%, and took 4% to 16% more CPU for each byte. Against `ef32bf44` its median rate is 5%
+lower, and just under the old range. `bulk-put` and the p99 of `farm-mix` lost nothing to BBR.
 
 ## What changed in the building
 
