@@ -207,3 +207,19 @@ async fn shards_that_are_being_removed_give_their_keys_and_hold_nothing_up() {
         it["healthy"] == true && it["shards"].as_array().unwrap().len() == 1
     });
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_that_could_not_start_a_node_is_not_taken_for_the_next() {
+    let cluster = farm(3, 1).await.cluster;
+    let (dir, address) = (cluster.dir(), cluster.node("gateway-0").address);
+    cluster.kill("gateway-0");
+    let squatter = std::net::TcpListener::bind(address).unwrap();
+    let said = cluster.allowing_kills(|| refusal(&mut recover(&cluster, dir, &["--yes"])));
+    cluster.wait_stopped("gateway-0");
+    assert!(said.contains("the catalog is loaded"), "{said}");
+
+    drop(squatter);
+    cluster.start_all();
+    let plan = refusal(&mut recover(&cluster, dir, &[]));
+    assert!(plan.contains("shard 0: kept"), "{plan}");
+}

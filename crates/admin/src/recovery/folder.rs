@@ -135,17 +135,16 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         pending.save(dir, Stage::Loaded)?;
     }
 
-    match &cluster {
-        Some(cluster) if cluster.topology().single_process => cluster.down(false)?,
-        Some(cluster) => cluster
-            .up(&Shutdown::new())
-            .context("the catalog is loaded; run this again once every node can start")?,
-        None => {}
-    }
+    let started = match &cluster {
+        Some(cluster) if cluster.topology().single_process => cluster.down(false),
+        Some(cluster) => cluster.up(&Shutdown::new()),
+        None => Ok(()),
+    };
+    // Also if that has failed, or the next recovery would be taken for the rest of this one.
     fs::remove_file(dir.join(PENDING))?;
     files::sync_folder(dir)?;
     pending.tell_what_follows(dir);
-    Ok(())
+    started.context("the catalog is loaded; run `keelhaul cluster up` once every node can start")
 }
 
 /// Everything up to the salvage. Also says when the nodes had been retired.
