@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::{bail, ensure};
 use keelhaul_catalog::Salvage;
 use keelhaul_catalog::transport::recovery::Visit;
-use keelhaul_model::note::{KeptNote, Note, WitnessList};
+use keelhaul_model::note::{History, KeptNote, Mark, Note, WitnessList};
 use keelhaul_model::now_ms;
 use keelhaul_model::units::Time;
 use keelhaul_node::Role;
@@ -182,7 +182,10 @@ fn losses(
             };
             Some((&*account.name, account.notes.iter().find(is_its)?.note.as_ref()?))
         }));
-        let loss = if generation < latest { Some(Loss::Generation) } else { loss_of(copy, &notes) };
+        let loss = match generation < latest {
+            true => Some(Loss::Generation),
+            false => loss_of(&copy.history, copy.tip, &notes),
+        };
         losses.extend(loss.map(|loss| (copy.author().shard, loss)));
     }
     // Each shard's worst comes last.
@@ -190,7 +193,7 @@ fn losses(
 }
 
 /// Judges a copy by the `notes` of its shard, by their nodes' names, as a cold leader would.
-fn loss_of(Copy { history, tip, .. }: &Copy, notes: &BTreeMap<&str, &Note>) -> Option<Loss> {
+fn loss_of(history: &History, tip: Mark, notes: &BTreeMap<&str, &Note>) -> Option<Loss> {
     let mark = |note: &Note| note.mark.unwrap_or_default();
     let is_heard = |list: &WitnessList| list.is_enough(|node| notes.contains_key(&*node.name));
     let has_later_tail = |note: &&Note| {
@@ -198,7 +201,9 @@ fn loss_of(Copy { history, tip, .. }: &Copy, notes: &BTreeMap<&str, &Note>) -> O
     };
     if history.stop.is_some() || notes.values().any(|note| history.lacks(&mark(note), tip.write)) {
         Some(Loss::Writes)
-    } else if !history.witnesses.as_ref().is_some_and(is_heard) {
+    } else if !history.witnesses.as_ref().is_some_and(is_heard)
+        || !history.former_witnesses.iter().all(is_heard)
+    {
         Some(Loss::Unknown)
     } else {
         notes.values().any(has_later_tail).then_some(Loss::Tail)
@@ -247,4 +252,27 @@ async fn describe(
         _ => {}
     }
     Ok(lines)
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::note::Witness;
+
+    use super::*;
+
+    /// The entry that brought the new list may never have been committed.
+    #[test]
+    fn a_copy_from_during_a_change_of_witnesses_is_judged_by_both_lists() {
+        let list = |name: &str| {
+            let nodes = vec![Witness { name: name.into(), ..Witness::default() }];
+            Some(WitnessList { nodes, epoch: 1 })
+        };
+        let (witnesses, former_witnesses) = (list("new"), list("old"));
+        let mut history = History { witnesses, former_witnesses, ..History::default() };
+        history.begin_reign(7, 0, true);
+        let tip = history.tip(5);
+        let note = &Note { mark: Some(tip), tail: Vec::new() };
+        assert_eq!(loss_of(&history, tip, &[("new", note)].into()), Some(Loss::Unknown));
+        assert_eq!(loss_of(&history, tip, &[("new", note), ("old", note)].into()), None);
+    }
 }
