@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all, maybe_done};
+use keelhaul_admin::recovery::{Plan, Wishes, recover};
 use keelhaul_catalog::transport::Remote;
 use keelhaul_catalog::{Body, BucketName, Catalog, Error, Options, WriteKey, WriteRequest};
 use keelhaul_client::{ErrorKind, PutOptions};
@@ -14,12 +15,13 @@ use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
 use keelhaul_lab::harness::{BUCKET, Harness};
 use keelhaul_lab::{Cluster, skew_program, wait_until};
 use keelhaul_model::chunk::UploadId;
+use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::now_ms;
 use keelhaul_model::object::{CreateMultipart, IdempotencyKey};
 
 use crate::by_hand::Deployment;
 use crate::scene::{
-    OTHER, REFUSAL, ROOT, back_up, connect, dir, expect_stop, keeper_config, kill,
+    OTHER, PATIENCE, REFUSAL, ROOT, back_up, connect, dir, expect_stop, keeper_config, kill,
     restart_on_other_folders, serves, set_a_copy_aside, wait_settled, with_shards,
 };
 
@@ -109,6 +111,39 @@ fn p1_h_a_request_that_waits_to_be_sent_while_its_bucket_is_lost_is_refused() {
     assert!(served.is_empty(), "these are served from the bucket that was lost: {served:?}");
     runtime.block_on(put(&later, "later")).unwrap();
     assert!(runtime.block_on(later.objects().get(LOST, &names[0])).unwrap().is_none());
+}
+
+/// The operator is slow to answer, and a shard goes back meanwhile.
+#[test]
+fn p1_h_an_agreement_that_comes_late_does_not_cover_a_later_loss() {
+    let cluster = Harness::start(with_shards(2));
+    set_a_copy_aside(&cluster, 1);
+    cluster.fill("newer", 40);
+    let ask = |change| cluster.runtime.block_on(cluster.client.admin_policy(Some(change)));
+    let seen = ask(Change::PrepareResumption(Default::default())).unwrap().resumption.unwrap();
+    let deployment = Deployment::of(&cluster);
+    let agree = &|plan: &Plan| {
+        assert!(plan.to_string().contains("shard 1: kept"), "{plan}");
+        change_folders(&cluster, 1, exchange);
+        expect_stop(&cluster, 1);
+        Ok(())
+    };
+    let wishes = Wishes { abandon: Vec::new(), backup: None, agree, replace_token_key: |_| Ok(()) };
+    let ended = async { tokio::time::timeout(PATIENCE, recover(&deployment.dir, wishes)).await };
+    let error = cluster.runtime.block_on(ended).expect("it has gone ahead").unwrap_err();
+    assert!(error.to_string().contains("more may be lost than was shown"), "{error:#}");
+
+    // It has given nothing up.
+    change_folders(&cluster, 1, exchange);
+    deployment.recover(&[], &[]);
+    cluster.verify();
+
+    // Nor does a resumption from before the recovery let its orphans go.
+    for request in [seen, Default::default()] {
+        let error = ask(Change::ResumeCollection(request)).expect_err("collection is resumed");
+        assert!(error.to_string().contains("run the command again"), "{error}");
+    }
+    cluster.wait_status("collection is held", |it| it["collection_held"] == true);
 }
 
 /// Whether a keeper with this config is given the cluster map.

@@ -1,6 +1,7 @@
 //! `proceed-without-proof` ends the wait for other members, and pardons nothing.
 
 use keelhaul_lab::farm::{client_at, connect};
+use keelhaul_lab::folders::{copy_aside, exchange};
 use keelhaul_lab::harness::{Harness, has_problem};
 use keelhaul_lab::{Cluster, wait_until};
 
@@ -43,6 +44,28 @@ fn p1_h_a_last_member_that_lacks_writes_serves_nobody_until_it_is_recovered() {
     cluster.recover(&[]);
     cluster.fill("later", 40);
     cluster.verify();
+}
+
+/// Both overrides start from one log, so they reach the same terms and the same count of reigns.
+#[test]
+fn p1_h_an_override_that_loses_an_earlier_one_stops_the_shard() {
+    let cluster = Harness::start(with_shards(2));
+    let survivor = cluster.node(ROOT[0]).data_dir;
+    cluster.stop_repair();
+    // It has caught up once it is ready.
+    cluster.restart(ROOT[0]);
+    wait_until("it is ready", || cluster.node(ROOT[0]).is_ready());
+    kill(&cluster, &ROOT);
+    copy_aside(&survivor);
+    override_shard(&cluster, ROOT);
+    wait_until("the first override serves", || serves(&cluster));
+    cluster.run(&["mb", "kh://lost"]);
+
+    kill(&cluster, &[&ROOT[..], &["gateway-0"]].concat());
+    exchange(&survivor);
+    override_shard(&cluster, ROOT);
+    cluster.launch(&["gateway-0"]);
+    expect_stop(&cluster, 0);
 }
 
 /// Otherwise two maps would have one epoch, and a gateway that has the lost one would keep it.

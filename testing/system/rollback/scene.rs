@@ -84,12 +84,12 @@ fn is_stopped(status: &Value, shard: u32) -> bool {
     has_problem(status, &format!("shard {shard} has gone back"))
 }
 
-/// The status must come to name the shard, which may serve no list before or after that.
+/// The status must come to name the shard and hold collection. No list may be served meanwhile.
 pub(crate) fn expect_stop(cluster: &Cluster, shard: u32) -> Value {
     let list = ["ls", "kh://media", "--timeout=1s"];
     cluster.wait_status("it is noticed", |status| {
         assert!(!succeeds(cluster, &list), "the old copy answers");
-        is_stopped(status, shard)
+        is_stopped(status, shard) && status["collection_held"] == true
     })
 }
 
