@@ -34,7 +34,8 @@ though nothing would tell an operator to. Without it, on real processes:
 
 Two shards then own those names. Once a keeper had run, the 10 could be read and the status was unhealthy. The scene
 takes old copies of every storage node, which is [a limit](../docs/spec/guarantees.md#losses-that-go-unnoticed) of both designs. But
-the old one had the override for a second sign.
+the old one had the override for a second sign. It is now [a known issue](../testing/known-bugs/promises/override-on-old-storage-leaves-a-forgotten-shard-serving.py).
+That script cuts the gateway off from a root that runs. It passes on `ef32bf44`, and with notes another gateway denied 19 confirmed puts of 32.
 
 ## The other verdicts
 
@@ -61,7 +62,7 @@ Names are shortened. The new tests are in `testing/system/rollback`, unless anot
 | Unit tests of marks, eras, pardons and vouching | `crates/model/src/note`, storage's `notes.rs` | Ported, or gone with their code. |
 | The catalog's `full.rs`: a keeper adds no row to a full shard | A fixed bound | The old check required a known issue. |
 | `shard/service.rs`: three budgets of 32 MiB | 80 MiB | The same budget and limits, now that 48 MiB are for the program. |
-| Storage's test of a full node: an empty one takes under 64 KiB | The same without its ballast, which must be within 1 MiB | As strict. The later checks count the ballast. |
+| Storage's test of a full node: an empty one takes under 64 KiB | The same beside its ballast and notes, which must be under 1.5 MiB | It allows only those two reserves, and bounds them. The later checks count them. |
 | `keeper/collection.rs`: no keeper lasts for the grace time | Its probe is dropped at once | As strict. An open download now keeps its version. |
 | The simulator: deletes while the only storage node is down | `check_delete_waits_for` | That delete must end as unknown, and succeed when it is sent again. The garbage check is kept. No mutant was removed. |
 | The simulator: comparing members' stores | Without the row `=history` | As strict for all rows that there were. |
