@@ -56,11 +56,10 @@ bench: build
 
 ## Most tests wait far more than they compute, so their parts run side by side. The fault suite has
 ## the machine to itself afterwards, because it counts the calls that are answered in time.
-## BESIDE names other targets to run with those parts.
 ## One part can be run alone, after `make test-programs`: make test-rust/keeper test-go/sdk/go
 test: test-programs
 	@status=0; \
-	scripts/timed tests $(SIDE_BY_SIDE) --jobs=$(TEST_JOBS) $(addprefix timed/,$(BESIDE) $(TEST_PARTS)) || status=1; \
+	scripts/timed tests $(SIDE_BY_SIDE) --jobs=$(TEST_JOBS) $(addprefix timed/,$(TEST_PARTS)) || status=1; \
 	$(SIDE_BY_SIDE) timed/test-rust/faults || status=1; \
 	exit $$status
 

@@ -155,6 +155,7 @@
 - [The load generator is cheap, and counts time from when an operation was due](load-generator.md). Its own faults would become our published figures.
 - [Folders of earlier programs are kept packed in the tests](packed-old-folders.md). A format is only known to open if a real folder of it is opened.
 - [The code is also read against each promise](reading-against-promises.md). That found two ways to break one.
+- [The tests of rollbacks were read again by someone who had not ported them](rollback-tests-reread.md). A port can keep a scene and lose its check.
 - [The farm was tested on many small machines, and in parts on a few](separate-machines.md). Only a slow gateway or a slow catalog leader was felt.
 - [A catalog shard is tested by simulation, and the simulator by removing safeguards](shard-simulator.md). Random faults alone missed five of the removed safeguards.
 - [Rollbacks are simulated twice, with an oracle of their own](simulating-rollbacks.md). The checker cannot judge a catalog that may lose unconfirmed writes.
