@@ -80,7 +80,10 @@ lower, and just under the old range. `bulk-put` and the p99 of `farm-mix` lost n
   term and index, which Raft takes for the same. At first only the opening had it. The simulator then found a member that
   had applied past that index on the other branch, followed on with a wrong store, and later led.
 - **A stopped shard overwrites no log.** Its leader had cut the lost writes from the one member that still had them, as
-  soon as that started. A leader that has not yet found the loss still can, since Raft may need that member's acknowledgement.
+  soon as that started. A cold leader that still waited for notes did the same, so it now holds back from its election
+  until it opens. Holding back only once it asks would not do: the member's start causes an election, and the first append
+  of that term cuts its log. But a leader asks only after a commit, for which it may need that member, so it gives way after
+  four election timeouts without one. Asking before the commit would close that too, and was not tried.
 - **Notes are keyed by the members' creation marks, and not by their digest,** which changes when the last member is
   first heard. An id drawn at the first opening would let a copy from before that pass for a new shard.
 - **A write that could not be confirmed is refused before it is evaluated,** so that its outcome is known.

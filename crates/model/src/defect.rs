@@ -17,7 +17,7 @@ pub enum Defect {
     /// `no-fence`: the collector deletes an upload's chunks, and lets it go on to commit.
     NoFence,
     /// `old-disk-votes`: a catalog member that has started trusts its disk, and votes at once.
-    /// As a leader it also ignores the gateways' marks, which would show it what it has lost.
+    /// As a leader it also ignores the marks of others, which would show it what it has lost.
     OldDiskVotes,
     /// `wrong-index`: a gateway sends two data pieces each under the other's index.
     WrongIndex,

@@ -267,10 +267,9 @@ pub(crate) fn new_key() -> WriteKey {
     WriteKey::new(&["encoder"], &key).unwrap()
 }
 
-/// Commits a new version of `name`, of one chunk that exists on no storage node.
-pub(crate) async fn put(catalog: &Catalog, name: &str) -> Result<Written, Error> {
-    let upload = UploadId { started_ms: now_ms(), random: rand::random() };
-    let request = WriteRequest {
+/// A new upload of `name`.
+pub(crate) fn request(name: &str) -> WriteRequest<'_> {
+    WriteRequest {
         bucket: BUCKET,
         name,
         key: new_key(),
@@ -278,9 +277,14 @@ pub(crate) async fn put(catalog: &Catalog, name: &str) -> Result<Written, Error>
         metadata: None,
         source: None,
         based_on: None,
-        upload,
-    };
-    let (id, size) = (Some(ChunkId { upload: Some(upload), sequence: 0 }), 20_000);
+        upload: UploadId { started_ms: now_ms(), random: rand::random() },
+    }
+}
+
+/// Commits a new version of `name`, of one chunk that exists on no storage node.
+pub(crate) async fn put(catalog: &Catalog, name: &str) -> Result<Written, Error> {
+    let request = request(name);
+    let (id, size) = (Some(ChunkId { upload: Some(request.upload), sequence: 0 }), 20_000);
     let (group, checksum, salt) = (rand::random_range(0..1024), rand::random(), rand::random());
     let chunk = Some(Chunk { id, group: GroupId(group), size, checksum, salt, ..Chunk::default() });
     let layout =

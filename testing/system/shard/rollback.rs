@@ -3,14 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use keelhaul_catalog::Catalog;
+use keelhaul_catalog::transport::remote::protocol::Status;
 use keelhaul_catalog::transport::{AttemptContext, Fault, Proof, Query, ShardClient, ShardSet};
 use keelhaul_lab::one_minute::{eventually, eventually_some};
+use keelhaul_model::chunk::Owner;
+use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::note::{HISTORY_KEY, Order, Phase};
 use keelhaul_node::Role;
 use rustix::process::Signal;
 
 use crate::calls::{Swap, get, noise, soon};
-use crate::harness::{Member, Shard};
+use crate::harness::{BUCKET, Member, Shard, new_key, request};
 use crate::scenes::Disk;
 use crate::snapshots::freeze;
 
@@ -304,33 +308,133 @@ async fn p1_h_an_override_pardons_no_loss(all_restart: bool) {
 
 cases!(p1_h_an_override_pardons_no_loss: at_once(false), though_all_who_know_of_it_restart(true));
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_h_a_stopped_shard_does_not_overwrite_the_member_that_has_its_lost_writes() {
+async fn p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes(phase: Phase) {
     let mut shard = Shard::with_witnesses(3, "").await;
     shard.wait_until_healthy().await;
     shard.kill(&[0]);
     confirm_a_write(&shard).await;
     shard.wait_until_healthy().await;
     shard.kill(&[1, 2]);
+    let silent: &[usize] = if phase == Phase::Opening { &[0, 1, 2] } else { &[] };
+    shard.kill_storage(silent);
     shard.members[1].swap_disk(Disk::Empty);
     shard.launch(&[0, 1]);
     for index in [0, 1] {
         shard.wait_for_reason(index, "more of the members").await;
         shard.members[index].override_wait();
     }
-    shard.wait_for_phase(Phase::Stopped).await;
+    shard.wait_for_phase(phase).await;
 
     shard.launch(&[2]);
     let has_leader = async || shard.status(2).await.is_some_and(|it| it.leader != 0);
     eventually("it has heard the leader", has_leader).await;
-    // Long enough for the leader to find where their logs part.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    // Long enough for the leader to find where their logs part, and to lose any patience.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     shard.kill(&[0, 1, 2]);
+    silent.iter().for_each(|index| shard.storage[*index].start());
     shard.members[..2].iter().for_each(|member| member.swap_disk(Disk::Empty));
     shard.launch(&[0, 1, 2]);
     shard.wait_for_reason(1, "lost their disks").await;
     shard.members[1].override_wait();
     assert_eq!(read(&shard, "k").await, SAVED);
+}
+
+cases!(p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes:
+    once_stopped(Phase::Stopped), while_they_wait_for_notes(Phase::Opening));
+
+/// Starts two members without the third, and makes `writes` writes of `key`. Gives their term.
+async fn branch(shard: &mut Shard, pair: [usize; 2], key: &'static str, writes: usize) -> u64 {
+    shard.launch(&pair);
+    for index in pair {
+        shard.wait_for_reason(index, "more of the members").await;
+        shard.members[index].override_wait();
+        let waits = |it: Status| it.waiting.is_some_and(|it| it.contains("more of the members"));
+        eventually("it goes on", async || !shard.status(index).await.is_none_or(waits)).await;
+    }
+    let (client, write) = (shard.client(), Swap::set(key, SAVED));
+    for _ in 0..writes {
+        eventually_some("it is saved", async || write.send(&client).await.ok()).await;
+    }
+    eventually_some("it answers", async || shard.status(pair[0]).await).await.term.0
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_member_that_wakes_on_another_branch_of_the_same_term_is_refilled() {
+    let (shard, sleeper) = loop {
+        let mut shard = Shard::start(3, "").await;
+        shard.kill(&[0, 1, 2]);
+        shard.members.iter().for_each(Member::keep_old_disk);
+        let term = branch(&mut shard, [0, 1], "overruled", 5).await;
+        let [leader, sleeper] = shard.leader_first().await[..] else { unreachable!() };
+        freeze(&shard.members[sleeper]);
+        shard.kill(&[leader]);
+        shard.members[leader].swap_disk(Disk::Old);
+        // After a split vote the terms differ, and Raft itself tells the branches apart.
+        if branch(&mut shard, [leader, 2], "kept", 50).await == term {
+            break (shard, sleeper);
+        }
+    };
+    shard.members[sleeper].signal(Signal::CONT);
+    let applied = shard.applied().await;
+    let rows = eventually_some("it follows", async || shard.own_rows(sleeper, applied).await).await;
+    assert!(rows.contains_key(&b"kept"[..]) && !rows.contains_key(&b"overruled"[..]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cold_leader_opens_though_it_needs_a_member_whose_log_differs() {
+    let mut shard = Shard::start(3, "").await;
+    let [leader, first, second] = shard.leader_first().await[..] else { unreachable!() };
+    let client = shard.through(leader);
+    shard.kill(&[first, second]);
+    Swap::set("uncommitted", SAVED).send(&client).await.expect_err("it has no majority");
+    shard.kill(&[leader]);
+    branch(&mut shard, [first, second], "k", 1).await;
+    shard.kill(&[first, second]);
+    branch(&mut shard, [first, leader], "l", 1).await;
+    assert_eq!((read(&shard, "k").await, read(&shard, "uncommitted").await), (SAVED, None));
+}
+
+/// A catalog with a map, and a shard with witnesses.
+async fn with_catalog() -> (Shard, Catalog) {
+    let shard = Shard::with_witnesses(1, "").await;
+    let catalog = shard.catalog();
+    catalog.create_map(ClusterMap::default()).await.unwrap();
+    (shard, catalog)
+}
+
+async fn expect_wait<T, E>(call: impl Future<Output = Result<T, E>>, complaint: &str) {
+    let answer = tokio::time::timeout(std::time::Duration::from_millis(500), call).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "{complaint}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_the_collector_proves_nothing_by_a_write_that_is_unconfirmed() {
+    let (shard, catalog) = with_catalog().await;
+    let (collector, owner) = (catalog.collector(), Owner::default());
+    collector.fence(&owner, &[]).await.unwrap();
+    shard.storage[..2].iter().for_each(freeze);
+    Swap::set("unconfirmed", SAVED).send(&shard.client()).await.unwrap();
+
+    collector.references(&owner, &[]).await.unwrap();
+    expect_wait(collector.fence(&owner, &[]), "chunks may go on the word of one note").await;
+    expect_wait(collector.confirm_reads(), "one note is taken for enough").await;
+    shard.storage[0].signal(Signal::CONT);
+    eventually_some("it proves", async || collector.fence(&owner, &[]).await.ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_bucket_that_is_unconfirmed_is_read_but_neither_cached_nor_written() {
+    let (shard, catalog) = with_catalog().await;
+    shard.storage[..2].iter().for_each(freeze);
+    let read = async || catalog.objects().get(BUCKET, "name").await.is_ok();
+    tokio::select! {
+        made = catalog.buckets().create(BUCKET, new_key()) => panic!("it is answered: {made:?}"),
+        () = eventually("a read finds the bucket", read) => {}
+    }
+    let begin = async || catalog.objects().begin(request("name")).await;
+    expect_wait(begin(), "a write has an id that the root may give to another bucket").await;
+    shard.storage[0].signal(Signal::CONT);
+    eventually_some("a write begins", async || begin().await.ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::remote::protocol::KeyHash;
+use keelhaul_model::Term;
 use keelhaul_model::note::{Order, Standing};
 use raft::eraftpb::Entry;
 
@@ -43,6 +44,9 @@ pub use self::types::{
 /// other, in Raft's ticks. Less often would be cheaper, and would notice a change later.
 const REJOIN_TICKS: u64 = 2;
 const PING_TICKS: u64 = 10;
+/// For how many election timeouts a cold leader tries to commit its first entry without overwriting a
+/// log. Longer outwaits slower members, and delays an opening that needs the one whose log differs.
+const STUCK_TIMEOUTS: u32 = 4;
 /// Calls are refused beyond this many. Their deadlines bound the queue long before.
 const MAX_WAITING: usize = 16_384;
 
@@ -53,6 +57,8 @@ pub struct Member<S, L: LogReader, C> {
     consensus: Consensus<L>,
     /// While this member leads.
     sequencer: Option<Sequencer<C>>,
+    /// The last term in which it led, and since when.
+    elected: (Term, Instant),
     /// Calls that have not been evaluated, oldest first.
     waiting: VecDeque<Call<C>>,
     /// The first calls of connections, which wait for an echo. Each has the number of its round.
@@ -87,6 +93,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             settings,
             store,
             sequencer: None,
+            elected: (Term::NONE, now),
             waiting: VecDeque::new(),
             newcomers: VecDeque::new(),
             rounds: 0,
@@ -346,6 +353,23 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
     }
 
+    fn is_warm(&self) -> bool {
+        self.consensus.raft.proven_votes() >= self.settings.majority()
+    }
+
+    /// Whether this leader must overwrite no member's log. It asks for no notes until it has committed
+    /// an entry, so that rule gives way if the other members are too few for that.
+    fn is_suspect(&mut self, now: Instant) -> Result<bool, DiskError> {
+        if let Some(sequencer) = &self.sequencer {
+            return Ok(sequencer.prover.is_suspect(self.is_warm()));
+        }
+        if self.elected.0 != self.consensus.term() {
+            self.elected = (self.consensus.term(), now);
+        }
+        let is_stuck = now >= self.elected.1 + STUCK_TIMEOUTS * self.election_timeout();
+        Ok(!(self.is_warm() || is_stuck) || read_history(&self.store)?.stop.is_some())
+    }
+
     fn drain(&mut self, now: Instant) -> Result<(), DiskError> {
         // This comes before applying, since the entries of a later term are not this sequencer's.
         let (leads, term) = (self.consensus.raft.is_leader(), self.consensus.term());
@@ -354,10 +378,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
         if self.consensus.raft.has_work() {
             if leads {
-                self.consensus.raft.is_stopped = match &self.sequencer {
-                    Some(sequencer) => sequencer.prover.has_stopped(),
-                    None => read_history(&self.store)?.stop.is_some(),
-                };
+                self.consensus.raft.is_suspect = self.is_suspect(now)?;
             }
             let committed = self.consensus.drain(now, &mut self.actions)?;
             self.apply(committed, now)?;
@@ -444,7 +465,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         while let Some(call) = self.waiting.pop_front_if(|call| is_refused(call)) {
             self.actions.push(Action::Answer(call.caller, Err(refusal)));
         }
-        let can_propose = self.consensus.raft.can_propose();
+        let (can_propose, is_warm) = (self.consensus.raft.can_propose(), self.is_warm());
         let Some(sequencer) = self.sequencer.as_mut().filter(|it| can_propose && it.has_room())
         else {
             return Ok(());
@@ -457,7 +478,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             wall_ms,
             is_full: self.health.is_shard_full(self.usage.is_full),
             may_tick: self.health.may_tick(),
-            is_warm: self.consensus.raft.proven_votes() >= self.settings.majority(),
+            is_warm,
         };
         let Some(mut payload) =
             sequencer.evaluate(&mut self.waiting, &inputs, &mut self.actions)?

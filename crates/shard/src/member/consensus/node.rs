@@ -31,8 +31,8 @@ const APPLY_BYTES: u64 = 1 << 20;
 
 /// The context of a vote from a member that is [proven](Raft::is_proven).
 const PROVEN: &[u8] = b"proven";
-/// The context of entries from a leader whose shard [has stopped](Raft::is_stopped).
-const STOPPED: &[u8] = b"stopped";
+/// The context of entries from a leader that is [suspect](Raft::is_suspect).
+const SUSPECT: &[u8] = b"suspect";
 
 pub(crate) struct Raft<L: LogReader> {
     node: RawNode<Log<L>>,
@@ -44,8 +44,8 @@ pub(crate) struct Raft<L: LogReader> {
     /// It has caught up with a leader that had opened the shard, since it started. So its disk is no
     /// old copy.
     pub(crate) is_proven: bool,
-    /// It leads a shard that has recorded that it lacks writes.
-    pub(crate) is_stopped: bool,
+    /// It leads a shard that lacks confirmed writes, or has yet to show that it does not.
+    pub(crate) is_suspect: bool,
     /// The latest term in which proven members have voted for this one, and which they are.
     proven_votes: (Term, BTreeSet<u64>),
 }
@@ -78,7 +78,7 @@ impl<L: LogReader> Raft<L> {
             replies: Vec::new(),
             last_ready: 0,
             is_proven: false,
-            is_stopped: false,
+            is_suspect: false,
             proven_votes: Default::default(),
         };
         if settings.size == 1 {
@@ -180,10 +180,10 @@ impl<L: LogReader> Raft<L> {
             // No store may get ahead of the leader's. A read that began while another member led may
             // still be using that member's store, and later reads must see all that it sees.
             message.commit = message.commit.min(applied);
-            if self.is_stopped
+            if self.is_suspect
                 && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
             {
-                message.context = STOPPED.into();
+                message.context = SUSPECT.into();
             }
             // The follower copies a store by itself, and is told again at each heartbeat.
             if message.msg_type == MessageType::MsgSnapshot {
@@ -233,14 +233,14 @@ impl<L: LogReader> Raft<L> {
         position.index > log.committed && !log.match_term(position.index, position.term.0)
     }
 
-    /// Whether `message` would replace entries with those of a stopped shard. These may be the last
+    /// Whether `message` would replace entries with those of a suspect leader. These may be the last
     /// copy of the writes that it lacks.
     pub(super) fn must_withstand(&self, message: &eraftpb::Message) -> bool {
         let log = &self.node.raft.raft_log;
         let differs =
             |it: &Entry| it.index <= log.last_index() && !log.match_term(it.index, it.term);
         let is_copy = message.msg_type == MessageType::MsgSnapshot && log.last_index() > 0;
-        message.context == STOPPED && (is_copy || message.entries.iter().any(differs))
+        message.context == SUSPECT && (is_copy || message.entries.iter().any(differs))
     }
 
     /// Empties the log, for a store that has reached a position which the log [lacks](Self::lacks).

@@ -110,16 +110,6 @@ impl Prover {
         matches!(self.phase, Phase::Open { .. })
     }
 
-    /// Whether its stop has been committed.
-    pub(super) fn has_stopped(&self) -> bool {
-        matches!(self.phase, Phase::Stopped) && self.is_settled()
-    }
-
-    /// Whether the store has the history as this leader does.
-    fn is_settled(&self) -> bool {
-        !self.has_changed && self.applied.position.index >= self.last_change
-    }
-
     /// How far the shard has come. One without witnesses may be an old copy that will yet be exchanged
     /// for the real one, which would then lack this.
     pub(super) fn mark(&self) -> Option<Mark> {

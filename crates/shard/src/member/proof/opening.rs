@@ -47,6 +47,14 @@ impl Prover {
         }
     }
 
+    /// Whether it has found that it lacks writes, or is cold and may yet.
+    pub(crate) fn is_suspect(&self, is_warm: bool) -> bool {
+        match &self.phase {
+            Phase::Asking(inquiry) => !(is_warm || inquiry.is_repeat),
+            phase => matches!(phase, Phase::Stopped),
+        }
+    }
+
     /// Takes in what has come on a link.
     pub(crate) fn hear<C>(
         &mut self,

@@ -19,7 +19,7 @@ impl Prover {
         });
         let silent = Vec::from_iter(BTreeSet::from_iter(silent.map(|node| node.name.clone())));
         let (shard, names) = (self.settings.shard, silent.join(", "));
-        let is_settled = self.is_settled();
+        let is_settled = !self.has_changed && self.applied.position.index >= self.last_change;
         let (phase, problem) = match &self.history.stop {
             Some(note::Stop { reason, .. }) if is_settled => {
                 (note::Phase::Stopped, format!("shard {shard} has gone back in time: {reason}"))
