@@ -9,6 +9,7 @@ use keelhaul_lab::farm::connect;
 use keelhaul_lab::folders::{change_folders, exchange};
 use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
 use keelhaul_lab::{Cluster, Lab, wait_until};
+use serde_json::Value;
 
 use crate::by_hand::Deployment;
 use crate::scene::{
@@ -246,6 +247,50 @@ fn p1_h_a_shard_starts_with_one_domain_dead_and_with_more_once_they_are_declared
     let config = format!("{}/nodes/{}/config.toml", dir(&cluster), ROOT[0]);
     cluster.run(&["catalog", "open", "--config", &config, "--without", "storage-1"]);
     wait_until("it collects once the second is written off", collects);
+}
+
+#[test]
+fn cluster_up_names_the_empty_nodes_that_the_root_waits_for_and_leaves_all_running() {
+    let cluster = Harness::start(with_shards(1));
+    cluster.kill_all();
+    ["storage-0", "storage-1"].iter().for_each(|node| cluster.wipe(node));
+    let up = cluster.command().args(["cluster", "up", dir(&cluster), "--detach"]).output().unwrap();
+    let said = String::from_utf8_lossy(&up.stderr);
+    assert!(said.contains("catalog open --without storage-0,storage-1"), "{said}");
+    let config = format!("{}/nodes/{}/config.toml", dir(&cluster), ROOT[0]);
+    cluster.run(&["catalog", "open", "--config", &config, "--without", "storage-0,storage-1"]);
+    wait_until("it serves", || serves(&cluster));
+}
+
+#[test]
+fn p1_h_the_status_warns_of_a_tail_that_came_late_until_an_operator_clears_that() {
+    let cluster = Harness::start(with_shards(1).set("catalog.election_timeout=2s"));
+    cluster.stop_repair();
+    cluster.run(&["mb", "kh://confirmed"]);
+    let mut members = ROOT;
+    members.sort_by_key(|it| cluster.metric(it, "keelhaul_catalog_is_leader") == 1.0);
+    let notes = ["notes-0", "notes-1"].map(|it| cluster.node("storage-2").data_dir.join(it));
+    let is_noted = |file| fs::read(file).unwrap().windows(8).any(|it| it == b"doubtful");
+    // Only the leader and one storage node get the write.
+    ["storage-0", "storage-1", members[0], members[1]].iter().for_each(|it| cluster.pause(it));
+    let client = cluster.client.clone();
+    let write = cluster.runtime.spawn(async move { client.create_bucket("doubtful").await });
+    wait_until("its note has left", || notes.iter().any(is_noted));
+    write.abort();
+    cluster.kill_all();
+    cluster.wipe(members[2]);
+    cluster.launch(&[&ROOT[..], &["storage-0", "storage-1", "gateway-0"]].concat());
+    wait_until("it opens without the third node", || serves(&cluster));
+
+    let doubt = |status: &Value| {
+        let mut warnings = status["warnings"].as_array().into_iter().flatten();
+        warnings.find(|it| it["kind"] == "writes_in_doubt").cloned()
+    };
+    cluster.start_down_nodes();
+    let status = cluster.wait_status("it warns", |it| it["healthy"] == true && doubt(it).is_some());
+    assert_eq!(doubt(&status).unwrap()["node"], "storage-2");
+    cluster.run(&["admin", "resume-collection"]);
+    cluster.wait_status("it is cleared", |it| it["healthy"] == true && doubt(it).is_none());
 }
 
 #[test]

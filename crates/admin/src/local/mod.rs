@@ -136,7 +136,7 @@ impl Cluster {
     fn await_ready(&self, mut waiting: Vec<&Unit>, shutdown: &Shutdown) -> anyhow::Result<()> {
         // Hundreds of nodes may be starting on a few cores.
         let deadline = Instant::now() + 3 * PROCESS_TIMEOUT;
-        let (watched, mut looked) = (waiting.clone(), Instant::now());
+        let (watched, mut looked, mut waits_since) = (waiting.clone(), Instant::now(), None);
         while let Some(last) = waiting.last() {
             if last.is_ready() {
                 waiting.pop();
@@ -149,7 +149,7 @@ impl Cluster {
                 return Err(last.failure("does not serve"));
             }
             if looked.elapsed() > REFRESH {
-                self.check_root()?;
+                self.check_root(&mut waits_since)?;
                 looked = Instant::now();
             }
             ensure!(!shutdown.is_cancelled(), "interrupted");

@@ -1,5 +1,7 @@
 //! Notices that a cluster which is starting will not serve without an operator.
 
+use std::time::Instant;
+
 use keelhaul_keeper::status::Report;
 use tokio::time::timeout;
 
@@ -19,8 +21,9 @@ impl std::fmt::Display for Stuck {
 impl std::error::Error for Stuck {}
 
 impl Cluster {
-    /// Fails if the root is stopped, or waits only for storage nodes that do not run.
-    pub(super) fn check_root(&self) -> Result<(), Stuck> {
+    /// Fails if the root is stopped, or waits only for storage nodes that do not run or have no note.
+    /// `waits_since` is kept between calls, and says since when all of those could have answered.
+    pub(super) fn check_root(&self, waits_since: &mut Option<Instant>) -> Result<(), Stuck> {
         let ask = || {
             let runtime =
                 tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
@@ -33,13 +36,21 @@ impl Cluster {
         let Ok(Some(report)) = std::thread::scope(|scope| scope.spawn(ask).join()) else {
             return Ok(());
         };
-        let running =
-            Vec::from_iter(self.units.iter().map(|it| it.name.clone()).chain(self.removed()));
-        let is_stuck = |problem: &String| {
-            problem.starts_with("shard 0 has gone back")
-                || problem.starts_with("shard 0 waits for the notes")
-                    && !problem.split([' ', ',']).any(|word| running.iter().any(|it| it == word))
-        };
-        report.problems.into_iter().find(is_stuck).map_or(Ok(()), |problem| Err(Stuck(problem)))
+        let find = |start: &str| report.problems.iter().find(|it| it.starts_with(start));
+        if let Some(problem) = find("shard 0 has gone back") {
+            return Err(Stuck(problem.clone()));
+        }
+        let since = waits_since.take().unwrap_or_else(Instant::now);
+        let Some(problem) = find("shard 0 waits for the notes") else { return Ok(()) };
+        let is_named = |name: &String| problem.split([' ', ',']).any(|word| word == name);
+        let named = Vec::from_iter(self.units.iter().filter(|it| is_named(&it.name)));
+        if named.iter().any(|it| it.is_opening()) || self.removed().iter().any(is_named) {
+            return Ok(());
+        }
+        *waits_since = Some(since);
+        if named.is_empty() || since.elapsed() > 2 * ANSWER_TIMEOUT {
+            return Err(Stuck(problem.clone()));
+        }
+        Ok(())
     }
 }

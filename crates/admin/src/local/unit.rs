@@ -249,12 +249,16 @@ impl Unit {
         self.expect_running()
     }
 
+    /// Whether it runs, and has yet to accept its data folder.
+    pub(super) fn is_opening(&self) -> bool {
+        matches!(self.role, Role::Storage | Role::Catalog)
+            && self.listens_at(&self.address) == Some(false)
+    }
+
     /// Waits until it has accepted its data folder, which it shows by listening, or has stopped.
     /// One that is too slow may yet refuse the folder, so that is an error, but it is left running.
     pub(super) fn await_its_folder(&self) -> anyhow::Result<()> {
-        let has_folder = matches!(self.role, Role::Storage | Role::Catalog);
-        let is_opening = || has_folder && self.listens_at(&self.address) == Some(false);
-        if wait(3 * PROCESS_TIMEOUT, || !is_opening()) {
+        if wait(3 * PROCESS_TIMEOUT, || !self.is_opening()) {
             Ok(())
         } else {
             Err(self.failure("runs, but is still opening its data folder"))
