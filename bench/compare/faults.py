@@ -150,8 +150,7 @@ def is_in_charge(node: dict) -> bool:
     """Of a catalog shard's members only the leader is, and of other nodes every one."""
     if node["role"] != "catalog":
         return True
-    # The second name is that of builds whose catalog was etcd, which are still run for comparison.
-    leads = re.compile(r"^(keelhaul_catalog|etcd_server)_is_leader 1$", re.MULTILINE)
+    leads = re.compile(r"^keelhaul_catalog_is_leader 1$", re.MULTILINE)
     return leads.search(ask(node, "metrics")) is not None
 
 

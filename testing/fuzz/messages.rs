@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use keelhaul_catalog::transport::recovery;
 use keelhaul_catalog::transport::remote::protocol;
-use keelhaul_model::{Error, chunk, note, object};
+use keelhaul_model::{Error, chunk, cluster, note, object};
 use keelhaul_mux::Code;
 use keelhaul_node::Peer;
 use keelhaul_node::token::{Claims, Grant, Signer, Verb, Verifier};
@@ -59,6 +59,7 @@ pub fn message(input: &[u8]) {
         |bytes| drop(Error::decode(Code::BUSY, bytes).encode()),
         reread::<recovery::Request>,
         reread::<recovery::Account>,
+        reread::<cluster::NodeRequest>,
     ];
     if let Some((&kind, bytes)) = input.split_first() {
         READERS[usize::from(kind) % READERS.len()](bytes);
