@@ -145,6 +145,7 @@
 
 - [A fault test may be changed only if it stays as strict](changing-fault-tests.md). Reviews found two changes too lax.
 - [The checker applies plain rules first, and then searches for a linearization](checker.md). The rules name the promise that was broken, and the search catches the rest.
+- [The checks run side by side, and a light cluster takes one core](checks-side-by-side.md). The tests mostly wait, so four times as many can run at once.
 - [Load generators on several machines measure their clocks against each other](clocks-across-machines.md). A fixed allowance for clocks could neither clear the store nor blame it.
 - [A whole cluster is simulated by replacing the C library beneath it](cluster-simulator.md). The servers' own threads then run unchanged.
 - [The fault suite breaks real processes from outside](fault-suite.md). The worst bugs that it found were in the etcd member.
