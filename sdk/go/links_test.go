@@ -108,6 +108,35 @@ func TestACallThatGetsNoFurtherEndsAtItsTimeout(t *testing.T) {
 	}
 }
 
+func TestT41AStuckDownloadEndsOnTimeBesideNeighboursThatLeaveTheLinkIdle(t *testing.T) {
+	t.Parallel()
+	const timeout = 2 * time.Second
+	// No whole block arrives, as if the gateway had none to send.
+	s := newStore(t, through(t, func(fromClient bool, f *frame.Frame) bool {
+		if !fromClient && f.Type == frame.Data && len(f.Bytes) == block {
+			f.Type, f.A, f.Bytes = frame.Note, 0, nil
+		}
+		return true
+	}), func(c *keelhaul.Config) { c.Connections, c.Timeout = 1, timeout })
+	s.with().put("film", random(4*mib))
+	s.with().put("thumb", []byte("small"))
+	stuck := make(chan error, 1)
+	go func() {
+		_, _, err := s.GetBytes(t.Context(), s.bucket, "film", nil)
+		stuck <- err
+	}()
+	for range 12 {
+		s.expect("thumb", []byte("small"))
+		select {
+		case err := <-stuck:
+			expectFailure(t, err, keelhaul.ErrTimeout)
+			return
+		case <-time.After(timeout / 4):
+		}
+	}
+	t.Error("it has outlasted its timeout")
+}
+
 func TestALoneConnectionLeavesAGatewayThatWasSlowWhenItWasDialled(t *testing.T) {
 	t.Parallel()
 	var slow atomic.Pointer[string] // the first to be dialled

@@ -9,10 +9,15 @@ use tokio::time::Instant;
 /// for slower links, and excuses a connection for longer after its work has ended.
 const PERIOD: Duration = Duration::from_secs(1);
 
+/// Blocks must have kept arriving for this long to count as a queue. It is two of a client's pings.
+const SHORTEST_QUEUE: Duration = Duration::from_millis(500);
+
 #[derive(Debug)]
 pub(super) struct Flow {
     pub(super) sent_at: Option<Instant>,
     received_at: Option<Instant>,
+    /// When the peer was last seen to have no block to send.
+    idle_at: Instant,
     /// How many blocks have arrived. It wraps.
     pub(super) received: u32,
     /// In either direction: in the period that began at `period_at`, and in the one before.
@@ -22,7 +27,8 @@ pub(super) struct Flow {
 
 impl Flow {
     pub(super) fn new(now: Instant) -> Self {
-        Self { sent_at: None, received_at: None, received: 0, bytes: [0; 2], period_at: now }
+        let (sent_at, received_at, received, bytes) = Default::default();
+        Self { sent_at, received_at, idle_at: now, received, bytes, period_at: now }
     }
 
     pub(super) fn on_sent(&mut self, bytes: usize, now: Instant) {
@@ -33,6 +39,18 @@ impl Flow {
     pub(super) fn on_received(&mut self, bytes: usize, now: Instant) {
         (self.received_at, self.received) = (Some(now), self.received.wrapping_add(1));
         self.count(bytes, now);
+    }
+
+    /// A pong comes behind the blocks that were on their way. If there were none, nothing was queued.
+    pub(super) fn on_pong(&mut self, pinged_at: Instant, now: Instant) {
+        if self.received_at < Some(pinged_at) {
+            self.idle_at = now;
+        }
+    }
+
+    /// Whether a block that arrived `at` that time was part of a queue.
+    pub(super) fn was_queued(&self, at: Instant) -> bool {
+        at >= self.idle_at + SHORTEST_QUEUE
     }
 
     fn count(&mut self, bytes: usize, now: Instant) {

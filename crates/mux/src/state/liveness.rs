@@ -33,7 +33,7 @@ pub(crate) struct Liveness {
     ping_every: Duration,
     dead_after: Duration,
     heard_at: Instant,
-    pinged_at: Instant,
+    pub(super) pinged_at: Instant,
     /// The next ping is due as if streams were open.
     pub(super) is_probed: bool,
     /// Since when an answer has been owed.

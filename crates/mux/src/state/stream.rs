@@ -230,7 +230,7 @@ impl StreamState<'_> {
         }
         let is_expecting = self.entry.has_begun && self.entry.receiver.is_some();
         let moved_at = self.flow.received_within_turn(self.entry.served_at, self.neighbours);
-        moved_at.filter(|_| is_expecting)
+        moved_at.filter(|&at| is_expecting && self.flow.was_queued(at))
     }
 
     /// How many more blocks are worth having ready, beyond `promised`. `ahead` of them may be

@@ -1,5 +1,8 @@
 //! What an application sees when both ends behave.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use futures::FutureExt;
 use keelhaul_mux::{Budget, Code, Config, Credit, Error, Open, Outcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -151,4 +154,26 @@ async fn small_requests_get_memory_when_bulk_has_taken_all_that_it_may() {
     assert_eq!(server.small_account().try_lease(16).unwrap().pages(), 16);
     server.expect_small_body();
     assert_eq!(&*within(server.recv()).await.unwrap().unwrap(), b"thumbnail");
+}
+
+#[tokio::test]
+async fn t_41_a_neighbours_block_on_an_idle_link_is_no_queue_to_wait_in() {
+    let (peer, budget) = (Peer::start(64 * MIB, Config::default()).await, Budget::new(64 * MIB));
+    let period = Duration::from_millis(100);
+    let config = Config { ping_after: period, ping_every: period, ..Config::default() };
+    let dialer = peer.dialer(&budget, config);
+    let connection = dialer.dial(&peer.address, "test", "farm".into()).await.unwrap().0;
+    let download = || connection.open(Open { credit: Credit::Window, ..Open::new("get") });
+    let stuck = download().await.unwrap();
+    let (_, silent) = peer.accept().await;
+    silent.send_head("head".into());
+    stuck.head().await.unwrap();
+    tokio::time::sleep(10 * period).await;
+
+    let neighbour = download().await.unwrap();
+    let (_, serving) = peer.accept().await;
+    serving.send(block(&peer.budget, b"small").await).unwrap();
+    serving.finish(Code::OK, Bytes::new());
+    neighbour.answer().await.unwrap();
+    eventually(|| stuck.place().moved_at().is_none()).await;
 }

@@ -6,6 +6,7 @@ import "time"
 // which say what each trades.
 const (
 	flowPeriod      = time.Second
+	shortestQueue   = 500 * time.Millisecond
 	talksWithin     = 150 * time.Millisecond
 	slackRoundTrips = 4
 	longestSample   = 2 * time.Second
@@ -16,6 +17,7 @@ const (
 // flow tells whether a connection's blocks are moving, so that waiting behind them is not taken for a fault.
 type flow struct {
 	heardAt, sentAt, receivedAt time.Time
+	idleAt                      time.Time     // when the gateway was last seen to have no block to send
 	received                    uint64        // blocks
 	bytes, earlierBytes         int           // either way: since periodAt, and in the period before
 	usualRoundTrip              time.Duration // with the queues that the pings met
@@ -60,7 +62,7 @@ func (s *Stream) lastMoved() time.Time {
 	switch f := &s.conn.flow; {
 	case s.canSend():
 		return later(s.movedAt, f.sentAt)
-	case s.hasBegun() && s.awaitsTurn():
+	case s.hasBegun() && s.awaitsTurn() && f.receivedAt.Sub(f.idleAt) >= shortestQueue:
 		return later(s.movedAt, f.receivedAt)
 	}
 	return s.movedAt
