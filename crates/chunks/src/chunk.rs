@@ -100,7 +100,7 @@ impl Destination {
                 append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
             let seals = nodes.into_iter().map(|node| {
                 let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
-                (node.clone(), async move { node.append(&step, append, blocks, false).await })
+                (node.clone(), async move { node.append(&step, append, blocks, None).await })
             });
             let rule = SealRule { group, quorum: topology.quorum(), late_timeout: STALL };
             let Err(error) = self.storage.seal(rule, seals).await else {

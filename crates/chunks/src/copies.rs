@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::client::StorageClient;
-use crate::node::{Node, Preference};
+use crate::node::{Node, Opening, Preference};
 use crate::patience::Patience;
 use crate::scope::RequestScope;
 
@@ -65,6 +65,8 @@ struct Member {
     /// `None` between appends, when a slow upload should cost as little as it can.
     appends: Option<FuturesUnordered<BoxFuture<'static, Result<(), Error>>>>,
     answered: u32,
+    /// Until the first answer.
+    opening: Option<Opening>,
     /// It was not in good standing even when the chunk was opened.
     on_probation: bool,
 }
@@ -76,6 +78,7 @@ impl Copies {
             node: node.clone(),
             appends: None,
             answered: 0,
+            opening: Some(Opening::default()),
             on_probation: node.write_preference(now) != Preference::Good,
         };
         let members = nodes.iter().map(member).collect();
@@ -137,12 +140,12 @@ impl Copies {
         if self.in_flight() == 0 {
             self.busy_since = Instant::now();
         }
-        for Member { node, appends, answered, .. } in &mut self.members {
-            let (node, scope, is_new) = (node.clone(), scope.clone(), *answered == 0);
+        for Member { node, appends, opening, .. } in &mut self.members {
+            let (node, scope, opening) = (node.clone(), scope.clone(), opening.clone());
             let ((append, blocks), guard) = (append_for(node.id), guard.clone());
             appends.get_or_insert_default().push(Box::pin(async move {
                 let _guard = guard;
-                node.append(&scope, append, blocks, is_new).await
+                node.append(&scope, append, blocks, opening).await
             }));
         }
     }
@@ -277,7 +280,7 @@ impl Member {
         let Some(appends) = &mut self.appends else { return Ok(()) };
         while let Poll::Ready(Some(result)) = appends.poll_next_unpin(context) {
             result?;
-            self.answered += 1;
+            (self.answered, self.opening) = (self.answered + 1, None);
         }
         self.appends.take_if(|appends| appends.is_empty());
         Ok(())

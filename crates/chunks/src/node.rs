@@ -15,6 +15,7 @@ use keelhaul_mux::{Block, ClientStream, Cooldown, Credit, Health, Latency, Open}
 use keelhaul_queue::{FairQueue, Permit};
 use parking_lot::Mutex;
 use prost::Message;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use crate::link::{Link, Linker};
@@ -37,6 +38,11 @@ const SMALL_READ_PERMITS: u32 = 128;
 
 /// Trying a node again costs only a hedged read or a late copy, so its cooldowns are short.
 const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
+
+/// A chunk's place in a node's queue of those that are opening. All the appends that begin before the
+/// node's first answer share one: with a place each, a chunk that had got into a full table would wait
+/// behind those that wait for its room.
+pub(crate) type Opening = Arc<OnceCell<Permit>>;
 
 /// How willing we are to use a storage node. Better is less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -211,24 +217,23 @@ impl Node {
     }
 
     /// Sends blocks, and waits if the node has no room in its table of open chunks. It keeps them until
-    /// the answer only if a refusal is likely: if the node is crowded, or if the chunk `is_new` and
+    /// the answer only if a refusal is likely: if the node is crowded, or if the chunk is `opening` and
     /// so has yet to hear.
     pub(crate) async fn append(
         &self,
         scope: &RequestScope,
         operation: Operation,
         body: Vec<Block>,
-        is_new: bool,
+        opening: Option<Opening>,
     ) -> Result<(), Error> {
         let write = Write::begin(self, scope);
-        let _place = match is_new {
-            true => Some(self.opening_queue.acquire(&scope.context, weight(&body)).await),
-            false => None,
-        };
+        if let Some(place) = &opening {
+            place.get_or_init(|| self.opening_queue.acquire(&scope.context, weight(&body))).await;
+        }
         let mut give_up_at = None;
         loop {
             let permit = self.queue_write(scope, &body).await?;
-            if !is_new && !self.is_crowded() && give_up_at.is_none() {
+            if opening.is_none() && !self.is_crowded() && give_up_at.is_none() {
                 return self.send_write(scope, operation, body).await.map(|()| write.succeed());
             }
             match self.send_write(scope, operation.clone(), body.clone()).await {

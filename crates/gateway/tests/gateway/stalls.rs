@@ -10,6 +10,7 @@ use keelhaul_node::token::Claims;
 
 use crate::cluster::{Cluster, HOUR, Plan, TENANT};
 use crate::peer::{MIB, get, put, random_bytes, sum};
+use crate::relay::State;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_e_stalled_streams_hold_no_pages_and_the_last_slot_still_works() {
@@ -67,6 +68,31 @@ async fn p5_g_more_uploads_may_pause_than_storage_nodes_can_keep_open() {
     for upload in &mut uploads {
         upload.send(&body[BLOCK_SIZE..]).await;
     }
+    let ends = join_all(uploads.iter().map(|upload| upload.end())).await;
+    assert_eq!(ends.iter().find(|end| end.is_err()), None);
+    peers[0].expect("2999", &body).await;
+}
+
+/// Each chunk's second append begins while the first appends of a thousand others are still waiting.
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_a_chunk_that_has_got_into_a_full_table_does_not_wait_behind_those_that_have_not() {
+    let plan = Plan { storage_memory: Size::mib(4), ..Plan::default() };
+    let (cluster, _) = Cluster::start(plan).await;
+    let (claims, body) = (Claims::unrestricted(TENANT, "test", HOUR), random_bytes(BLOCK_SIZE + 1));
+    let peers = join_all((0..30).map(|_| cluster.connect(&claims))).await;
+    let begin = async |number: usize| {
+        let mut upload = peers[number % peers.len()].begin(put(&number.to_string())).await;
+        upload.send(&body[..BLOCK_SIZE]).await;
+        upload
+    };
+    cluster.relays.iter().for_each(|relay| relay.set(State::Slow(1)));
+    let mut uploads = join_all((0..3000).map(begin)).await;
+    cluster.await_uploaded(uploads.len() * BLOCK_SIZE).await;
+    for upload in &mut uploads {
+        upload.send(&body[BLOCK_SIZE..]).await;
+    }
+    cluster.await_uploaded(uploads.len() * body.len()).await;
+    cluster.relays.iter().for_each(|relay| relay.set(State::Running));
     let ends = join_all(uploads.iter().map(|upload| upload.end())).await;
     assert_eq!(ends.iter().find(|end| end.is_err()), None);
     peers[0].expect("2999", &body).await;
