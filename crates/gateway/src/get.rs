@@ -115,7 +115,8 @@ impl<'a> Download<'a> {
         call.activity.located(account);
         let reader = Reader::new(storage, layout, start..end, account).await?;
         let bucket = call.0.session.object(Verb::Read, &get.bucket, &get.name)?;
-        let reading = Reading::of(bucket, &get.name, &info);
+        let mut reading = Reading::of(bucket, &get.name, &info);
+        reading.may_be_old = get.version.is_some();
         let first = reader.position();
         let head = GetStart {
             object: Some(info),

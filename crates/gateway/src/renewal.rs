@@ -31,18 +31,21 @@ pub(crate) struct Reading<'a> {
     name: &'a str,
     version: Version,
     size: u64,
+    /// The request named it, as one that resumes a download does, so it may be near its end already.
+    pub(crate) may_be_old: bool,
 }
 
 type Held<'a> = Option<Box<(Pin<'a>, Charge)>>;
 
 impl<'a> Reading<'a> {
     pub(crate) fn of(bucket: BucketName<'a>, name: &'a str, info: &ObjectInfo) -> Self {
-        Self { bucket, name, version: Version(info.version), size: info.size }
+        Self { bucket, name, version: Version(info.version), size: info.size, may_be_old: false }
     }
 
     /// Never returns. Run it beside the read.
     pub(crate) async fn keep<T>(&self, call: Call<'_>) -> T {
-        let (mut held, mut pause) = (None, period(call));
+        let mut held = None;
+        let mut pause = if self.may_be_old { CHECK_EVERY } else { period(call) };
         loop {
             sleep(pause).await;
             let renewed = Box::pin(call.work(|| self.renew(call, &mut held))).await;
@@ -52,7 +55,7 @@ impl<'a> Reading<'a> {
     }
 
     async fn renew<'b>(&self, call: Call<'b>, held: &mut Held<'b>) -> Result<(), Error> {
-        let Self { bucket, name, version, size } = *self;
+        let Self { bucket, name, version, size, .. } = *self;
         let context = RequestContext { deadline: None, ..*call.context };
         let catalog = call.0.gateway.catalog.for_request(context);
         if held.is_none() {

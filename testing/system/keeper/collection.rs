@@ -100,6 +100,36 @@ fn p4_d_a_paused_download_keeps_its_version_within_its_tenants_limit() {
 }
 
 #[test]
+fn p4_d_a_download_keeps_its_version_though_it_often_loses_its_connection() {
+    let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.grace=8s"));
+    let (client, body) = (&cluster.client, random_bytes(1, 96 * MIB));
+    cluster.runtime.block_on(async {
+        client.put(BUCKET, "film", body.clone(), PutOptions::default()).await.unwrap();
+        client.put(BUCKET, "unread", random_bytes(2, MIB), PutOptions::default()).await.unwrap();
+        let download = client.get(BUCKET, "film", GetOptions::default()).await.unwrap();
+        let (mut pieces, mut read) = (download.into_stream(), Vec::new());
+        for name in ["film", "unread"] {
+            client.delete(BUCKET, name, Default::default()).await.unwrap();
+        }
+        // No attempt lasts for a quarter of `grace`, and each reads more than the last had read ahead.
+        let deleted = || GetOptions { version: Some(1), ..GetOptions::default() };
+        while client.get(BUCKET, "unread", deleted()).await.is_ok() {
+            client.drop_connections();
+            let enough = read.len() + 4 * MIB;
+            while read.len() < enough {
+                read.extend(pieces.next().await.expect("nothing has been collected").unwrap());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        client.drop_connections();
+        while let Some(piece) = pieces.next().await {
+            read.extend(piece.unwrap());
+        }
+        assert!(read == body);
+    });
+}
+
+#[test]
 fn p2_f_an_upload_whose_parts_were_all_sent_twice_does_not_stop_collection() {
     const PARTS: u32 = 10_000;
     let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.grace=1s"));

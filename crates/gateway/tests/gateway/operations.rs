@@ -1,5 +1,7 @@
 //! Each operation does what `docs/spec/requests.md` says, on a healthy cluster.
 
+use std::time::{Duration, Instant};
+
 use futures::FutureExt;
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::checksum::BlockPosition;
@@ -182,6 +184,35 @@ async fn interrupted_copy(
     });
     let answer = if answer == Err(ErrorKind::Superseded) { ask().await } else { answer };
     answer.map(|written| Written::decode(written).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_d_a_copy_renews_its_source_once_that_has_been_deleted() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let body = random_bytes(MIB);
+    peer.put("from", &body).await.unwrap();
+    let copy = Copy {
+        source_bucket: BUCKET.into(),
+        source_name: "from".into(),
+        bucket: BUCKET.into(),
+        name: "to".into(),
+        key: fresh_key(),
+        ..Copy::default()
+    };
+    let scanner = cluster.catalog.scanner();
+    let everything = scanner.cursors().await.unwrap().remove(0);
+    let meanwhile = async {
+        delete(&peer, "from").await;
+        let deleted_at = Instant::now();
+        let is_renewed = async || {
+            let since_deletion = deleted_at.elapsed();
+            let note = scanner.garbage(&everything).await.unwrap().items.remove(0);
+            note.version.is_some() && 4 * note.age + Duration::from_secs(1) < since_deletion
+        };
+        eventually("the source's garbage note is renewed", is_renewed).await;
+    };
+    interrupted_copy((&cluster, &peer), &copy, meanwhile).await.unwrap();
+    peer.expect("to", &body).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
