@@ -156,6 +156,7 @@
 - [The load generator is cheap, and counts time from when an operation was due](load-generator.md). Its own faults would become our published figures.
 - [Folders of earlier programs are kept packed in the tests](packed-old-folders.md). A format is only known to open if a real folder of it is opened.
 - [The code is also read against each promise](reading-against-promises.md). That found two ways to break one.
+- [Six reproductions of old bugs give way to ordinary tests](replaced-reproductions.md). Three of six replacements had lost a part of their scene.
 - [The tests of rollbacks were read again by someone who had not ported them](rollback-tests-reread.md). A port can keep a scene and lose its check.
 - [The farm was tested on many small machines, and in parts on a few](separate-machines.md). Only a slow gateway or a slow catalog leader was felt.
 - [A catalog shard is tested by simulation, and the simulator by removing safeguards](shard-simulator.md). Random faults alone missed five of the removed safeguards.
@@ -200,8 +201,11 @@
 
 ## Bugs
 
+- [A download that often lost its connection lost its version too](bugs/download-that-reconnects-loses-its-version.md).
 - [The front read HTTP as `s3s` and hyper do by default](bugs/headers-read-as-s3s-reads-them.md).
 - [A long copy timed out at its client, and then took effect](bugs/long-copy-is-silent.md).
+- [A trickle of other reads hid a stuck download from its timeout](bugs/neighbours-hide-a-stuck-download.md).
+- [Chunks in a full table waited behind those that waited for their room](bugs/opening-chunks-wait-for-each-other.md).
 - [Uploads that had only paused ended as `Busy`](bugs/paused-uploads-fill-the-open-chunks.md).
 - [A put that asked to be private was served to strangers](bugs/private-put-is-public.md).
 - [One slow storage node set the speed of large uploads](bugs/slow-storage-node-paces-uploads.md).

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all, maybe_done};
+use futures::{FutureExt, StreamExt};
 use keelhaul_admin::recovery::{Plan, Wishes, recover};
 use keelhaul_catalog::transport::Remote;
 use keelhaul_catalog::{Body, BucketName, Catalog, Error, Options, WriteKey, WriteRequest};
@@ -194,8 +194,14 @@ fn o_73_a_retry_is_not_applied_again_after_a_restore_with_a_slow_clock() {
     };
     put("first", key.clone()).unwrap();
     put("second", None).unwrap();
-    let backup = back_up(&cluster, "backup");
-    restore_with_skew(&cluster, &backup, -300_000);
+    // The same slow clock dates the backup, so the two agree.
+    let (file, mut backup) = (format!("{}/backup", dir(&cluster)), cluster.command());
+    skew_program(&mut backup, cluster.dir().join("clock-of-the-backup"), -300_000);
+    backup.args(["catalog", "backup", &file, "--keeper-config"]);
+    assert!(
+        backup.arg(cluster.dir().join("nodes/keeper-0/config.toml")).status().unwrap().success()
+    );
+    restore_with_skew(&cluster, &format!("--backup={file}"), -300_000);
     assert_eq!(put("first", key).unwrap_err().cause_kind(), ErrorKind::KeyExpired);
     assert_eq!(cluster.run(&["cat", "kh://media/name"]), "second");
 }
@@ -221,9 +227,18 @@ fn p1_h_the_folders_from_before_a_restore_serve_nobody_and_a_later_backup_brings
     cluster.verify();
 }
 
-/// Its log has later terms than a new shard's, so it would win an election.
+/// Its log has later terms than a new shard's, so it would win an election. Its store has been
+/// flushed, so it would then send the others that, and not its log.
 fn age(cluster: &Harness, members: &[String]) {
     cluster.fill("before", 40);
+    cluster.run(&["mb", "kh://heavy"]);
+    let mut options = PutOptions::default();
+    options.metadata.attributes.insert("weight", &"x".repeat(3800));
+    let put = async |number: u32| {
+        let name = number.to_string();
+        cluster.client.put("heavy", &name, Bytes::new(), options.clone()).await.unwrap();
+    };
+    cluster.runtime.block_on(futures::stream::iter(0..6000).for_each_concurrent(64, put));
     for member in members.iter().chain(members) {
         cluster.restart(member);
         wait_until("it is ready", || cluster.node(member).is_ready());

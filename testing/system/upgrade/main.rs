@@ -94,6 +94,11 @@ fn a_cluster_whose_losses_were_accepted_opens_whole() {
 }
 
 #[test]
+fn p3_an_s3_write_that_is_repeated_after_the_upgrade_gets_its_first_answer() {
+    opens_whole("ef32bf44-fronted", |cluster, told, _| told.check_s3_receipts(cluster));
+}
+
+#[test]
 fn the_folder_of_a_single_server_opens_whole() {
     upgrade("ef32bf44-single", |cluster, told, runtime| {
         cluster.start_server(&[]);

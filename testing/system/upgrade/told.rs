@@ -1,6 +1,7 @@
 //! What the clients of a packed cluster were told, and the checks that it still holds.
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,8 +9,8 @@ use futures::TryStreamExt;
 use keelhaul_client::{
     ChangeKind, Client, ErrorKind, Key, Metadata, ObjectInfo, PutOptions, WatchFrom, Written,
 };
-use keelhaul_lab::Cluster;
 use keelhaul_lab::farm::connect;
+use keelhaul_lab::{Cluster, Front};
 use serde::Deserialize;
 
 const BUCKET: &str = "media";
@@ -27,6 +28,20 @@ pub(crate) struct Told {
     feed: Vec<Change>,
     cursor: Cursor,
     uploads: Vec<Upload>,
+    /// The arguments with which curl signs a request.
+    #[serde(default)]
+    s3_signing: Vec<String>,
+    #[serde(default)]
+    s3_writes: Vec<S3Write>,
+}
+
+/// One with an `Idempotency-Key`, whose object has since been replaced by `later`.
+#[derive(Deserialize)]
+struct S3Write {
+    path: String,
+    /// For curl.
+    words: Vec<String>,
+    etag: String,
 }
 
 /// A name, `put` or `delete`, and a version.
@@ -164,6 +179,25 @@ impl Told {
         assert_eq!(delete.unwrap_err().kind(), ErrorKind::Forbidden);
         let revoked = client(cluster, &self.revoked).ready().await;
         assert_eq!(revoked.unwrap_err().kind(), ErrorKind::Unauthenticated);
+    }
+
+    /// Each repeat gets its first answer, and leaves the later object alone.
+    pub(crate) fn check_s3_receipts(&self, cluster: &Cluster) {
+        let keys = cluster.dir().join("s3-keys.toml");
+        let front = Front::start(cluster.command().args(["s3", "--json", "--keys"]).arg(keys));
+        assert!(!self.s3_writes.is_empty());
+        for S3Write { path, words, etag } in &self.s3_writes {
+            let curl = |words: &[String]| {
+                let mut curl = Command::new("curl");
+                curl.args(["--silent", "--include"]).args(&self.s3_signing).args(words);
+                let output = curl.arg(format!("http://{}{path}", front.address())).output();
+                String::from_utf8(output.unwrap().stdout).unwrap()
+            };
+            let repeat = curl(words);
+            assert!(repeat.starts_with("HTTP/1.1 200") && repeat.contains(etag), "{repeat}");
+            let object = curl(&[]);
+            assert!(object.ends_with("\r\nlater") && !object.contains(etag), "{object}");
+        }
     }
 
     /// Finishes the uploads, and replaces every object.
