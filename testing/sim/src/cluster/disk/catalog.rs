@@ -80,11 +80,11 @@ impl CatalogDisk {
     }
 
     /// The disk of a member of a shard that has never run. Once a shard has been removed, a new one
-    /// may have its number, and needs a mark that tells the two apart, as `--create` gives it.
+    /// may have its number, so each needs a mark that tells them apart, as `--create` gives it.
     pub(crate) fn created(device: Device, shards_removed: u64, generation: u64) -> Self {
         let disk = Self::empty(device);
         lock(&disk.state).tenure = Tenure::new(generation);
-        let marks = (shards_removed > 0).then_some((1, shards_removed)).into_iter().collect();
+        let marks = [(1, shards_removed + 1)].into();
         let marks = Marks::decode(&*MarksByMember { marks }.encode_to_vec());
         lock(&disk.state).marks = marks.expect("both have one encoding");
         lock(&disk.state).log.state.is_intact = true;
