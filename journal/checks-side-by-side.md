@@ -24,6 +24,9 @@ It was of a fresh clone, with RocksDB built already. Its lint stopped early, at 
 The idle end of the first stage was pip and the wheel, which now run beside the Rust build. The test functions went
 from 1178 to 1275 in Rust, 211 to 254 in Python and 104 to 113 in Go. Some 35 of the new ones wait 20 s for a recovery.
 
+A second run passed whole in 905 s: 334 for builds and lint, 29 for fuzzing and the open bugs, 334 for the suites, and
+202 for the fault suite. Other work had up to twelve cores in its first minutes.
+
 ## The options
 
 | | |

@@ -47,4 +47,25 @@ be had the delete never been sent, and in that case the shard must serve the obj
 waits for a disk outside its shard, or a rollback undoes it unnoticed. The check now requires that such a
 delete ends as unknown, and that its resend removes the right version.
 
+## The seeds that still fail
+
+Of the 200 that `make sim` runs, 138 fails. Of about 1,000 new ones, from 270108000 and 270109000, five failed.
+All fail the check that the cluster recovers, and none a check of answers.
+
+| Seeds | What happens | Cause |
+|---|---|---|
+| 138, 270108195 | A delete times out. | In the one such history that was traced, the only storage node took 2 s for a sync, and the gateway gave attempts up after 8 s. An attempt should have its whole deadline. |
+| 270108292, 270108455 | After a rollback, the status names lost objects. | Not traced. In an earlier such history they were puts that had never been confirmed: an overridden copy served without them, and the latest disks were then put back and salvaged. |
+| 270108611 | After a rollback, the root waits for two storage nodes, and names `catalog open`. | Not traced. |
+| 270109217 | A delete ends as `KeyExpired`, in doubt. | Not traced. |
+
+Two changes made the first two kinds pass: two minutes for those deletes, and deleting every failed put after a
+recovery. A second reader found both laxer than the checks that they replaced, so neither was kept.
+
+A third kind was the simulator's own. It gave a shard's first creation no mark, so its notes passed for those of
+its successor, which stopped.
+
+Of the small simulation's sixteen mutants, it notices thirteen in 700 histories. The ten mutants of the cluster's
+simulation that are for notes and recovery have not been run.
+
 **Topic:** Testing and measuring. The checker cannot judge a catalog that may lose unconfirmed writes.

@@ -51,6 +51,11 @@ connection. In each, the cores were shared with several other clusters, and the 
 Behind 80 ms and 1% loss, no call of `cp -r`, Python, Go or S3 failed, with gateways restarting too. `cp -r` of 11 MB
 carried 7.4 to 7.9 Mbit/s of 10. On busy cores it carried 2.8 to 4.3 of 5. No plain TCP was measured beside it.
 
+## The repeat
+
+At `fd219972`, `copies` had 30 faults and 125,506 attempts (seed 419877), and `three` had 22 and 127,370 (seed 419879).
+Each had five minutes of faults. All that they checked held.
+
 ## The rig can fail
 
 With `KEELHAUL_DEFECT=old-disk-votes`, a leader ignores the marks that it lacks. `old-members-under-load` then broke 45
