@@ -52,7 +52,7 @@ pub use error::Error;
 use keelhaul_catalog::Catalog;
 use keelhaul_node::{Node, Shutdown};
 pub use placement::{first_map, recovered_map};
-pub use roster::{Roster, Storage};
+pub use roster::{Class, Roster, Storage};
 
 use metrics::Metrics;
 use state::Keeper;

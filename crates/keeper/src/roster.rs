@@ -56,6 +56,28 @@ pub struct Storage {
     /// Move its groups to other nodes, and give it no more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drain: bool,
+    /// What kind of disk it has.
+    #[serde(default, skip_serializing_if = "Class::is_default")]
+    pub class: Class,
+}
+
+/// A kind of disk. A cluster that has enough of both keeps small objects on the first, and all else on
+/// the second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Class {
+    /// Solid-state.
+    #[default]
+    Ssd,
+    /// Spinning.
+    Hdd,
+}
+
+impl Class {
+    /// Whether a file may leave it out.
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl Roster {
@@ -219,6 +241,7 @@ impl Roster {
             node.given_up &= node.silent_since_drain;
             node.drained &= is_draining;
             (node.leaving, node.draining) = (listed.is_none(), is_draining);
+            node.spinning = listed.map_or(node.spinning, |it| it.class == Class::Hdd);
             node.next_site =
                 listed.map(|it| Site { address: it.address.clone(), domain: it.domain.clone() });
             // An empty disk may answer to the same name elsewhere, and nothing would drain this one.
@@ -396,7 +419,8 @@ pub(crate) mod tests {
     pub(crate) fn roster(nodes: usize, domains: usize) -> Roster {
         let node = |n: usize| {
             let domain = (n % domains).to_string();
-            (format!("s{n:04}"), Storage { address: String::new(), domain, drain: false })
+            let (address, class) = (String::new(), Class::Ssd);
+            (format!("s{n:04}"), Storage { address, domain, drain: false, class })
         };
         let one = BTreeMap::from([("one".to_owned(), String::new())]);
         let (gateways, keepers, storage) = (one.clone(), one, (0..nodes).map(node).collect());

@@ -131,7 +131,15 @@ pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
         |role| topology.staying(role).map(|n| (n.name.clone(), topology.address(n))).collect();
     let storage = topology.of(Role::Storage).map(|node| {
         let domain = topology.domain(node).to_owned();
-        (node.name.clone(), Storage { address: topology.address(node), domain, drain: node.drain })
+        (
+            node.name.clone(),
+            Storage {
+                address: topology.address(node),
+                domain,
+                drain: node.drain,
+                class: Default::default(),
+            },
+        )
     });
     let mut roster = Roster {
         revision: last.map_or(0, |last| last.revision),

@@ -155,7 +155,10 @@ impl World {
             Role::Keeper => drop(roster.keepers.insert(name, address)),
             Role::Storage => {
                 let domain = name.clone();
-                roster.storage.insert(name, Storage { address, domain, drain: false });
+                roster.storage.insert(
+                    name,
+                    Storage { address, domain, drain: false, class: Default::default() },
+                );
             }
             Role::Catalog => unreachable!("members come with their shard"),
             Role::S3 => unreachable!("a front is no part of the cluster"),
