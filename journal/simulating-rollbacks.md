@@ -55,12 +55,17 @@ All fail the check that the cluster recovers, and none a check of answers.
 | Seeds | What happens | Cause |
 |---|---|---|
 | 138, 270108195 | A delete times out. | In the one such history that was traced, the only storage node took 2 s for a sync, and the gateway gave attempts up after 8 s. An attempt should have its whole deadline. |
-| 270108292, 270108455 | After a rollback, the status names lost objects. | Not traced. In an earlier such history they were puts that had never been confirmed: an overridden copy served without them, and the latest disks were then put back and salvaged. |
-| 270108611 | After a rollback, the root waits for two storage nodes, and names `catalog open`. | Not traced. |
+| 270108292, 270108455 | After a rollback, the status names lost objects. | All seven were puts that had never been confirmed. The copy rightly served without them, and took their chunks for orphans. It stopped when a silent node returned with a later note. The latest disks were put back, stopped too, and were salvaged. |
+| 270108611 | After a rollback, the root waits for two storage nodes, and names `catalog open`. | One had lost its disk. The other was cut off 3 ms after it was added, and was listed with no note, as one domain may be. A cold leader cannot tell that from a second lost disk. |
 | 270109217 | A delete ends as `KeyExpired`, in doubt. | Not traced. |
 
 Two changes made the first two kinds pass: two minutes for those deletes, and deleting every failed put after a
 recovery. A second reader found both laxer than the checks that they replaced, so neither was kept.
+
+In the second and third kinds the cluster was right, and its status said what to do. The simulated operator now
+does that, but only after the very faults that explain it (`rollback/advice.rs`), and a lost object that was ever
+confirmed fails the history. For the third we considered listing a node only once it has a note. But a dead node is
+listed on purpose where fewer than three domains would remain, and no change of that list could then end.
 
 A third kind was the simulator's own. It gave a shard's first creation no mark, so its notes passed for those of
 its successor, which stopped.

@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use keelhaul_client::{Client, Config, ErrorKind, Written};
+use keelhaul_keeper::status::LostObject;
 use keelhaul_node::Role;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -42,6 +43,10 @@ pub(crate) struct Facts {
     excuses: RefCell<Vec<(Range<Duration>, Excuse)>>,
     /// The bucket and the name of each delete that was sent since every fact was last checked.
     deleted: RefCell<Vec<(String, String)>>,
+    /// Those that were sent again after the last recovery.
+    given_up: RefCell<Vec<(String, String)>>,
+    /// When each put that failed was under way, by its bucket and name. No reader asks for those.
+    unconfirmed: RefCell<BTreeMap<(String, String), Range<Duration>>>,
     doors: RefCell<Vec<Door>>,
     confirmed: Notify,
     /// The highest version so far, and what that was when the last recovery ended.
@@ -204,6 +209,7 @@ impl Facts {
 
     /// A lost delete brings back an object whose bytes may be gone. The runbook says to delete it.
     pub(crate) async fn delete_what_was_given_up(&self, client: &Client) {
+        self.given_up.replace(self.deleted.borrow().clone());
         for (bucket, name) in self.deleted.take() {
             let deleted =
                 client.delete(&bucket, &name, Default::default()).await.map_err(|it| it.kind());
@@ -214,6 +220,27 @@ impl Facts {
                 "{name} cannot be deleted after a recovery: {deleted:?}"
             );
         }
+    }
+
+    /// Deletes an object that the status lists as lost. It must be of a put that was under way during
+    /// `time`, and was never confirmed.
+    pub(crate) async fn delete_lost(
+        &self,
+        client: &Client,
+        lost: &LostObject,
+        time: &Range<Duration>,
+    ) {
+        let key = (lost.bucket.clone(), lost.name.clone());
+        // The status may not have seen yet that the operator has deleted these.
+        if self.given_up.borrow().contains(&key) {
+            return;
+        }
+        let put = self.unconfirmed.borrow().get(&key).cloned();
+        let is_explained = put.is_some_and(|put| put.end >= time.start && put.start <= time.end);
+        require!(is_explained, Check::NoLoss, "{lost:?} is no unconfirmed put of {time:?}");
+        count("rollback: an unconfirmed put came back without its bytes");
+        let deleted = client.delete(&lost.bucket, &lost.name, Default::default()).await;
+        require!(deleted.is_ok(), Check::Recovery, "{lost:?} cannot be deleted: {deleted:?}");
     }
 
     /// Whether a client gets any answer about some names.
@@ -235,7 +262,10 @@ impl Facts {
         let (name, body) = (number.to_string(), content(number, kernel::pick(&[0, 0, 100])));
         let earlier = self.earlier_versions.get();
         let put = door.client.put(&bucket, &name, Body::plain(body), Default::default()).await;
-        let Ok(Written { version, .. }) = put else { return false };
+        let Ok(Written { version, .. }) = put else {
+            self.unconfirmed.borrow_mut().insert((bucket, name), began..kernel::now());
+            return false;
+        };
         require!(version > earlier, Check::Rollback, "v{version} follows a recovery at v{earlier}");
         self.highest_version.update(|highest| highest.max(version));
         self.learn(Fact { bucket, name, exists: true, time: began..kernel::now(), witness });

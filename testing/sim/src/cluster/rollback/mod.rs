@@ -3,11 +3,13 @@
 //!
 //! - `old_disks` puts members and storage nodes on earlier copies of their disks, or on empty ones.
 //! - `recovery` runs `keelhaul recover`, with an island of nodes cut off or without.
+//! - `advice` mends what those may rightly leave.
 
+mod advice;
 mod old_disks;
 mod recovery;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -44,12 +46,14 @@ pub(super) struct Rollbacks<'a> {
     facts: Facts,
     /// More has been destroyed than a cluster can bear, so the history ends with this disaster.
     is_beyond_repair: Cell<bool>,
+    causes: RefCell<advice::Causes>,
 }
 
 /// Says whether the cluster is whole afterwards. It must be healthy before.
 pub(super) async fn play(world: &World, operator: &Operator<'_>) -> bool {
     let facts = Facts::begin(world, &operator.client()).await;
-    let rollbacks = Rollbacks { world, operator, facts, is_beyond_repair: false.into() };
+    let (is_beyond_repair, causes) = Default::default();
+    let rollbacks = Rollbacks { world, operator, facts, is_beyond_repair, causes };
     tokio::select! {
         () = rollbacks.facts.run() => unreachable!("it never ends"),
         () = rollbacks.play() => !rollbacks.is_beyond_repair.get(),
@@ -59,6 +63,7 @@ pub(super) async fn play(world: &World, operator: &Operator<'_>) -> bool {
 impl Rollbacks<'_> {
     async fn play(&self) {
         for _ in 0..self.world.plan.rollbacks {
+            self.causes.take();
             self.facts.is_paused.set(false);
             sleep(POLL).await;
             match kernel::chance(0.2) {
@@ -97,6 +102,7 @@ impl Rollbacks<'_> {
                 return serves;
             }
             require!(Instant::now() < deadline, Check::Recovery, "after a rollback: {status:?}");
+            self.follow_advice(&status).await;
             // A root that has gone back may have lost the last change of nodes.
             if status.roster_revision < self.world.roster.borrow().revision {
                 self.operator.try_apply().await.ok();

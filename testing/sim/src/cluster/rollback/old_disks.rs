@@ -3,6 +3,7 @@
 //! Before the crash some storage nodes are silent to the members, and after it others are. That is what
 //! it takes to hide the notes of a write, if they are too few.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -81,6 +82,9 @@ impl Rollbacks<'_> {
         let cut = paths_between(members, &silent);
         network().cut(&cut);
         let storage = self.world.with_role(Some(Role::Storage));
+        let newcomer = storage.last().filter(|_| *change == Some(Change::AddStorage));
+        self.causes.borrow_mut().newcomer =
+            newcomer.filter(|it| has(&silent, it)).map(|it| it.name);
         let outdate = async {
             sleep(up_to(&[0, 0, 300, 3000])).await;
             let (copies, copied_at) = (copy(&[&members[..], &storage].concat()), kernel::now());
@@ -90,7 +94,7 @@ impl Rollbacks<'_> {
             hold_down_during(behind, Machine::kill, outdate).await;
 
         // Nothing runs between the last confirmation and this.
-        let latest = copy(members);
+        let (latest, lost_time) = (copy(members), copied_at..kernel::now());
         let (absent, has_evidence) = self.crash(&target, copies);
         network().mend(&cut);
         let since = if *blow == Blow::MostEmpty { settled_at } else { copied_at };
@@ -117,7 +121,7 @@ impl Rollbacks<'_> {
         // Such a shard never opens, so it leaves no trace on any other node.
         let must_stop = *blow == Blow::AllOld && is_far_behind && has_evidence && change.is_none();
         let has_no_leader = *blow == Blow::MostEmpty && !is_overridden;
-        if has_no_leader || !self.serves_without_recovery(latest, must_stop).await {
+        if has_no_leader || !self.serves_without_recovery(latest, lost_time, must_stop).await {
             self.recover(Some(exposure), &[]).await;
         }
     }
@@ -163,6 +167,7 @@ impl Rollbacks<'_> {
             machines
         };
         let (old_storage, wiped_storage) = self.draw_storage_faults();
+        self.causes.borrow_mut().emptied = names(&wiped_storage);
         let (old, wiped, absent) = match blow {
             Blow::AllOld => (members.clone(), Vec::new(), Vec::new()),
             Blow::MostEmpty => (some_of(members, 0.3), ahead.clone(), Vec::new()),
@@ -190,8 +195,13 @@ impl Rollbacks<'_> {
         (absent, old_storage.is_empty())
     }
 
-    /// If a shard has stopped, the operator may put the `latest` disks back.
-    async fn serves_without_recovery(&self, latest: Disks, must_stop: bool) -> bool {
+    /// If a shard has stopped, the operator may put the `latest` disks back, which have `lost_time`.
+    async fn serves_without_recovery(
+        &self,
+        latest: Disks,
+        lost_time: Range<Duration>,
+        must_stop: bool,
+    ) -> bool {
         if self.await_service().await {
             require!(!must_stop, Check::Rollback, "a shard that lacks many writes has not stopped");
             count("rollback: a shard on old disks had every write");
@@ -206,6 +216,7 @@ impl Rollbacks<'_> {
                 return true;
             }
             require!(!must_stop, Check::Recovery, "a shard has stopped on its latest disks");
+            self.causes.borrow_mut().forked = Some(lost_time);
         }
         false
     }

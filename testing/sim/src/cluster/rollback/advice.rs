@@ -1,0 +1,71 @@
+//! The two problems that a rollback may rightly leave, and for which the operator does what the status
+//! says. Each is mended only after the faults that explain it. Any other must end by itself.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use keelhaul_catalog::transport::{AttemptContext, Proof, Remote, ShardSet};
+use keelhaul_keeper::status::Report;
+use keelhaul_model::ShardId;
+use keelhaul_model::cluster::Shard;
+use keelhaul_model::note::Order;
+use keelhaul_mux::tls::Dialect;
+use keelhaul_node::Pem;
+use tokio::time::Instant;
+
+use super::Rollbacks;
+use crate::cluster::operator::POLL;
+use crate::cluster::verdict::count;
+
+/// What has happened in the present rollback.
+#[derive(Clone, Default)]
+pub(super) struct Causes {
+    /// The latest disks were put back, stopped too, and were salvaged. They have the unconfirmed puts of
+    /// this time, whose chunks the copy may have collected while it served.
+    pub(super) forked: Option<Range<Duration>>,
+    /// A storage node that was added, and at once cut off from the members. It may be listed with no note.
+    pub(super) newcomer: Option<&'static str>,
+    /// The storage nodes that have lost their disks.
+    pub(super) emptied: Vec<&'static str>,
+}
+
+impl Rollbacks<'_> {
+    pub(super) async fn follow_advice(&self, status: &Report) {
+        let Causes { forked, newcomer, emptied } = self.causes.borrow().clone();
+        if let Some(time) = forked.filter(|_| !self.is_beyond_repair.get()) {
+            for lost in &status.lost_objects {
+                self.facts.delete_lost(&self.operator.client(), lost, &time).await;
+            }
+        }
+        let Some(newcomer) = newcomer.filter(|_| !emptied.is_empty()) else { return };
+        let without_notes = BTreeSet::from_iter(emptied.iter().copied().chain([newcomer]));
+        for (shard, awaited) in status.problems.iter().filter_map(|it| awaited_notes(it)) {
+            if awaited == without_notes {
+                self.open_without(shard, &emptied).await;
+            }
+        }
+    }
+
+    /// What `keelhaul catalog open` sends. If that fails, the status will ask again.
+    async fn open_without(&self, shard: u32, nodes: &[&str]) {
+        tracing::info!("OPEN shard {shard} without {nodes:?}");
+        count("rollback: a shard was opened without an emptied node");
+        let keeper = self.world.keeper_node();
+        let tls = Pem::load(&keeper).and_then(|it| it.client_tls(Dialect::Node(keeper.generation)));
+        let endpoints = self.world.roster.borrow().shards[shard as usize].clone();
+        let shard = Shard { id: ShardId(shard), endpoints, ..Shard::default() };
+        let shard = Remote::new(Vec::new(), &tls.expect("a keeper's credentials")).shard(&shard);
+        let without = nodes.iter().map(|name| (*name).to_owned()).collect();
+        let (tenant, deadline) = (Default::default(), Instant::now() + POLL);
+        let attempt = AttemptContext { tenant, deadline, proof: Proof::None };
+        shard.order(Order { without, ..Order::default() }, attempt).await.ok();
+    }
+}
+
+/// The shard that a problem says is waiting for notes, and from which nodes.
+fn awaited_notes(problem: &str) -> Option<(u32, BTreeSet<&str>)> {
+    let problem = problem.strip_prefix("shard ")?.split_once(". ")?.0;
+    let (shard, names) = problem.split_once(" waits for the notes of storage nodes ")?;
+    Some((shard.parse().ok()?, names.split(", ").collect()))
+}
