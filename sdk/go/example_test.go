@@ -72,14 +72,13 @@ func ExampleMultipart() {
 	if err != nil {
 		log.Panic(err)
 	}
-	parts := make([]keelhaul.Part, 2)
 	for i, text := range []string{"any ", "size"} {
 		same := client.Multipart("media", "joined.txt", upload.ID()) // as another process would
-		if parts[i], err = same.PutPart(ctx, i+1, strings.NewReader(text), nil); err != nil {
+		if _, err = same.PutPart(ctx, i+1, strings.NewReader(text), nil); err != nil {
 			log.Panic(err)
 		}
 	}
-	info, err := upload.Complete(ctx, parts, nil)
+	info, err := upload.Finish(ctx, 2, nil)
 	fmt.Println(info.Size, err)
 	// Output: 8 <nil>
 }

@@ -3,10 +3,13 @@ package keelhaul
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
@@ -151,7 +154,10 @@ func (m *Multipart) complete(ctx context.Context, parts []Part, options *Complet
 		complete.Parts[part.Number/8] |= 1 << (part.Number % 8)
 	}
 	complete.Whole = &pb.Progress{Size: whole.Size, Checksum: whole.Sum}
+	return m.send(ctx, verb, complete, keyIsOld)
+}
 
+func (m *Multipart) send(ctx context.Context, verb string, complete *pb.CompleteMultipart, keyIsOld bool) (ObjectInfo, error) {
 	request := &pb.Request{Operation: &pb.Request_CompleteMultipart{CompleteMultipart: complete}}
 	var written pb.Written
 	completion := m.client.begin(ctx, verb, m.bucket, m.name, request).writing(complete.Key)
@@ -160,6 +166,49 @@ func (m *Multipart) complete(ctx context.Context, parts []Part, options *Complet
 		return ObjectInfo{}, err
 	}
 	return infoOfWrite(&written), nil
+}
+
+// FinishOptions may be nil.
+type FinishOptions struct {
+	// If is tested at the commit. If it is false, the upload stays open.
+	If Condition
+}
+
+// Finish completes an upload whose parts others have sent. It fails with ErrPartMismatch unless
+// exactly those from 1 to count are saved. Any process may repeat it, and gets the first result.
+func (m *Multipart) Finish(ctx context.Context, count int, options *FinishOptions) (ObjectInfo, error) {
+	const verb = "finish multipart"
+	if err := m.checkNumber(verb, count, 1); err != nil {
+		return ObjectInfo{}, err
+	}
+	condition := orDefault(options).If
+	test, _ := proto.Marshal(condition.wire) // it has no text, so this cannot fail
+	key := Key{ID: fmt.Sprintf("finish %s %d %s", m.ID(), count, test)}
+	mismatch := func(number int, fault string) error {
+		return &Error{Op: verb, Bucket: m.bucket, Name: m.name, Err: fmt.Errorf("%w: part %d is %s", ErrPartMismatch, number, fault)}
+	}
+	var parts []Part
+	for part, err := range m.Parts(ctx) {
+		if errors.Is(err, ErrUploadNotFound) {
+			// With no Whole, this only asks for the key's result (O-66).
+			ask := &pb.CompleteMultipart{Bucket: m.bucket, Name: m.name, Id: m.id, Key: key.wire(), Condition: condition.wire}
+			return m.send(ctx, verb, ask, true)
+		}
+		if err != nil {
+			return ObjectInfo{}, err
+		}
+		if len(parts) == count {
+			return ObjectInfo{}, mismatch(part.Number, "saved too")
+		}
+		if part.Number != len(parts)+1 {
+			break
+		}
+		parts = append(parts, part)
+	}
+	if len(parts) < count {
+		return ObjectInfo{}, mismatch(len(parts)+1, "not saved yet")
+	}
+	return m.Complete(ctx, parts, &CompleteOptions{If: condition, Key: key})
 }
 
 // AbortOptions may be nil.

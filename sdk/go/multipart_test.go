@@ -232,3 +232,20 @@ func TestO19ASlowWritersBlocksWaitForCompanyButNotForEver(t *testing.T) {
 	must(0, w.Close())
 	s.expect("a", data)
 }
+
+func TestFinishNeedsExactlyItsPartsAndCanBeRepeated(t *testing.T) {
+	s, ctx := newStore(t), t.Context()
+	upload := must(s.CreateMultipart(ctx, s.bucket, "a", nil))
+	must(upload.PutPart(ctx, 2, bytes.NewReader([]byte("two")), nil))
+	expectFailure(t, errorOf(upload.Finish(ctx, 2, nil)), keelhaul.ErrPartMismatch)
+	must(upload.PutPart(ctx, 1, bytes.NewReader([]byte("one")), nil))
+	for _, count := range []int{1, 3} {
+		expectFailure(t, errorOf(upload.Finish(ctx, count, nil)), keelhaul.ErrPartMismatch)
+	}
+	once := &keelhaul.FinishOptions{If: keelhaul.IfAbsent()}
+	if first, again := must(upload.Finish(ctx, 2, once)), must(upload.Finish(ctx, 2, once)); first.Version != again.Version {
+		t.Errorf("%+v, and then %+v", first, again)
+	}
+	s.expect("a", []byte("onetwo"))
+	expectFailure(t, errorOf(upload.Finish(ctx, 1, nil)), keelhaul.ErrUploadNotFound)
+}

@@ -10,7 +10,7 @@ pub(crate) fn code(error: &anyhow::Error) -> u8 {
         return 130;
     }
     match error.chain().find_map(kind) {
-        Some(ErrorKind::NotFound | ErrorKind::BucketNotFound) => 3,
+        Some(ErrorKind::NotFound | ErrorKind::BucketNotFound | ErrorKind::UploadNotFound) => 3,
         Some(ErrorKind::ConditionFailed | ErrorKind::KeyReused) => 4,
         _ => 1,
     }

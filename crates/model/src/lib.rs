@@ -39,6 +39,13 @@ pub mod object {
     pub use crate::metadata::{Attributes, Metadata};
 
     include!(concat!(env!("OUT_DIR"), "/keelhaul.object.rs"));
+
+    /// A part has the version 0.
+    impl From<PartInfo> for Written {
+        fn from(PartInfo { size, checksum, modified_ms, .. }: PartInfo) -> Self {
+            Self { version: 0, size, checksum, modified_ms }
+        }
+    }
 }
 
 /// Chunks, layouts, and the requests that storage nodes serve.

@@ -53,6 +53,6 @@ pub use config::{Config, ConfigFile};
 pub use content_type::content_type_of;
 pub use keys::AccessKey;
 pub use prefix_url::{presign_prefix, revocation_of};
-pub use presign::{MAX_PRESIGN_TIME, presign};
+pub use presign::{MAX_PRESIGN_TIME, presign, presign_part};
 pub use server::Server;
 pub use setup_error::Error;

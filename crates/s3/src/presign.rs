@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::{digest, hmac};
 use http::Uri;
+use keelhaul_client::MultipartId;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use time::OffsetDateTime;
 
@@ -28,6 +29,28 @@ pub fn presign(
     (method, path): (&str, &str),
     (start, lifetime): (SystemTime, Duration),
 ) -> Result<String, Error> {
+    presign_with(endpoint, key, (method, path, ""), (start, lifetime))
+}
+
+/// The same, for the PUT of one part of an upload.
+pub fn presign_part(
+    endpoint: &str,
+    key: &AccessKey,
+    path: &str,
+    (upload, number): (MultipartId, u32),
+    validity: (SystemTime, Duration),
+) -> Result<String, Error> {
+    let part = format!("&partNumber={number}&uploadId={upload}");
+    presign_with(endpoint, key, ("PUT", path, &part), validity)
+}
+
+/// `more` ends the query, whose parameters must be in byte order.
+fn presign_with(
+    endpoint: &str,
+    key: &AccessKey,
+    (method, path, more): (&str, &str, &str),
+    (start, lifetime): (SystemTime, Duration),
+) -> Result<String, Error> {
     check_lifetime(lifetime)?;
     let (scheme, host) = origin(endpoint)?;
     let start = OffsetDateTime::from(start);
@@ -38,7 +61,7 @@ pub fn presign(
     let path = encode(path, IN_PATH);
     let query = format!(
         "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential={}&X-Amz-Date={time}\
-         &X-Amz-Expires={}&X-Amz-SignedHeaders=host",
+         &X-Amz-Expires={}&X-Amz-SignedHeaders=host{more}",
         encode(&format!("{}/{scope}", key.access_key), IN_QUERY),
         lifetime.as_secs(),
     );

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_client::{
     self as client, BucketOptions, Config, CopyOptions, DeleteOptions, FileSource, GetOptions,
-    ListOptions, PutOptions, Range, Source, WatchFrom,
+    ListOptions, MultipartId, MultipartInfo, MultipartOptions, PutOptions, Range, Source,
+    WatchFrom,
 };
 use keelhaul_model::units::{Size, Time};
 use pyo3::exceptions::PyValueError;
@@ -43,10 +44,10 @@ enum Written<T> {
 
 /// A bucket, and a name in it.
 #[derive(FromPyObject)]
-struct At(String, String);
+pub(crate) struct At(pub(crate) String, pub(crate) String);
 
 impl At {
-    fn url(&self) -> String {
+    pub(crate) fn url(&self) -> String {
         format!("kh://{}/{}", self.0, self.1)
     }
 }
@@ -109,6 +110,29 @@ impl Client {
     fn upload(&self, py: Python, at: At, size: Option<u64>, how: Options) -> PyResult<Upload> {
         let client = self.pool(py)?;
         Upload::new(py, how.subject(at.url()), || client.upload(&at.0, &at.1, size, how.for_put()))
+    }
+
+    fn begin_upload(&self, py: Python, at: At, how: Options) -> PyResult<Call> {
+        let (client, metadata) = (self.pool(py)?, how.metadata().unwrap_or_default());
+        let options = MultipartOptions { metadata, ..MultipartOptions::default() };
+        Call::new(py, at.url(), async move {
+            Ok(client.create_multipart(&at.0, &at.1, options).await?.id().to_string())
+        })
+    }
+
+    /// `after`, and the place that comes with the page, are a name and an id.
+    fn uploads_page(&self, py: Python, at: At, after: (String, String)) -> PyResult<Call> {
+        let client = self.pool(py)?;
+        let describe = |it: MultipartInfo| {
+            let id = MultipartId::from_bytes(&it.id).map(|id| id.to_string());
+            (it.name, id.unwrap_or_default(), it.created_ms)
+        };
+        Call::new(py, at.url(), async move {
+            let page =
+                client.list_multiparts(&at.0, &at.1, (&after.0, after.1.parse().ok())).await?;
+            let next = page.next.map(describe).map(|(name, id, _)| (name, id));
+            Ok((page.uploads.into_iter().map(describe).collect::<Vec<_>>(), next))
+        })
     }
 
     /// A negative `start` counts from the end.
@@ -219,7 +243,7 @@ impl Client {
 
 impl Client {
     /// The pool, which a forked child makes afresh.
-    fn pool(&self, py: Python) -> PyResult<client::Client> {
+    pub(crate) fn pool(&self, py: Python) -> PyResult<client::Client> {
         let mut pool = self.lock();
         if pool.is_closed() {
             return Err(crate::process::closed());

@@ -11,6 +11,7 @@ mod call;
 mod client;
 mod convert;
 mod guard;
+mod parts;
 mod process;
 mod streams;
 
@@ -24,6 +25,8 @@ mod native {
     use crate::client::Client;
     #[pymodule_export]
     use crate::guard::AbortsOnError;
+    #[pymodule_export]
+    use crate::parts::Multipart;
     #[pymodule_export]
     use crate::streams::{Download, Upload};
 }

@@ -12,6 +12,7 @@ mod links;
 mod memory;
 mod multipart;
 mod operations;
+mod parts;
 mod recovery;
 mod s3_front;
 mod shell;

@@ -30,6 +30,7 @@ mod status_page;
 mod sync;
 mod token;
 mod top;
+mod upload;
 mod watch;
 
 use clap::Subcommand;
@@ -64,6 +65,8 @@ pub(crate) enum Command {
     Du(du::Args),
     /// Remove objects
     Rm(rm::Args),
+    /// Write one object in parts, from many machines
+    Upload(upload::Args),
     /// Serve the S3 API, over a few connections to the cluster
     S3(s3::Args),
     /// Print a URL with which any HTTP client can reach an object or a prefix through the S3 front
@@ -125,6 +128,7 @@ impl Command {
             Self::Watch(args) => runtime::block_on(Some(1), watch::run(args)),
             Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
+            Self::Upload(args) => runtime::block_on(Some(1), upload::run(args)),
             Self::S3(args) => s3::run(&args),
             Self::Presign(args) => runtime::block_on(Some(1), presign::run(args)),
             Self::Profile(command) => profile::run(command),

@@ -22,7 +22,7 @@ pub(crate) async fn run(Args { job }: Args) -> anyhow::Result<()> {
         _ => None,
     };
     let folders: Vec<PathBuf> = job.places.iter().rev().skip(1).filter_map(folder).collect();
-    job.run(Mode::Move, None, None).await?;
+    job.run(Mode::Move, cp::Extras::default()).await?;
     folders.iter().for_each(|folder| remove_empty_folders(folder));
     Ok(())
 }

@@ -2,12 +2,14 @@
 
 use std::time::SystemTime;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use clap::builder::ArgPredicate;
 use keelhaul_client::Client;
 use keelhaul_model::units::Time;
-use keelhaul_s3::{presign, presign_prefix, revocation_of};
+use keelhaul_s3::{presign, presign_part, presign_prefix, revocation_of};
 
 use super::s3::Keys;
+use crate::remote::part::Part;
 use crate::remote::{Cluster, Url, output};
 
 #[derive(clap::Args)]
@@ -16,22 +18,25 @@ pub(crate) struct Args {
     #[arg(required_unless_present = "revoke")]
     url: Option<Url>,
     /// Make a URL that ends in /, to which any relative name may be added
-    #[arg(long)]
+    #[arg(long, conflicts_with = "upload")]
     prefix: bool,
     /// Have every front refuse a URL that --prefix made with one of the keys
-    #[arg(long, value_name = "URL", conflicts_with_all = ["url", "prefix"])]
+    #[arg(long, value_name = "URL", conflicts_with_all = ["url", "prefix", "upload"])]
     revoke: Option<String>,
     /// The S3 front, as its clients reach it
     #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]
     #[arg(default_value = "http://127.0.0.1:9000")]
     endpoint: String,
     /// What the URL is good for. With --prefix, there may be several: PUT,DELETE
+    #[arg(default_value_if("upload", ArgPredicate::IsPresent, "PUT"))]
     #[arg(long, default_value = "GET", ignore_case = true, value_delimiter = ',')]
     #[arg(value_parser = ["GET", "HEAD", "PUT", "DELETE"])]
     method: Vec<String>,
     /// How long it works; a week at the most
     #[arg(long, value_name = "TIME", default_value = "1h")]
     expires: Time,
+    #[command(flatten)]
+    part: Part,
     #[command(flatten)]
     keys: Keys,
     /// Which of the keys signs [default: the first]
@@ -60,6 +65,10 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
             key.token = Some(args.cluster.config()?.token);
         }
         presign_prefix(&args.endpoint, &key, (&methods, &path), validity)?
+    } else if let Some(part) = args.part.get() {
+        url.expect_object()?;
+        ensure!(methods == ["PUT"], "a URL for a part is only for PUT");
+        presign_part(&args.endpoint, key, &path, part, validity)?
     } else {
         url.expect_object()?;
         let [method] = &methods[..] else { bail!("only a URL for a prefix has several methods") };

@@ -3,6 +3,7 @@
 pub(crate) mod batch;
 mod filter;
 pub(crate) mod output;
+pub(crate) mod part;
 mod url;
 
 use std::path::PathBuf;

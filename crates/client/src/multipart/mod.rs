@@ -1,5 +1,6 @@
 //! Multipart uploads: parts that are sent in any order, by anyone, and then become one object.
 
+mod finish;
 mod parallel;
 
 use std::fmt;
@@ -15,7 +16,7 @@ use crate::operation::Operation;
 use crate::requests::{Reply, written};
 use crate::{
     Client, Condition, Error, ErrorKind, Key, Metadata, MultipartPage, ObjectInfo, PartInfo,
-    PartPage, PutOptions, Result, Source, Tag, Written,
+    PartPage, PutOptions, Result, Source, Tag, Upload, Written,
 };
 
 /// Tells apart the multipart uploads of one name. As text, it is 32 hexadecimal digits.
@@ -165,6 +166,15 @@ impl Multipart {
         let ObjectInfo { size, checksum, modified_ms, tag, .. } =
             self.client.put_body((&self.bucket, &self.name), part, source, options).await?;
         Ok(PartInfo { number, size, checksum, modified_ms, tag })
+    }
+
+    /// Starts a part, to be written piece by piece as with [`Client::upload`]. Its result has the
+    /// version 0.
+    pub fn upload_part(&self, number: u32, size: Option<u64>) -> Upload {
+        let upload = self.clone();
+        Upload::start(size, |source| async move {
+            upload.put_part(number, source, None).await.map(Written::from)
+        })
     }
 
     /// Describes the upload, and up to `limit` of its parts whose numbers come `after` one.

@@ -47,16 +47,27 @@ impl Client {
         size: Option<u64>,
         options: PutOptions,
     ) -> Upload {
-        let (sender, pieces) = mpsc::channel(1);
-        let source = Pushed { pieces, size, current: Bytes::new(), has_ended: false };
         let (client, bucket, name) = (self.clone(), bucket.to_owned(), name.to_owned());
         let options = PutOptions { key: options.key.map(Key::begun), ..options };
-        let task = tokio::spawn(async move { client.put(&bucket, &name, source, options).await });
-        Upload { pieces: PollSender::new(sender), task: AbortOnDropHandle::new(task), result: None }
+        Upload::start(
+            size,
+            |source| async move { client.put(&bucket, &name, source, options).await },
+        )
     }
 }
 
 impl Upload {
+    /// Has `put` store whatever is written, in a task of its own.
+    pub(crate) fn start<Put>(size: Option<u64>, put: impl FnOnce(Pushed) -> Put) -> Self
+    where
+        Put: Future<Output = Result<Written>> + Send + 'static,
+    {
+        let (sender, pieces) = mpsc::channel(1);
+        let source = Pushed { pieces, size, current: Bytes::new(), has_ended: false };
+        let task = AbortOnDropHandle::new(tokio::spawn(put(source)));
+        Self { pieces: PollSender::new(sender), task, result: None }
+    }
+
     /// Adds `bytes` to the body. It waits while two earlier pieces are still unsent.
     ///
     /// If the future is dropped before it completes, nothing has been added.
@@ -118,7 +129,7 @@ impl AsyncWrite for Upload {
 }
 
 /// The other end of an [`Upload`].
-struct Pushed {
+pub(crate) struct Pushed {
     pieces: mpsc::Receiver<Piece>,
     size: Option<u64>,
     current: Bytes,

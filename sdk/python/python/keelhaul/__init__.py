@@ -1,8 +1,10 @@
 """The Python client for Keelhaul object storage: `Client`, and `AsyncClient` for asyncio."""
 
-from ._async import AsyncClient, AsyncReader, AsyncWatch, AsyncWriter
-from ._core import Change, Entry, ObjectInfo, WriteOptions, Written
+from ._async import AsyncClient, AsyncWatch
+from ._async_files import AsyncReader, AsyncWriter
+from ._core import Change, Entry, ObjectInfo, Part, UploadInfo, WriteOptions, Written
 from ._files import Reader, Writer
+from ._parts import AsyncUpload, Upload
 from ._sync import Client, Watch
 from .errors import (
     AlreadyExists,
@@ -22,6 +24,7 @@ __all__ = [
     "AlreadyExists",
     "AsyncClient",
     "AsyncReader",
+    "AsyncUpload",
     "AsyncWatch",
     "AsyncWriter",
     "BadRange",
@@ -35,10 +38,13 @@ __all__ = [
     "NotFound",
     "ObjectInfo",
     "OutcomeUnknown",
+    "Part",
     "PermissionDenied",
     "Reader",
     "TimedOut",
     "Unavailable",
+    "Upload",
+    "UploadInfo",
     "Watch",
     "WriteOptions",
     "Writer",

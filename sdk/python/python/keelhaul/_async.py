@@ -1,129 +1,25 @@
 """The asyncio client."""
 
 import asyncio
-import io
-from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Generator
+from collections.abc import AsyncIterable, AsyncIterator, Mapping
 from contextlib import closing
-from typing import Any, Self, Unpack
+from typing import Self, Unpack
 
-from . import _core, _native
+from . import _core
+from ._async_files import AsyncReader, AsyncWriter, _Opening, save_all
 from ._core import (
-    PIECE_BYTES,
     Buffer,
     Change,
     Entry,
     ObjectInfo,
     Options,
     StrPath,
+    UploadInfo,
     WriteOptions,
     Written,
 )
 from ._loop import run
-
-
-class AsyncReader:
-    """One version of an object, from an offset on. `async for` gives its bytes as they come."""
-
-    def __init__(self, download: _native.Download):
-        self._download, self._held = download, io.BytesIO()
-        self.info: ObjectInfo = _core.object_info(download.info)
-
-    async def read(self, size: int = -1) -> bytes:
-        """`size` bytes, fewer only at the end, or else all. If it is cancelled, none are lost."""
-        size = self.info.size if size < 0 else size
-        while (missing := size - self._held.tell()) > 0:
-            if not self._held.write(await run(self._download.read(missing))):
-                break
-        held = self._held.getvalue()
-        self._held = io.BytesIO()
-        self._held.write(held[size:])
-        return held[:size]
-
-    def close(self) -> None:
-        self._download.close()
-
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> bytes:
-        left_by_a_cancel = await self.read(self._held.tell())
-        if piece := left_by_a_cancel or await run(self._download.read(PIECE_BYTES)):
-            return piece
-        raise StopAsyncIteration
-
-
-class _Opening:
-    """What `AsyncClient.reader` returns: await it, or use it in `async with`."""
-
-    def __init__(self, opening: Coroutine[Any, Any, AsyncReader]):
-        self._opening = opening
-
-    def __await__(self) -> Generator[Any, None, AsyncReader]:
-        return self._opening.__await__()
-
-    async def __aenter__(self) -> AsyncReader:
-        self._reader = await self
-        return self._reader
-
-    async def __aexit__(self, *_: object) -> None:
-        self._reader.close()
-
-
-class AsyncWriter:
-    """An upload, for one task at a time. The end of its `async with` block commits it.
-
-    An exception or a cancellation, in a write or in the block, aborts it. So does dropping it.
-    """
-
-    written: Written | None = None
-    """The result, once it is saved."""
-
-    def __init__(self, upload: _native.Upload):
-        self._upload, self._gatherer = upload, _core.Gatherer()
-        self._is_open, self._was_given_up = True, False
-
-    async def write(self, data: Buffer) -> int:
-        if not self._is_open:
-            raise ValueError("write to a closed upload")
-        data = _core.frozen(data)
-        await self._send(self._gatherer.add(data))
-        return len(data)
-
-    async def commit(self) -> Written:
-        """Ends the body, and waits until the object is durable."""
-        if self.written is None:
-            await self._send(self._gatherer.take())
-            try:
-                self.written = _core.written(await run(self._upload.finish()))
-            finally:
-                self._close()
-        return self.written
-
-    def abort(self) -> None:
-        """Closes it without saving. After a commit, it does nothing."""
-        self._was_given_up = True
-        self._close()
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, kind: object, *_: object) -> None:
-        # After a failed write that the block has swallowed, this commit raises.
-        if kind is None and not self._was_given_up:
-            await self.commit()
-        self._close()
-
-    async def _send(self, piece: bytes) -> None:
-        try:
-            if piece:
-                await run(self._upload.write(piece))
-        except BaseException:
-            self._close()
-            raise
-
-    def _close(self) -> None:
-        self._is_open = False
-        self._upload.close()
+from ._parts import AsyncUpload
 
 
 class AsyncWatch(_core.BaseWatch):
@@ -161,10 +57,7 @@ class AsyncClient(_core.BaseClient):
         if not isinstance(data, AsyncIterable):
             call = self._pool.put((bucket, name), _core.frozen(data), Options(**options))
             return _core.written(await run(call))
-        async with self.writer(bucket, name, **options) as writer:
-            async for piece in data:
-                await writer.write(piece)
-            return await writer.commit()
+        return await save_all(self.writer(bucket, name, **options), data)
 
     async def put_file(
         self, bucket: str, name: str, path: StrPath, **options: Unpack[WriteOptions]
@@ -178,6 +71,30 @@ class AsyncClient(_core.BaseClient):
     ) -> AsyncWriter:
         """Starts an upload. If `size` is given, a body of any other size is not saved."""
         return AsyncWriter(self._pool.upload((bucket, name), size, Options(**options)))
+
+    async def begin_upload(
+        self,
+        bucket: str,
+        name: str,
+        *,
+        content_type: str | None = None,
+        attributes: Mapping[str, str] | None = None,
+    ) -> AsyncUpload:
+        """Begins an object whose parts any number of processes can write."""
+        how = Options(content_type=content_type, attributes=attributes)
+        return self.upload(bucket, name, await run(self._pool.begin_upload((bucket, name), how)))
+
+    def upload(self, bucket: str, name: str, upload_id: str) -> AsyncUpload:
+        """Takes up an upload that was begun elsewhere."""
+        return AsyncUpload(self._pool, (bucket, name), upload_id)
+
+    async def list_uploads(self, bucket: str, prefix: str = "") -> AsyncIterator[UploadInfo]:
+        """The uploads that have not ended, of names that start with `prefix`."""
+        after: tuple[str, str] | None = ("", "")
+        while after:
+            page, after = await run(self._pool.uploads_page((bucket, prefix), after))
+            for upload in _core.uploads(page):
+                yield upload
 
     async def get(
         self,

@@ -78,6 +78,25 @@ class Change:
     """Where a later watch goes on, after this change."""
 
 
+@dataclass(frozen=True, slots=True)
+class Part:
+    """A part of an upload that is saved."""
+
+    number: int
+    size: int
+    checksum: int
+    modified: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class UploadInfo:
+    """An upload in parts that has not ended."""
+
+    name: str
+    id: str
+    begun: datetime
+
+
 class BaseWatch:
     """A place in a feed, and the changes that have been fetched but not yet handed over."""
 
@@ -112,6 +131,14 @@ def written(raw: RawWritten) -> Written:
 
 def object_info(raw: RawInfo) -> ObjectInfo:
     return ObjectInfo(*raw[:3], _EPOCH + timedelta(milliseconds=raw[3]), *raw[4:])
+
+
+def part(number: int, saved: Written) -> Part:
+    return Part(number, saved.size, saved.checksum, saved.modified)
+
+
+def uploads(page: list[tuple[str, str, int]]) -> Iterator[UploadInfo]:
+    return (UploadInfo(name, it, _EPOCH + timedelta(milliseconds=ms)) for name, it, ms in page)
 
 
 def entries(page: list[tuple[str, RawInfo | None]]) -> Iterator[Entry]:

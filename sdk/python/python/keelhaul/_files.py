@@ -1,9 +1,13 @@
 """Objects as blocking binary files."""
 
+import inspect
 import io
+import os
 import warnings
+import zlib
+from collections.abc import Iterator
 from types import TracebackType
-from typing import Any, NoReturn, Self
+from typing import IO, Any, NoReturn, Self
 
 from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
@@ -198,3 +202,39 @@ class Writer(io.BufferedIOBase):
         """Even one that the job has caught: it is about to take its bytes for saved."""
         if self._failure is not None and self.written is None:
             raise self._failure
+
+
+def save_all(writer: Writer, file: IO[bytes]) -> Written:
+    with writer:
+        for piece in _pieces(file):
+            writer.write(piece)
+        return writer.commit()
+
+
+def _pieces(file: IO[bytes]) -> Iterator[bytes]:
+    """What is left in `file`. If its bytes are on a disk, they are read twice and must agree."""
+    stamp = _stamp(file)
+    origin, checksum = file.tell() if stamp else 0, 0
+    # Not `while piece`: a file that would block gives None, and that is not its end.
+    while (piece := file.read(PIECE_BYTES)) != b"":
+        yield piece
+        checksum = zlib.crc32(piece, checksum) if stamp else 0
+    if stamp:
+        end, again = file.tell(), 0
+        # Not through `file`, whose buffer may still hold what it has read.
+        for at in range(origin, end, PIECE_BYTES):
+            again = zlib.crc32(os.pread(file.fileno(), min(PIECE_BYTES, end - at), at), again)
+        if again != checksum or _stamp(file) != stamp:
+            raise OSError("the file changed while it was being read")
+
+
+def _stamp(file: IO[bytes]) -> tuple[int, int] | None:
+    """Its size and time, unless it is a pipe or a decoder, or is in /proc and says it is empty."""
+    # A decoder may pass on every other attribute of its file, and `tempfile` wraps even this one.
+    reader: Any = getattr(inspect.unwrap(file.read), "__self__", None)
+    raw = reader.raw if type(reader) in (io.BufferedReader, io.BufferedRandom) else reader
+    if type(raw) is not io.FileIO or not raw.seekable():
+        return None
+    file.flush()
+    found = os.fstat(raw.fileno())
+    return (found.st_size, found.st_mtime_ns) if found.st_size else None

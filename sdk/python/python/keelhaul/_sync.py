@@ -1,12 +1,9 @@
 """The blocking client."""
 
-import inspect
 import io
-import os
-import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing
-from typing import IO, Any, Self, Unpack, cast
+from typing import IO, Self, Unpack, cast
 
 from . import _core
 from ._core import (
@@ -17,10 +14,12 @@ from ._core import (
     ObjectInfo,
     Options,
     StrPath,
+    UploadInfo,
     WriteOptions,
     Written,
 )
-from ._files import Reader, Writer
+from ._files import Reader, Writer, save_all
+from ._parts import Upload
 
 
 class Watch(_core.BaseWatch):
@@ -51,10 +50,7 @@ class Client(_core.BaseClient):
         if not hasattr(data, "read"):
             call = self._pool.put((bucket, name), _core.frozen(data), Options(**options))
             return _core.written(call.wait())
-        with self.writer(bucket, name, **options) as writer:
-            for piece in _pieces(cast(IO[bytes], data)):
-                writer.write(piece)
-            return writer.commit()
+        return save_all(self.writer(bucket, name, **options), cast(IO[bytes], data))
 
     def put_file(
         self, bucket: str, name: str, path: StrPath, **options: Unpack[WriteOptions]
@@ -67,6 +63,29 @@ class Client(_core.BaseClient):
     ) -> Writer:
         """Starts an upload. If `size` is given, a body of any other size is not saved."""
         return Writer(self._pool.upload((bucket, name), size, Options(**options)))
+
+    def begin_upload(
+        self,
+        bucket: str,
+        name: str,
+        *,
+        content_type: str | None = None,
+        attributes: Mapping[str, str] | None = None,
+    ) -> Upload:
+        """Begins an object whose parts any number of processes can write."""
+        how = Options(content_type=content_type, attributes=attributes)
+        return self.upload(bucket, name, self._pool.begin_upload((bucket, name), how).wait())
+
+    def upload(self, bucket: str, name: str, upload_id: str) -> Upload:
+        """Takes up an upload that was begun elsewhere."""
+        return Upload(self._pool, (bucket, name), upload_id)
+
+    def list_uploads(self, bucket: str, prefix: str = "") -> Iterator[UploadInfo]:
+        """The uploads that have not ended, of names that start with `prefix`."""
+        after: tuple[str, str] | None = ("", "")
+        while after:
+            page, after = self._pool.uploads_page((bucket, prefix), after).wait()
+            yield from _core.uploads(page)
 
     def get(
         self,
@@ -174,32 +193,3 @@ class Client(_core.BaseClient):
             yield from _core.entries(page)
             if not cursor:
                 return
-
-
-def _pieces(file: IO[bytes]) -> Iterator[bytes]:
-    """What is left in `file`. If its bytes are on a disk, they are read twice and must agree."""
-    stamp = _stamp(file)
-    origin, checksum = file.tell() if stamp else 0, 0
-    # Not `while piece`: a file that would block gives None, and that is not its end.
-    while (piece := file.read(PIECE_BYTES)) != b"":
-        yield piece
-        checksum = zlib.crc32(piece, checksum) if stamp else 0
-    if stamp:
-        end, again = file.tell(), 0
-        # Not through `file`, whose buffer may still hold what it has read.
-        for at in range(origin, end, PIECE_BYTES):
-            again = zlib.crc32(os.pread(file.fileno(), min(PIECE_BYTES, end - at), at), again)
-        if again != checksum or _stamp(file) != stamp:
-            raise OSError("the file changed while it was being read")
-
-
-def _stamp(file: IO[bytes]) -> tuple[int, int] | None:
-    """Its size and time, unless it is a pipe or a decoder, or is in /proc and says it is empty."""
-    # A decoder may pass on every other attribute of its file, and `tempfile` wraps even this one.
-    reader: Any = getattr(inspect.unwrap(file.read), "__self__", None)
-    raw = reader.raw if type(reader) in (io.BufferedReader, io.BufferedRandom) else reader
-    if type(raw) is not io.FileIO or not raw.seekable():
-        return None
-    file.flush()
-    found = os.fstat(raw.fileno())
-    return (found.st_size, found.st_mtime_ns) if found.st_size else None

@@ -14,7 +14,7 @@ class Error(OSError):
 
 
 class NotFound(Error, FileNotFoundError):
-    """There is no such object, version or bucket."""
+    """There is no such object, version, upload or bucket."""
 
 
 class ConditionFailed(Error):
@@ -61,6 +61,7 @@ _KINDS: dict[str, tuple[type[Error], int]] = {
     "NotFound": (NotFound, errno.ENOENT),
     "BucketNotFound": (NotFound, errno.ENOENT),
     "VersionGone": (NotFound, errno.ESTALE),
+    "UploadNotFound": (NotFound, errno.ENOENT),
     "NoFeed": (Error, errno.ENOTSUP),
     "CursorExpired": (CursorExpired, errno.ESTALE),
     "ConditionFailed": (ConditionFailed, errno.ECANCELED),

@@ -1,5 +1,6 @@
 //! A copy that changes some of its source's metadata, and keeps the rest.
 
+use anyhow::Context;
 use keelhaul_client::{
     Client, CopyOptions, Error, ErrorKind, Metadata, ObjectInfo, Result, Written,
 };
@@ -39,7 +40,7 @@ pub(super) async fn copy_with(
 }
 
 /// The metadata of a copy at `dest`.
-pub(super) fn merged(kept: Option<Metadata>, changes: &Metadata, dest: &Url) -> Metadata {
+pub(crate) fn merged(kept: Option<Metadata>, changes: &Metadata, dest: &Url) -> Metadata {
     let Metadata { content_type, mut attributes } = kept.unwrap_or_default();
     changes.attributes.iter().for_each(|(name, value)| attributes.insert(name, value));
     let types = [&changes.content_type, &content_type, content_type_of(&dest.name).unwrap_or("")];
@@ -56,4 +57,9 @@ fn digest(changes: &Metadata) -> u64 {
         sum.update(text.as_bytes());
     }
     sum.checksum
+}
+
+pub(crate) fn parse_attribute(text: &str) -> anyhow::Result<(String, String)> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
 }

@@ -3,7 +3,7 @@
 //! A large file goes up over all the connections at once.
 
 pub(super) mod local;
-mod metadata;
+pub(super) mod metadata;
 mod original;
 mod plan;
 mod transfer;
@@ -14,16 +14,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
-use keelhaul_client::{Condition, Key, Metadata};
+use keelhaul_client::{Condition, Key, Metadata, MultipartId};
 use keelhaul_model::units::Length;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
+use self::metadata::parse_attribute;
 pub(super) use self::plan::Pair;
 use self::plan::Tree;
 pub(super) use self::transfer::Copier;
 use crate::exit::Interrupted;
+use crate::remote::part::Part;
 use crate::remote::{Cluster, Location, Patterns, batch};
 
 #[derive(clap::Args)]
@@ -39,6 +41,16 @@ pub(crate) struct Args {
     /// writer died early
     #[arg(long, conflicts_with = "recursive")]
     size: Option<Length>,
+    #[command(flatten)]
+    part: Part,
+}
+
+/// What `cp` can be asked, and `mv` cannot.
+#[derive(Default)]
+pub(super) struct Extras {
+    key: Option<Key>,
+    size: Option<u64>,
+    part: Option<(MultipartId, u32)>,
 }
 
 /// Whether a source stays once its copy is saved.
@@ -91,18 +103,13 @@ pub(super) struct Job {
 /// How long an interrupted download gets to remove its temporary files.
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
 
-pub(crate) async fn run(Args { job, idempotency_key, size }: Args) -> anyhow::Result<()> {
+pub(crate) async fn run(Args { job, idempotency_key, size, part }: Args) -> anyhow::Result<()> {
     let key = idempotency_key.map(|key| Key::new(key).begun_at(Instant::now()));
-    job.run(Mode::Copy, key, size.map(|size| size.0)).await
+    job.run(Mode::Copy, Extras { key, size: size.map(|size| size.0), part: part.get() }).await
 }
 
 impl Job {
-    pub(super) async fn run(
-        self,
-        mode: Mode,
-        key: Option<Key>,
-        size: Option<u64>,
-    ) -> anyhow::Result<()> {
+    pub(super) async fn run(self, mode: Mode, extras: Extras) -> anyhow::Result<()> {
         self.patterns.expect_folder(self.recursive)?;
         let mut sources = self.places;
         let dest = sources.pop().filter(|_| !sources.is_empty()).context("DEST is missing")?;
@@ -113,22 +120,29 @@ impl Job {
             !(is_download && has_metadata),
             "a download has no content type or attributes to set"
         );
-        ensure!(!(is_download && key.is_some()), "--idempotency-key is not for a download");
+        ensure!(!(is_download && extras.key.is_some()), "--idempotency-key is not for a download");
         let is_single = sources.len() == 1;
         ensure!(is_single || self.if_version.is_none(), "--if-version is for one SOURCE");
-        ensure!(is_single || size.is_none(), "--size is for one SOURCE");
+        ensure!(is_single || extras.size.is_none(), "--size is for one SOURCE");
+        if extras.part.is_some() {
+            let is_one_upload =
+                is_single && !self.recursive && !matches!(sources[0], Location::Remote(_));
+            ensure!(is_one_upload, "a part is written from one file, or from standard input");
+            ensure!(!has_metadata, "a part has no metadata: give it to `upload begin`");
+            let has_condition = self.if_absent || self.if_version.is_some();
+            ensure!(!has_condition, "a part has no condition: give it to `upload finish`");
+        }
         let absent = self.if_absent.then_some(Condition::Absent);
         let copier = Arc::new(Copier {
             client: self.cluster.connect()?,
             mode,
-            key,
+            extras,
             condition: self.if_version.map(Condition::Version).or(absent),
             metadata: has_metadata.then(|| Metadata {
                 content_type: self.content_type.unwrap_or_default(),
                 attributes: self.attributes.into_iter().collect(),
             }),
             replaces_metadata: self.replace_metadata,
-            size,
             json: self.json,
             bar: progress_bar(is_single && !self.recursive && sources[0] != Location::Standard)?,
             tasks: TaskTracker::new(),
@@ -163,7 +177,7 @@ async fn copy(
         return copier.copy(plan::one(roots.remove(0))?).await;
     }
     let copies =
-        plan::all(copier.client.clone(), roots, tree, copier.key.is_some()).map_ok(|pair| {
+        plan::all(copier.client.clone(), roots, tree, copier.extras.key.is_some()).map_ok(|pair| {
             let (tasks, copier) = (&copier.tasks, copier.clone());
             tasks.track_future(async move { copier.copy(pair?).await })
         });
@@ -198,9 +212,4 @@ pub(super) fn progress_bar(has_known_end: bool) -> anyhow::Result<ProgressBar> {
         "{spinner} {bytes} at {bytes_per_sec}  {msg}"
     };
     Ok(ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?))
-}
-
-fn parse_attribute(text: &str) -> anyhow::Result<(String, String)> {
-    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
-    Ok((key.to_owned(), value.to_owned()))
 }

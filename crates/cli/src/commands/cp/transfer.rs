@@ -6,7 +6,7 @@ use std::io;
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use keelhaul_client::{
-    Client, Condition, CopyOptions, FileSource, GetOptions, Key, Metadata, ObjectInfo, Pages,
+    Client, Condition, CopyOptions, FileSource, GetOptions, Metadata, ObjectInfo, Pages,
     PutOptions, ReaderSource, Source,
 };
 use keelhaul_s3::content_type_of;
@@ -16,7 +16,7 @@ use tokio_util::task::TaskTracker;
 use super::local::{self, Staged};
 use super::original::Original;
 use super::plan::Pair;
-use super::{Mode, metadata};
+use super::{Extras, Mode, metadata};
 use crate::remote::Location::{self, Local, Remote, Standard};
 use crate::remote::{Url, output};
 
@@ -27,12 +27,11 @@ const WORTH_RESUMING: u64 = 1 << 20;
 pub(crate) struct Copier {
     pub(crate) client: Client,
     pub(super) mode: Mode,
-    pub(super) key: Option<Key>,
+    pub(super) extras: Extras,
     pub(super) condition: Option<Condition>,
     pub(super) metadata: Option<Metadata>,
     /// Whether `metadata` stands in place of a source object's, and not over it.
     pub(super) replaces_metadata: bool,
-    pub(super) size: Option<u64>,
     pub(super) json: bool,
     pub(crate) bar: ProgressBar,
     pub(crate) tasks: TaskTracker,
@@ -41,15 +40,13 @@ pub(crate) struct Copier {
 impl Copier {
     /// One that sets no key, condition or metadata, and prints nothing.
     pub(crate) fn plain(client: Client, bar: ProgressBar) -> Self {
-        let (key, condition, metadata, size) = (None, None, None, None);
         Self {
             client,
             mode: Mode::Copy,
-            key,
-            condition,
-            metadata,
+            extras: Extras::default(),
+            condition: None,
+            metadata: None,
             replaces_metadata: false,
-            size,
             json: false,
             bar,
             tasks: TaskTracker::new(),
@@ -94,9 +91,12 @@ impl Copier {
     }
 
     async fn copy_object(&self, from: &Url, to: &Url) -> anyhow::Result<ObjectInfo> {
-        ensure!(self.size.is_none(), "--size is for uploads");
-        let mut options =
-            CopyOptions { key: self.key.clone(), condition: self.condition, ..Default::default() };
+        ensure!(self.extras.size.is_none(), "--size is for uploads");
+        let mut options = CopyOptions {
+            key: self.extras.key.clone(),
+            condition: self.condition,
+            ..Default::default()
+        };
         let copied = match &self.metadata {
             Some(changes) if !self.replaces_metadata => {
                 metadata::copy_with(&self.client, (from, to), changes, options).await?
@@ -112,7 +112,7 @@ impl Copier {
     }
 
     async fn download(&self, url: &Url, dest: &Location) -> anyhow::Result<ObjectInfo> {
-        ensure!(self.size.is_none(), "--size is for uploads");
+        ensure!(self.extras.size.is_none(), "--size is for uploads");
         let may_replace = self.condition != Some(Condition::Absent);
         let condition = self.condition.filter(|_| may_replace);
         let options = GetOptions { condition, ..GetOptions::default() };
@@ -137,14 +137,26 @@ impl Copier {
         let stored = self.metadata_for(source, url);
         // What is in /proc says that it is empty, and standard input may have been read from.
         let metadata = file.metadata()?;
+        let open = |(id, number)| (self.client.multipart(&url.bucket, &url.name, id), number);
+        let part = self.extras.part.map(open);
         let written = if metadata.is_file() && metadata.len() > 0 {
             let (source, options) = self.prepare(FileSource::rest_of(file)?, stored);
-            self.client.put_parallel(&url.bucket, &url.name, source, options).await
+            match part {
+                Some((upload, number)) => {
+                    upload.put_part(number, source, options.key).await.map(Into::into)
+                }
+                None => self.client.put_parallel(&url.bucket, &url.name, source, options).await,
+            }
         } else {
             local::widen_pipe(&file);
             let pipe = ReaderSource::new(tokio::fs::File::from_std(file), None);
             let (source, options) = self.prepare(pipe, stored);
-            self.client.put(&url.bucket, &url.name, source, options).await
+            match part {
+                Some((upload, number)) => {
+                    upload.put_part(number, source, options.key).await.map(Into::into)
+                }
+                None => self.client.put(&url.bucket, &url.name, source, options).await,
+            }
         };
         Ok(output::written(written?))
     }
@@ -154,20 +166,23 @@ impl Copier {
     fn metadata_for(&self, source: &Location, url: &Url) -> Metadata {
         let mut metadata = self.metadata.clone().unwrap_or_default();
         if metadata.content_type.is_empty() {
-            let of_file = content_type_of(&source.to_string()).filter(|_| self.key.is_none());
+            let of_file =
+                content_type_of(&source.to_string()).filter(|_| self.extras.key.is_none());
             metadata.content_type = content_type_of(&url.name).or(of_file).unwrap_or("").into();
         }
         metadata
     }
 
     fn prepare<S: Source>(&self, source: S, metadata: Metadata) -> (Metered<'_, S>, PutOptions) {
-        let size = self.size.or(source.size());
+        let size = self.extras.size.or(source.size());
         self.bar.inc_length(size.unwrap_or(0));
         let options = PutOptions {
-            key: self.key.clone(),
+            key: self.extras.key.clone(),
             condition: self.condition,
             metadata,
-            resume: self.key.is_some() && source.is_replayable() && size >= Some(WORTH_RESUMING),
+            resume: self.extras.key.is_some()
+                && source.is_replayable()
+                && size >= Some(WORTH_RESUMING),
         };
         (Metered { source, size, bar: &self.bar, shown: 0 }, options)
     }
