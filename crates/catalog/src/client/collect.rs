@@ -1,9 +1,8 @@
 //! What the collector needs: to end abandoned uploads, and proof that a chunk will never be named.
 //!
 //! A chunk comes to be named in one of two ways: its own upload names it, or an attempt inherits
-//! it from a checkpoint or a part. A fence stops the first. After that a chunk can only move
-//! forwards, from checkpoint to part to record to replaced version, or drop out. So reading those
-//! four in that order misses nothing, and needs neither a snapshot nor a quiet moment.
+//! it from a checkpoint or a part. A fence stops the first. After that, reading each
+//! [`Referrer`] in order misses nothing.
 //!
 //! A replaced version needs no fence. The attempts that it inherited from have theirs, and the one
 //! that committed it is stopped by its own receipt, and then by the guard.
@@ -12,10 +11,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use keelhaul_model::Version;
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner, UploadId};
-use prost::Message;
 
 use super::multipart::parts_after;
 use super::router::{Bounds, Destination, Router};
@@ -23,9 +22,9 @@ use crate::format::commands::{
     Action, ClearParts, Collect, ExpireCheckpoint, ExpireMultipart, Suspect,
 };
 use crate::format::keys::{self, NamePosition, Note, Space};
-use crate::format::records::{GarbageRecord, Multipart, Progress, Record, StoredPart};
+use crate::format::records::{Multipart, Progress};
 use crate::transport::Query;
-use crate::{Error, Garbage, MultipartState, Result, Unfinished, format};
+use crate::{Error, Garbage, MultipartState, Referrer, Result, Unfinished, format};
 
 /// The most rows in one read, or keys in one command, that are all of one name.
 const BATCH_ROWS: usize = 256;
@@ -107,8 +106,8 @@ impl Collector<'_> {
         }
     }
 
-    /// The layout of a name's record, and of those of its checkpoints, parts and replaced versions
-    /// that may have chunks of `uploads`. It reads all of those, so ask once for many uploads.
+    /// The layouts of those of a name's records that may have chunks of `uploads`. It reads every
+    /// [`Referrer`] of the name, so ask once for many uploads.
     ///
     /// It shows which chunks to leave alone. It does not show that the others may be deleted:
     /// an upload could be about to name them.
@@ -128,7 +127,8 @@ impl Collector<'_> {
     /// The attempts that hold a checkpoint for this name, and so may well be alive.
     pub async fn checkpoint_holders(self, owner: &Owner) -> Result<Vec<UploadId>> {
         let position = self.position(owner).await?;
-        self.pick(Space::Checkpoint, all_of(&position), |it: Progress| Some(it.holder)).await
+        let holder = |value: &Bytes| Ok(Some(format::decode::<Progress>(value)?.holder));
+        self.pick(Space::Checkpoint, all_of(&position), holder).await
     }
 
     /// Whether `upload` is known to be unable to commit, now or later.
@@ -204,7 +204,7 @@ impl Collector<'_> {
         Ok(())
     }
 
-    /// The order of these reads is what makes collection safe. See the module's comment.
+    /// The order of these reads is what makes collection safe. See [`Referrer`].
     async fn layouts(
         self,
         position: &NamePosition,
@@ -219,43 +219,40 @@ impl Collector<'_> {
         };
         let relevant = |layout: Layout| Some(layout).filter(|it| it.extents.iter().any(matters));
 
-        let of_checkpoint = |it: Progress| relevant(it.layout);
-        let mut layouts = self.pick(Space::Checkpoint, all_of(position), of_checkpoint).await?;
-        let of_part = |it: StoredPart| relevant(it.layout);
-        let runs = match parts {
-            Parts::All => vec![all_of(position)],
-            Parts::OfOpenUploads => {
-                let if_open = |it: Multipart| it.used.is_none().then(|| parts_of(position, it.id));
-                self.pick(Space::Multipart, all_of(position), if_open).await?
+        let mut layouts = Vec::new();
+        for referrer in Referrer::ALL {
+            let runs = match (referrer, parts) {
+                (Referrer::Part, Parts::OfOpenUploads) => {
+                    let if_open = |value: &Bytes| {
+                        let Multipart { id, used, .. } = format::decode(value)?;
+                        Ok(used.is_none().then(|| parts_of(position, id)))
+                    };
+                    self.pick(Space::Multipart, all_of(position), if_open).await?
+                }
+                (Referrer::Garbage, _) => vec![notes_of(position, &versions)],
+                _ => vec![all_of(position)],
+            };
+            for run in runs {
+                let choose = |value: &Bytes| referrer.layout(value).map(relevant);
+                layouts.extend(self.pick(referrer.space(), run, choose).await?);
             }
-        };
-        for run in runs {
-            layouts.extend(self.pick(Space::Part, run, of_part).await?);
         }
-        let (place, retry) = (Destination::At(position.as_bytes()), &mut self.0.retry());
-        let (.., answer) = self.0.read(place, retry, |_| Query::keys([position.object()])).await?;
-        layouts.extend(format::decode_value::<Record>(&answer.values[0])?.map(|it| it.layout));
-        let note_of = |version: &Version| position.garbage(Note::Version(*version))[1..].to_vec();
-        let notes = (note_of(versions.start()), Some(keys::just_after(&note_of(versions.end()))));
-        layouts.extend(
-            self.pick(Space::Garbage, notes, |it: GarbageRecord| relevant(it.layout)).await?,
-        );
         Ok(layouts)
     }
 
     /// What `choose` makes of each record from one position up to another.
-    async fn pick<R: Message + Default, T>(
+    async fn pick<T>(
         self,
         space: Space,
         (start, until): (Vec<u8>, Option<Vec<u8>>),
-        choose: impl Fn(R) -> Option<T>,
+        choose: impl Fn(&Bytes) -> Result<Option<T>>,
     ) -> Result<Vec<T>> {
         let (mut chosen, mut next) = (Vec::new(), Some(start));
         while let Some(from) = next {
             let bounds = Bounds { space, from: &from, until: until.as_deref(), limit: BATCH_ROWS };
             let scan = self.0.scan(bounds, None, &mut self.0.retry()).await?;
             for (_, value) in scan.rows {
-                chosen.extend(choose(format::decode(&value)?));
+                chosen.extend(choose(&value)?);
             }
             next = scan.next;
         }
@@ -280,6 +277,15 @@ fn all_of(position: &NamePosition) -> (Vec<u8>, Option<Vec<u8>>) {
 /// The run of positions that holds one upload's parts.
 fn parts_of(position: &NamePosition, id: UploadId) -> (Vec<u8>, Option<Vec<u8>>) {
     (position.part(id, 0)[1..].to_vec(), Some(keys::just_after(&position.part(id, u32::MAX)[1..])))
+}
+
+/// The run of positions that holds the garbage notes of `versions`.
+fn notes_of(
+    position: &NamePosition,
+    versions: &RangeInclusive<Version>,
+) -> (Vec<u8>, Option<Vec<u8>>) {
+    let note_of = |version: &Version| position.garbage(Note::Version(*version))[1..].to_vec();
+    (note_of(versions.start()), Some(keys::just_after(&note_of(versions.end()))))
 }
 
 /// The replaced versions that may have chunks of `notes`. A hot name has a hundred thousand

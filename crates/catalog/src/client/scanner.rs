@@ -18,7 +18,7 @@ use crate::format::guard::Guard;
 use crate::format::keys::{self, Space};
 use crate::format::records::{GarbageRecord, Multipart, Progress};
 use crate::map::routes::Range;
-use crate::{Object, Part, Result};
+use crate::{Object, Referrer, Result};
 
 /// A pass waits a round trip for each page. The shard bounds a page's bytes.
 const PAGE_ROWS: usize = 1024;
@@ -49,6 +49,15 @@ pub struct Page<T> {
     pub items: Vec<T>,
     /// Where to go on, unless this was the end.
     pub next: Option<Cursor>,
+}
+
+/// The chunks that one record keeps alive.
+#[derive(Clone, Debug)]
+pub struct Reference {
+    /// The name that they belong to.
+    pub owner: Owner,
+    /// The chunks.
+    pub layout: Layout,
 }
 
 /// Chunks that are probably no longer needed.
@@ -133,9 +142,12 @@ impl Scanner<'_> {
             .await
     }
 
-    /// The parts of all multipart uploads.
-    pub async fn parts(self, cursor: &Cursor) -> Result<Page<(Owner, Part)>> {
-        self.page(Space::Part, cursor, |_, owner, _, value| Ok((owner, Part::decode(value)?))).await
+    /// The chunks that records of one kind list. To miss none, scan [`Referrer::ALL`] in order.
+    pub async fn references(self, referrer: Referrer, cursor: &Cursor) -> Result<Page<Reference>> {
+        let parse = |_: &Scan, owner, _: &Bytes, value: &Bytes| {
+            Ok(Reference { owner, layout: referrer.layout(value)? })
+        };
+        self.page(referrer.space(), cursor, parse).await
     }
 
     /// The garbage notes.

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_catalog::Referrer;
 use keelhaul_model::chunk::{Layout, Status};
 use keelhaul_model::now_ms;
 
@@ -117,35 +118,18 @@ async fn mark(keeper: &Keeper, chunks: u64) -> Result<Marks, Error> {
     let catalog = &keeper.catalog;
     let filter = BloomFilter::new(chunks, keeper.node.budget().usage().limit / 2);
     let mut marks = Marks { filter, are_complete: true };
-    let mut scan = Scan::start();
-    while let Some(page) =
-        scan.next(|at| async move { catalog.scanner().checkpoints(&at).await }).await?
-    {
-        for unfinished in page {
-            marks.add(keeper, &unfinished.layout, |key| Mark::Upload(upload_of(key))).await;
-        }
-    }
-    let mut scan = Scan::start();
-    while let Some(page) = scan.next(|at| async move { catalog.scanner().parts(&at).await }).await?
-    {
-        for (_, part) in page {
-            marks.add(keeper, &part.layout, Mark::Chunk).await;
-        }
-    }
-    let mut scan = Scan::start();
-    while let Some(page) =
-        scan.next(|at| async move { catalog.scanner().objects(&at).await }).await?
-    {
-        for (_, object) in page {
-            marks.add(keeper, &object.layout, Mark::Chunk).await;
-        }
-    }
-    let mut scan = Scan::start();
-    while let Some(page) =
-        scan.next(|at| async move { catalog.scanner().garbage(&at).await }).await?
-    {
-        for note in page {
-            marks.add(keeper, &note.layout, Mark::Chunk).await;
+    for referrer in Referrer::ALL {
+        let mark = |key| match referrer {
+            Referrer::Checkpoint => Mark::Upload(upload_of(key)),
+            _ => Mark::Chunk(key),
+        };
+        let mut scan = Scan::start();
+        while let Some(page) =
+            scan.next(|at| async move { catalog.scanner().references(referrer, &at).await }).await?
+        {
+            for reference in page {
+                marks.add(keeper, &reference.layout, mark).await;
+            }
         }
     }
     Ok(marks)

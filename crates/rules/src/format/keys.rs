@@ -10,10 +10,6 @@
 //!
 //! and records that a name has several of add a suffix. No position begins with another, so a
 //! suffix never disturbs the order of names.
-//!
-//! That leaves room for keeping several versions of a name. The space of objects will go on holding
-//! only the current ones, so that gets and lists cost what they do now. The letter `v` is set aside
-//! for the others, with the version for a suffix.
 
 use bytes::{BufMut, Bytes};
 use keelhaul_model::checksum::crc32c;
@@ -54,6 +50,10 @@ pub enum Space {
     // These are keyed by position: see `BY_POSITION`.
     /// Live objects, and nothing else, so that a list never wades through the dead.
     Object = b'o',
+    /// The versions that a bucket keeps, and its delete markers. The suffix puts the newest first.
+    Kept = b'v',
+    /// Suffix: the id of the first version that had the layout.
+    Shared = b's',
     Tombstone = b't',
     /// Suffix: the digest of the idempotency key.
     Receipt = b'r',
@@ -101,10 +101,18 @@ pub enum Space {
 
 impl Space {
     /// The spaces that are keyed by position, and so move with their range, in the order of keys.
-    pub const BY_POSITION: [Self; 8] = {
-        use Space::{Checkpoint, Fence, Garbage, Multipart, Object, Part, Receipt, Tombstone};
-        [Checkpoint, Fence, Garbage, Multipart, Object, Part, Receipt, Tombstone]
-    };
+    pub const BY_POSITION: [Self; 10] = [
+        Self::Checkpoint,
+        Self::Fence,
+        Self::Garbage,
+        Self::Multipart,
+        Self::Object,
+        Self::Part,
+        Self::Receipt,
+        Self::Shared,
+        Self::Tombstone,
+        Self::Kept,
+    ];
 
     pub fn key(self, position: &[u8]) -> Bytes {
         self.suffixed(position, &[])

@@ -7,6 +7,7 @@ pub mod commands;
 pub mod guard;
 pub mod keys;
 pub mod records;
+pub mod referrer;
 pub mod replies;
 pub mod write_key;
 

@@ -101,6 +101,40 @@ impl Record {
     }
 }
 
+/// A version that its bucket keeps, or a delete marker.
+#[derive(Clone, PartialEq, Message)]
+pub struct Kept {
+    /// A marker's has only a version and its times.
+    #[prost(message, required, tag = "1")]
+    pub record: Record,
+    #[prost(bool, tag = "2")]
+    pub is_marker: bool,
+    /// None while it is the name's latest. A version that becomes current again leaves its row here
+    /// in that state, so that a scan which has already passed the objects still finds it.
+    #[prost(message, optional, tag = "3")]
+    pub replaced: Option<Replaced>,
+}
+
+/// When a version stopped being the latest.
+#[derive(Clone, Copy, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub struct Replaced {
+    #[prost(message, required, tag = "1")]
+    pub stamp_ms: Stamp,
+    #[prost(uint64, tag = "2")]
+    pub date_ms: u64,
+}
+
+/// Owns the chunks that several versions of one name have, or have had, in common.
+#[derive(Clone, PartialEq, Message)]
+pub struct SharedLayout {
+    #[prost(message, required, tag = "1")]
+    pub layout: Layout,
+    /// How many have them now: the current version, those that are kept, and garbage notes.
+    #[prost(uint64, tag = "2")]
+    pub users: u64,
+}
+
 /// What became of the write that had some idempotency key.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
-use keelhaul_catalog::{Cursor, Page};
+use keelhaul_catalog::{Cursor, Page, Referrer};
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner};
 use keelhaul_model::cluster::{AuditPlace, ClusterMap, KeySpan};
 use parking_lot::Mutex;
@@ -36,14 +36,9 @@ const MAX_BATCH: usize = 1 << 14;
 /// Each lists up to 64 extents, so this many make a batch of 4,096 at most.
 const PARALLEL_MANIFESTS: usize = 64;
 
-/// The records that name chunks. A lost part or checkpoint matters as much as a lost object,
-/// because its upload can still commit.
+/// The records of one kind that name chunks.
 #[derive(Clone, Copy)]
-enum Records {
-    Checkpoints,
-    Parts,
-    Objects,
-}
+struct Records(Referrer);
 
 /// What a scan hands on, in order.
 enum Scanned {
@@ -141,7 +136,11 @@ impl<'a> Pass<'a> {
             persist(|| self.keeper.catalog.raise_audit_fence(asked)).await;
         }
         // In the order in which a chunk can move, so that one which moves meanwhile is still seen.
-        let kinds = [Records::Checkpoints, Records::Parts, Records::Objects];
+        let kinds = Referrer::ALL
+            .into_iter()
+            .filter(|it| it.needs_chunks())
+            .map(Records)
+            .collect::<Vec<_>>();
         let kinds_done = self.place.lock().kinds_done;
         for (kinds_done, records) in (1..).zip(kinds).skip(kinds_done as usize) {
             self.audit(records).await;
@@ -329,17 +328,14 @@ impl Records {
             Page { items: page.items.into_iter().map(convert).collect(), next: page.next }
         }
         let catalog = &pass.keeper.catalog;
-        Ok(match self {
-            Self::Checkpoints => {
-                map(catalog.scanner().checkpoints(at).await?, |it| (it.owner, it.layout))
-            }
-            Self::Parts => {
-                map(catalog.scanner().parts(at).await?, |(owner, it)| (owner, it.layout))
-            }
-            Self::Objects => map(catalog.scanner().objects(at).await?, |(owner, it)| {
+        Ok(match self.0 {
+            Referrer::Object => map(catalog.scanner().objects(at).await?, |(owner, it)| {
                 pass.usage.add_object(owner.bucket_id, it.info.size);
                 (owner, it.layout)
             }),
+            other => {
+                map(catalog.scanner().references(other, at).await?, |it| (it.owner, it.layout))
+            }
         })
     }
 }
