@@ -223,3 +223,16 @@ async fn a_recovery_that_could_not_start_a_node_is_not_taken_for_the_next() {
     let plan = refusal(&mut recover(&cluster, dir, &[]));
     assert!(plan.contains("shard 0: kept"), "{plan}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_has_no_doubt_of_a_shard_that_has_yet_to_get_witnesses() {
+    let farm = farm(3, 1).await;
+    let (cluster, storage) = (&farm.cluster, farm.cluster.names("storage"));
+    storage.iter().for_each(|name| cluster.pause(name));
+    cluster.run(&["cluster", "add", farm.dir(), "shard", "--no-wait"]);
+    cluster.names("keeper").iter().for_each(|name| cluster.pause(name));
+    storage.iter().for_each(|name| cluster.resume(name));
+    let plan = refusal(&mut recover(cluster, cluster.dir(), &[]));
+    cluster.names("keeper").iter().for_each(|name| cluster.resume(name));
+    assert!(plan.contains("shard 1: kept") && plan.contains("No confirmed write"), "{plan}");
+}

@@ -174,9 +174,11 @@ fn losses(
     let gone = survey.ledger.posts.values().filter_map(Post::shard);
     let gone = gone.filter(|shard| best.iter().all(|it| it.author().shard != *shard));
     losses.extend(gone.map(|shard| (shard, Loss::All)));
+    let witnesses = || survey.reached(Role::Storage).filter(|it| of(it.1) == generation);
+    let nodes = survey.ledger.posts.values().filter(|post| post.role() == Role::Storage);
+    let all_answer = witnesses().count() == nodes.count();
     for copy in best {
-        let witnesses = survey.reached(Role::Storage).filter(|it| of(it.1) == generation);
-        let notes = BTreeMap::from_iter(witnesses.filter_map(|(_, Visit { account, .. })| {
+        let notes = BTreeMap::from_iter(witnesses().filter_map(|(_, Visit { account, .. })| {
             let is_its = |it: &&KeptNote| {
                 it.author.as_ref().is_some_and(|it| it.is_same_creation(copy.author()))
             };
@@ -184,7 +186,7 @@ fn losses(
         }));
         let loss = match generation < latest {
             true => Some(Loss::Generation),
-            false => loss_of(&copy.history, copy.tip, &notes),
+            false => loss_of(&copy.history, copy.tip, &notes, all_answer),
         };
         losses.extend(loss.map(|loss| (copy.author().shard, loss)));
     }
@@ -193,7 +195,16 @@ fn losses(
 }
 
 /// Judges a copy by the `notes` of its shard, by their nodes' names, as a cold leader would.
-fn loss_of(history: &History, tip: Mark, notes: &BTreeMap<&str, &Note>) -> Option<Loss> {
+///
+/// A new shard confirms nothing until it has witnesses. Any nodes may have become those since the copy
+/// was made, so it is cleared only if `all_answer`.
+fn loss_of(
+    history: &History,
+    tip: Mark,
+    notes: &BTreeMap<&str, &Note>,
+    all_answer: bool,
+) -> Option<Loss> {
+    let is_new = all_answer && !history.is_inherited(tip.write);
     let mark = |note: &Note| note.mark.unwrap_or_default();
     let is_heard = |list: &WitnessList| list.is_enough(|node| notes.contains_key(&*node.name));
     let has_later_tail = |note: &&Note| {
@@ -201,7 +212,7 @@ fn loss_of(history: &History, tip: Mark, notes: &BTreeMap<&str, &Note>) -> Optio
     };
     if history.stop.is_some() || notes.values().any(|note| history.lacks(&mark(note), tip.write)) {
         Some(Loss::Writes)
-    } else if !history.witnesses.as_ref().is_some_and(is_heard)
+    } else if !history.witnesses.as_ref().map_or(is_new, is_heard)
         || !history.former_witnesses.iter().all(is_heard)
     {
         Some(Loss::Unknown)
@@ -272,7 +283,24 @@ mod tests {
         history.begin_reign(7, 0, true);
         let tip = history.tip(5);
         let note = &Note { mark: Some(tip), tail: Vec::new() };
-        assert_eq!(loss_of(&history, tip, &[("new", note)].into()), Some(Loss::Unknown));
-        assert_eq!(loss_of(&history, tip, &[("new", note), ("old", note)].into()), None);
+        assert_eq!(loss_of(&history, tip, &[("new", note)].into(), true), Some(Loss::Unknown));
+        assert_eq!(loss_of(&history, tip, &[("new", note), ("old", note)].into(), true), None);
+    }
+
+    #[test]
+    fn a_copy_with_no_witnesses_is_cleared_only_if_it_is_new_and_no_node_can_know_more() {
+        for (inherited, all_answer, loss) in
+            [(0, true, None), (0, false, Some(Loss::Unknown)), (3, true, Some(Loss::Unknown))]
+        {
+            let mut history = History::default();
+            history.begin_reign(7, inherited, true);
+            let (tip, later) = (history.tip(5), Some(history.tip(6)));
+            assert_eq!(loss_of(&history, tip, &BTreeMap::new(), all_answer), loss);
+            let note = &Note { mark: later, ..Note::default() };
+            assert_eq!(
+                loss_of(&history, tip, &[("a", note)].into(), all_answer),
+                Some(Loss::Writes)
+            );
+        }
     }
 }

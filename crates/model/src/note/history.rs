@@ -27,6 +27,12 @@ impl History {
         !is_forgotten && (!is_own || mark.write > end)
     }
 
+    /// Whether such a shard has writes from a program that kept no notes, and no witnesses yet.
+    pub fn is_inherited(&self, last_write: u64) -> bool {
+        let inherited = if self.reigns.is_empty() { last_write } else { self.inherited_write };
+        self.witnesses.is_none() && inherited > 0
+    }
+
     /// The reign after that of `mark`.
     pub fn successor(&self, mark: &Mark) -> Option<&Reign> {
         self.reigns.iter().find(|it| it.number.checked_sub(1) == Some(mark.reign))

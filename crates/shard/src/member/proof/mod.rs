@@ -278,9 +278,7 @@ impl Prover {
     }
 
     fn is_inherited(&self) -> bool {
-        let History { reigns, inherited_write, witnesses, .. } = &self.history;
-        witnesses.is_none()
-            && if reigns.is_empty() { self.applied.last_write } else { *inherited_write } > 0
+        self.history.is_inherited(self.applied.last_write)
     }
 
     fn needs_entry(&self) -> bool {
