@@ -54,10 +54,10 @@ All fail the check that the cluster recovers, and none a check of answers.
 
 | Seeds | What happens | Cause |
 |---|---|---|
-| 138, 270108195 | A delete times out. | In the one such history that was traced, the only storage node took 2 s for a sync, and the gateway gave attempts up after 8 s. An attempt should have its whole deadline. |
+| 138, 270108195 | A delete times out. | The only storage node took 2 s for a sync, and the gateway [gave attempts up after 8 s](bugs/slow-commit-is-given-up-and-sent-again.md). That is fixed. 138 then had the same history up to its deletes, and the other did not. |
 | 270108292, 270108455 | After a rollback, the status names lost objects. | All seven were puts that had never been confirmed. The copy rightly served without them, and took their chunks for orphans. It stopped when a silent node returned with a later note. The latest disks were put back, stopped too, and were salvaged. |
 | 270108611 | After a rollback, the root waits for two storage nodes, and names `catalog open`. | One had lost its disk. The other was cut off 3 ms after it was added, and was listed with no note, as one domain may be. A cold leader cannot tell that from a second lost disk. |
-| 270109217 | A delete ends as `KeyExpired`, in doubt. | Not traced. |
+| 270109217 | A delete ends as `KeyExpired`, in doubt. | The same, with a `retry_window` of 5 s. It too passes with the same history. |
 
 Two changes made the first two kinds pass: two minutes for those deletes, and deleting every failed put after a
 recovery. A second reader found both laxer than the checks that they replaced, so neither was kept.

@@ -19,10 +19,6 @@ use crate::shard::retry::Retry;
 use crate::timers::SUSPECT_AFTER;
 use crate::{Error, Result, WriteKey};
 
-/// While its shard's leader answers, a commit may take this many times as long as another call. By
-/// default that is just over the time for which a client waits.
-const COMMIT_TIMEOUTS: u32 = 4;
-
 pub(super) struct Commit<'a> {
     buckets: Buckets<'a>,
     bucket: &'a Known,
@@ -60,8 +56,8 @@ impl<'a> Patience<'a> {
 }
 
 fn extended(router: &Router) -> Router {
-    let (mut router, timeout) = (router.clone(), COMMIT_TIMEOUTS * router.maps.options.timeout);
-    router.context.deadline = Some(router.context.step_deadline(timeout));
+    let mut router = router.clone();
+    router.context.deadline = Some(router.slow_deadline());
     router
 }
 
@@ -143,7 +139,8 @@ impl<'a> Commit<'a> {
             return false;
         } else if has_advanced {
             patience.router = extended(self.buckets.router);
-            retry.deadline = patience.retry().deadline;
+            let renewed = patience.retry();
+            (retry.deadline, retry.slow_deadline) = (renewed.deadline, renewed.slow_deadline);
         }
         sleep(SUSPECT_AFTER / 2).await;
         true

@@ -30,6 +30,10 @@ use crate::{Error, Result, format};
 const MOVER_ALLOWANCE: Duration = Duration::from_millis(500);
 const MAX_ALLOWANCES: u32 = 8;
 
+/// While its shard's leader answers, a request may take this many times as long as another call. By
+/// default that is just over the time for which a client waits.
+const SLOW_TIMEOUTS: u32 = 4;
+
 /// Where a read or a command is to go.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Destination<'a> {
@@ -93,7 +97,13 @@ impl Router {
             proof: Default::default(),
         });
         retry.halfway = self.context.halfway().filter(|it| *it < deadline);
+        retry.slow_deadline = self.context.deadline.map(|_| self.slow_deadline());
         retry
+    }
+
+    /// When a call that starts now must end, though its shard is only slow.
+    pub(super) fn slow_deadline(&self) -> Instant {
+        self.context.step_deadline(SLOW_TIMEOUTS * self.maps.options.timeout)
     }
 
     /// Refuses a request that is about to begin, if the shard that it needs is overloaded (P6.d).

@@ -31,8 +31,15 @@ impl Shard {
         Self(self.0.clone(), proof)
     }
 
+    /// An attempt is not given up because its shard is slow. The next would only queue behind it, and
+    /// might come when its receipt has been purged.
     pub(crate) fn attempt(&self, retry: &Retry) -> AttemptContext {
-        AttemptContext { proof: self.1, ..retry.attempt() }
+        let slow = retry.slow_deadline.filter(|_| self.0.reaches_leader());
+        AttemptContext {
+            proof: self.1,
+            deadline: slow.unwrap_or(retry.deadline),
+            ..retry.attempt()
+        }
     }
 
     /// Gives its leader an order, and says how it stands.

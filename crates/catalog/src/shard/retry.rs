@@ -11,6 +11,8 @@ use crate::{Error, Result};
 
 pub(crate) struct Retry {
     pub(crate) deadline: Instant,
+    /// How long an attempt may last whose shard's leader answers. None begins after the deadline.
+    pub(crate) slow_deadline: Option<Instant>,
     /// When half of the time has gone for which the call's client would wait, if that is sooner.
     pub(crate) halfway: Option<Instant>,
     tenant: Tenant,
@@ -27,7 +29,7 @@ impl Retry {
     /// For another call with the same tenant and deadline.
     pub(crate) fn new(AttemptContext { tenant, deadline, .. }: AttemptContext) -> Self {
         let pause = 2 * ROUND_TRIP;
-        Self { deadline, halfway: None, tenant, pause, in_doubt: false }
+        Self { deadline, slow_deadline: None, halfway: None, tenant, pause, in_doubt: false }
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
@@ -14,7 +15,7 @@ use keelhaul_model::note::{Order, Standing};
 use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::timeout_at;
+use tokio::time::{sleep, timeout_at};
 
 #[derive(Default)]
 pub(crate) struct Tap {
@@ -26,6 +27,8 @@ pub(crate) struct Tap {
     /// Of single keys.
     pub(crate) bytes_read: AtomicUsize,
     last_command: Mutex<Bytes>,
+    /// How long each commit takes to be confirmed.
+    pub(crate) confirms_in: Mutex<Option<Duration>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,8 +45,8 @@ enum Fate {
     /// The same, once it has been carried out.
     HoldAnswer(oneshot::Sender<()>, oneshot::Receiver<()>),
     LoseAnswer,
-    /// It never arrives, but its sender cannot tell.
-    Lose,
+    /// It never arrives, but its sender cannot tell, and hears nothing for this long.
+    Lose(Duration),
 }
 
 /// A process that will stop just before some commit, as if paused.
@@ -88,7 +91,11 @@ impl Tap {
     }
 
     pub(crate) fn lose_next_commit(&self) {
-        self.script.lock().push_back(Fate::Lose);
+        self.lose_next_commit_after(Duration::ZERO);
+    }
+
+    pub(crate) fn lose_next_commit_after(&self, time: Duration) {
+        self.script.lock().push_back(Fate::Lose(time));
     }
 
     pub(crate) fn last_command(&self) -> Bytes {
@@ -156,7 +163,10 @@ impl ShardClient for Tapped<dyn ShardClient> {
         Box::pin(async move {
             match fate {
                 Fate::Pass => {}
-                Fate::Lose => return Err(lost("command")),
+                Fate::Lose(time) => {
+                    sleep(time).await;
+                    return Err(lost("command"));
+                }
                 Fate::LoseAnswer => {
                     return self.inner.execute(command, attempt).await.and(Err(lost("answer")));
                 }
@@ -174,6 +184,10 @@ impl ShardClient for Tapped<dyn ShardClient> {
             }
             let answer = self.inner.execute(command, attempt).await?;
             self.tap.counts.lock().commits += 1;
+            let confirms_in = *self.tap.confirms_in.lock();
+            if let Some(time) = confirms_in {
+                timeout_at(attempt.deadline, sleep(time)).await.map_err(|_| lost("answer"))?;
+            }
             Ok(answer)
         })
     }
