@@ -24,7 +24,7 @@ impl Permit {
         let rows = (cores / SEATS_IN_A_ROW).max(1);
         // The first row is never taken whole, so that a test can always come by a second cluster.
         let _locks = match (is_busy, rows) {
-            (false, _) => vec![first_free("seat", 0..rows * SEATS_IN_A_ROW).1],
+            (false, _) => vec![first_free("seat", 0..cores.max(SEATS_IN_A_ROW)).1],
             (true, 1) => vec![first_free("row", 0..1).1, first_free("seat", 0..SEATS_IN_A_ROW).1],
             (true, _) => {
                 let (row, claim) = first_free("row", 1..rows);
