@@ -34,8 +34,8 @@ though nothing would tell an operator to. Without it, on real processes:
 
 Two shards then own those names. Once a keeper had run, the 10 could be read and the status was unhealthy. The scene
 takes old copies of every storage node, which is [a limit](../docs/spec/guarantees.md#losses-that-go-unnoticed) of both designs. But
-the old one had the override for a second sign. It is now [a known issue](../testing/known-bugs/promises/override-on-old-storage-leaves-a-forgotten-shard-serving.py).
-That script cuts the gateway off from a root that runs. It passes on `ef32bf44`, and with notes another gateway denied 19 confirmed puts of 32.
+the old one had the override for a second sign. It has since been [fixed](bugs/shard-forgotten-by-every-disk.md).
+Its script cut the gateway off from a root that runs. It passed on `ef32bf44`, and with notes another gateway denied 19 confirmed puts of 32.
 
 ## The other verdicts
 

@@ -94,6 +94,7 @@ pub struct Storage {
     listener: TcpListener,
     address: SocketAddr,
     store: Arc<Store>,
+    catalog: Option<Catalog>,
     /// Its data folder, unless its caller brought a disk.
     folder: Option<BallastedDisk>,
     /// Last, so that it outlives the store.
@@ -136,6 +137,7 @@ impl Storage {
             listener,
             address,
             store: Arc::new(store),
+            catalog: None,
             folder: None,
             lock: None,
         })
@@ -144,6 +146,11 @@ impl Storage {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// [Serves](Self::serve) in the cluster that has this catalog.
+    pub async fn serve_with(self, catalog: &Catalog, shutdown: Shutdown) {
+        Self { catalog: Some(catalog.clone()), ..self }.serve(catalog.watch_map(), shutdown).await
     }
 
     /// Serves until `shutdown`, then drains and unlocks the folder.
@@ -155,9 +162,10 @@ impl Storage {
         maps: impl Future<Output = watch::Receiver<Arc<ClusterMap>>>,
         shutdown: Shutdown,
     ) {
-        let Self { config, node, listener, store, lock, .. } = self;
+        let Self { config, node, listener, store, catalog, lock, .. } = self;
         let stop_threads = Shutdown::new();
-        let service = Arc::new(StorageService::new(&node, Arc::clone(&store), &stop_threads));
+        let service =
+            Arc::new(StorageService::new(&node, Arc::clone(&store), catalog, &stop_threads));
         let _stop_threads = stop_threads.drop_guard();
         let server = Server {
             tls: node.server_tls(),
@@ -225,7 +233,7 @@ impl Storage {
         let gone = self.lock.as_ref().map(|lock| lock.until_gone(&path, store::SUPERBLOCK));
         let (store, stop) = (Arc::clone(&self.store), shutdown.child_token());
         let ballast = self.folder.clone().map(|disk| chores::keep_ballast(&store, disk));
-        let mut serving = pin!(self.serve(catalog.watch_map(), stop.clone()));
+        let mut serving = pin!(self.serve_with(catalog, stop.clone()));
         let error = tokio::select! {
             () = &mut serving => return Ok(()),
             Some(()) = OptionFuture::from(gone) => Error::FolderGone(path),

@@ -7,7 +7,7 @@ use futures::future::join;
 use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_lab::farm::{client_at, connect};
 use keelhaul_lab::folders::{change_folders, copy_aside, copy_disk, exchange, put_back};
-use keelhaul_lab::harness::Harness;
+use keelhaul_lab::harness::{Harness, has_problem};
 use keelhaul_lab::{Cluster, isolated};
 
 use crate::by_hand::Deployment;
@@ -83,6 +83,56 @@ fn p1_h_no_put_is_confirmed_on_a_shard_that_the_root_and_the_storage_nodes_have_
 #[test]
 fn p1_h_a_forgotten_shard_is_not_believed_by_a_gateway_that_is_cut_off_with_a_storage_node() {
     wake_beside_a_forgotten_shard(&[SLEEPER, "storage-0"], &["storage-1", "storage-2"]);
+}
+
+/// A shard is added. Then the root and every storage node go back to before that, and nobody runs
+/// `recover`. Only that shard, and a gateway that is cut off from the root, know better. The shard
+/// sleeps until the root serves, or else meets the storage nodes before the root does.
+fn forget_a_shard_on_every_disk(is_root_first: bool) {
+    let cluster = two_gateways(1);
+    let storage = cluster.names("storage");
+    let disks = Vec::from_iter(storage.iter().map(|node| copy_disk(&cluster, node)));
+    set_a_copy_aside(&cluster, 0);
+    cluster.run(&["cluster", "add", dir(&cluster), "shard"]);
+    let (client, runtime) = (client_of_the_sleeper(&cluster), &cluster.runtime);
+    assert_eq!(runtime.block_on(confirmed(&client, "saved", PATIENCE)), NAMES);
+
+    let asleep = [&[SLEEPER][..], &OTHER[..usize::from(is_root_first) * OTHER.len()]].concat();
+    asleep.iter().for_each(|node| cluster.pause(node));
+    kill(&cluster, &[&ROOT[..], &["gateway-0", "keeper-0", "keeper-1"]].concat());
+    storage.iter().zip(disks).for_each(|(node, disk)| put_back(&cluster, node, disk));
+    exchange_folders(&cluster, 0);
+    cluster.launch(&storage);
+    if is_root_first {
+        override_shard(&cluster, ROOT);
+        cluster.launch(&["gateway-0"]);
+        let other = runtime.block_on(async { client_at(&cluster, "gateway-0") });
+        assert_eq!(runtime.block_on(confirmed(&other, "rival", PATIENCE)), NAMES);
+        ROOT.iter().for_each(|member| cluster.pause(member));
+    }
+    asleep.iter().for_each(|node| cluster.resume(node));
+    let unseen = runtime.block_on(confirmed(&client, "unseen", REFUSAL));
+    assert_eq!(unseen, 0, "two shards confirm writes of the same names");
+
+    cluster.kill(SLEEPER);
+    match is_root_first {
+        true => ROOT.iter().for_each(|member| cluster.resume(member)),
+        false => override_shard(&cluster, ROOT),
+    }
+    cluster.start_down_nodes();
+    cluster.wait_status("the root has stopped", |it| has_problem(it, "shard 0 has gone back"));
+    cluster.recover(&[]);
+    assert!(runtime.block_on(found(&client, "saved", PATIENCE)).0 > 0);
+}
+
+#[test]
+fn p1_h_a_shard_that_every_other_disk_has_forgotten_confirms_nothing_and_stops_the_root() {
+    forget_a_shard_on_every_disk(false);
+}
+
+#[test]
+fn p1_h_a_forgotten_shard_that_wakes_after_the_root_has_served_confirms_nothing_and_stops_it() {
+    forget_a_shard_on_every_disk(true);
 }
 
 #[test]

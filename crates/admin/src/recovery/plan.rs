@@ -282,7 +282,7 @@ mod tests {
         let mut history = History { witnesses, former_witnesses, ..History::default() };
         history.begin_reign(7, 0, true);
         let tip = history.tip(5);
-        let note = &Note { mark: Some(tip), tail: Vec::new() };
+        let note = &Note { mark: Some(tip), ..Note::default() };
         assert_eq!(loss_of(&history, tip, &[("new", note)].into(), true), Some(Loss::Unknown));
         assert_eq!(loss_of(&history, tip, &[("new", note), ("old", note)].into(), true), None);
     }

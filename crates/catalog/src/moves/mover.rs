@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
+use keelhaul_model::note::Order;
 
 use super::copy::MovingKeys;
 use crate::format::commands::{Action, Entry, Release, Swap};
@@ -228,6 +229,9 @@ impl<'a> Mover<'a> {
     /// The range's time goes on from `time_ms`. It was read before the destination's clock, and is
     /// reached only at that clock's next tick. So the move makes no record older than it is.
     async fn activate(&self, arrival: Arrival, time_ms: u64, released: Guard) -> Result<Step> {
+        if self.plan.destination != self.map.shards[0].id {
+            self.tie_to_root().await?;
+        }
         let query = Query::keys([self.keys.arrival()]);
         let clock = self.destination.read(query, &mut self.maps.retry()).await?.clock;
         let offset_ms = time_ms.wrapping_sub(clock.stamp_ms()).cast_signed();
@@ -236,6 +240,23 @@ impl<'a> Mover<'a> {
         let active = Arrival { active: true, ..arrival.clone() };
         self.deliver(Some(&arrival), &active, Swap { writes, ..Swap::default() }).await?;
         Ok(Step::Activated)
+    }
+
+    /// Has the destination record how far the root has come. It then never confirms a write while a
+    /// root that has forgotten this move serves, even if the storage nodes have forgotten it too.
+    async fn tie_to_root(&self) -> Result<()> {
+        let (retry, mut depends_on) = (&mut self.maps.retry(), None);
+        loop {
+            if depends_on.is_none() {
+                depends_on = self.maps.home().order(Order::default(), retry).await?.confirmed;
+            }
+            let order = Order { depends_on, ..Order::default() };
+            let recorded = self.destination.order(order, retry).await?.depends_on;
+            if depends_on.is_some() && recorded >= depends_on {
+                return Ok(());
+            }
+            retry.pause("the destination has yet to record the root's mark").await?;
+        }
     }
 
     async fn publish(&self) -> Result<Step> {

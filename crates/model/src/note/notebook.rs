@@ -1,7 +1,7 @@
 //! A storage node's part: it keeps one note for each creation of a shard, and takes the next only
 //! from whoever has asked for that note last.
 
-use super::{Author, Keep, KeptNote, Note, NoteReply};
+use super::{Author, Keep, KeptNote, Mark, Note, NoteReply};
 
 /// The folders of an earlier creation may be put back, and need their notes then.
 const CREATIONS_OF_A_SHARD: usize = 8;
@@ -34,6 +34,14 @@ impl Notebook {
     pub fn new(saved: Vec<KeptNote>, run: u64) -> Self {
         let page = |KeptNote { author, note }| Some(Page { author: author?, note, ticket: None });
         Self { pages: saved.into_iter().filter_map(page).collect(), last_ticket: run }
+    }
+
+    /// The mark that the root shard must be shown to have before `author` may [ask](Self::ask). There is
+    /// one if this disk is from before the author's last move, since the root's may be as old.
+    pub fn unproven(&self, author: &Author) -> Option<Mark> {
+        let page = self.pages.iter().find(|it| it.author.is_same_creation(author));
+        let known = page.and_then(|it| it.note.as_ref()?.depends_on);
+        author.depends_on.filter(|mark| Some(*mark) > known)
     }
 
     /// Gives the note of `author`, and the only ticket with which it can now be replaced.
@@ -72,14 +80,13 @@ impl Notebook {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::note::Mark;
 
     fn author(creation: &[(u64, u64)]) -> Author {
         Author { creation: creation.iter().copied().collect(), ..Author::default() }
     }
 
     fn note(write: u64) -> Option<Note> {
-        Some(Note { mark: Some(Mark { write, ..Mark::default() }), tail: Vec::new() })
+        Some(Note { mark: Some(Mark { write, ..Mark::default() }), ..Note::default() })
     }
 
     #[test]

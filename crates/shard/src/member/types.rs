@@ -249,8 +249,9 @@ pub enum CallError {
 /// What a leader does on its link to a storage node. Each but the last is answered with one [`Heard`].
 #[derive(Clone, Debug)]
 pub enum Step {
-    /// Ask this node for its note. The first step of a link dials it.
-    Ask(Witness),
+    /// Ask this node for its note, with the root's mark that the shard depends on. The first step of a
+    /// link dials it.
+    Ask(Witness, Option<Mark>),
     /// Have it sync a note.
     Keep(Keep),
     /// See whether the connection still works. The number is for the answer.

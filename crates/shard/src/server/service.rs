@@ -12,7 +12,7 @@ use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol::{
     self, Found, Operation, Proof, Query, Read, Request, Response,
 };
-use keelhaul_model::note::{HISTORY_KEY, Mark};
+use keelhaul_model::note::{HISTORY_KEY, Mark, Order};
 use keelhaul_mux::{Admitted, Charge, Code, Hello, ServerStream, Service};
 use keelhaul_node::{LinkThreads, Peer, Role};
 use prost::Message as _;
@@ -117,6 +117,14 @@ impl<E: Engine> Service for Run<E> {
             (Some(Operation::Read(read)), Caller::Reader) if is_for_anybody(&read.queries) => {
                 // A mark can stop the shard, and this role may change nothing.
                 self.carry_out(Request { shown: None, ..request }, &session).await
+            }
+            // It can do no more harm with this than with a note.
+            (
+                &Some(Operation::Order(Order { must_have: must_have @ Some(_), .. })),
+                Caller::Reader,
+            ) => {
+                let operation = Some(Operation::Order(Order { must_have, ..Order::default() }));
+                self.carry_out(Request { operation, ..request }, &session).await
             }
             (
                 Some(Operation::Read(_) | Operation::Execute(_) | Operation::Order(_)),

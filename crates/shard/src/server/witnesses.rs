@@ -12,7 +12,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request};
 use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::note::{
-    Author, NoteReply, NoteRequest, Order, Phase, Standing, Witness, WitnessList, note_request,
+    Author, Mark, NoteReply, NoteRequest, Order, Phase, Standing, Witness, WitnessList,
+    note_request,
 };
 use keelhaul_mux::{Connection, Credit, task};
 use keelhaul_node::Role;
@@ -35,7 +36,7 @@ pub(super) struct Witnesses(HashMap<u64, mpsc::UnboundedSender<Step>>);
 impl Witnesses {
     /// A link has at most an echo and one other step under way, which bounds its queue.
     pub(super) fn take<E: Engine>(&mut self, run: &Arc<Run<E>>, link: u64, step: Step) {
-        if let (Step::Ask(node), false) = (&step, self.0.contains_key(&link)) {
+        if let (Step::Ask(node, _), false) = (&step, self.0.contains_key(&link)) {
             let (steps, queued) = mpsc::unbounded_channel();
             self.0.insert(link, steps);
             task::spawn(run.clone().keep_witness(link, node.clone(), queued));
@@ -100,9 +101,10 @@ impl<E: Engine> Run<E> {
             Step::Echo(round) => {
                 (note_request::Step::Echo(true), Some(Heard::Echoed(round)), Credit::None)
             }
-            Step::Ask(_) | Step::Close => {
-                (note_request::Step::Ask(self.author()), None, Credit::Window)
+            Step::Ask(_, depends_on) => {
+                (note_request::Step::Ask(self.author(depends_on)), None, Credit::Window)
             }
+            Step::Close => return Ok(Heard::Lost),
         };
         match protocol::exchange(&NoteRequest { step: Some(request) }, credit, connection).await {
             Ok(reply) => Ok(heard
@@ -114,12 +116,13 @@ impl<E: Engine> Run<E> {
         }
     }
 
-    fn author(&self) -> Author {
+    fn author(&self, depends_on: Option<Mark>) -> Author {
         let members = self.server.members.borrow().clone().into_iter();
         Author {
             shard: self.server.settings.shard.0,
             creation: self.creation.introduction().marks.by_member,
             members: members.map(|member| (member.name, member.address)).collect(),
+            depends_on,
         }
     }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_catalog::Catalog;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, Request};
 use keelhaul_model::cluster::ClusterMap;
@@ -73,6 +74,7 @@ pub(crate) struct StorageService {
     incarnation: u64,
     /// For finding the nodes to fetch from.
     map: Mutex<Arc<ClusterMap>>,
+    catalog: Option<Catalog>,
     dialer: Dialer,
     /// The nodes that did not answer when they were last fetched from.
     silent_sources: Mutex<HashSet<NodeId>>,
@@ -83,7 +85,12 @@ pub(crate) struct StorageService {
 
 impl StorageService {
     /// Its threads end at `stop`.
-    pub(crate) fn new(node: &Node, store: Arc<Store>, stop: &Shutdown) -> Self {
+    pub(crate) fn new(
+        node: &Node,
+        store: Arc<Store>,
+        catalog: Option<Catalog>,
+        stop: &Shutdown,
+    ) -> Self {
         Self {
             small_threads: LinkThreads::new("small", stop.clone()),
             bulk_threads: LinkThreads::new("bulk", stop.clone()),
@@ -91,6 +98,7 @@ impl StorageService {
             store,
             incarnation: rand::random(),
             map: Mutex::default(),
+            catalog,
             dialer: node.dialer(link_config()),
             silent_sources: Mutex::default(),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),

@@ -4,11 +4,16 @@ use std::io;
 use std::sync::Arc;
 
 use keelhaul_model::ErrorKind;
-use keelhaul_model::note::{Author, Keep, NoteReply};
+use keelhaul_model::note::{Author, Keep, Mark, NoteReply};
 
 use super::{Error, Store};
 
 impl Store {
+    /// See [`Notebook::unproven`](keelhaul_model::note::Notebook::unproven).
+    pub(crate) fn unproven(&self, author: &Author) -> Option<Mark> {
+        self.core.notes.unproven(author)
+    }
+
     /// See [`Notebook::ask`](keelhaul_model::note::Notebook::ask). It needs no disk.
     pub(crate) fn ask_for_note(&self, author: Author) -> NoteReply {
         self.core.notes.ask(author)

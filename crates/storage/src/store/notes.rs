@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use keelhaul_model::chunk::ShardMark;
-use keelhaul_model::note::{Author, Keep, KeptNote, NoteReply, Notebook};
+use keelhaul_model::note::{Author, Keep, KeptNote, Mark, NoteReply, Notebook};
 use parking_lot::Mutex;
 use prost::Message;
 
@@ -66,6 +66,10 @@ impl Notes {
             files: Mutex::new(Some(NoteFiles { spare, ..NoteFiles::default() })),
             marks_of_format_2: read_later(disk, NAMES_IN_FORMAT_2, 0).0.marks,
         }
+    }
+
+    pub(super) fn unproven(&self, author: &Author) -> Option<Mark> {
+        self.latest.lock().0.unproven(author)
     }
 
     pub(super) fn ask(&self, author: Author) -> NoteReply {
@@ -150,7 +154,7 @@ fn open(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_model::note::{Mark, Note};
+    use keelhaul_model::note::Note;
 
     use super::*;
     use crate::disk::simulated::SimulatedDisk;
@@ -158,7 +162,8 @@ mod tests {
     #[test]
     fn a_torn_save_leaves_the_one_before_it() {
         let disk = SimulatedDisk::new(0);
-        let note = |write| Note { mark: Some(Mark { write, ..Mark::default() }), tail: Vec::new() };
+        let note =
+            |write| Note { mark: Some(Mark { write, ..Mark::default() }), ..Note::default() };
         let ask = |notes: &Notes| notes.latest.lock().0.ask(Author::default());
         for write in 1..=3 {
             let notes = Notes::load(&disk, 7);

@@ -129,7 +129,7 @@ impl Server {
                 let node = start_node(&config.node, Role::Storage).await?;
                 let catalog = connect(&config.catalog, &node);
                 let storage = Storage::start_on(config, node, Arc::new(disk), tuning).await?;
-                storage.serve(catalog.watch_map(), stop).await;
+                storage.serve_with(&catalog, stop).await;
             }
             (Self::Catalog(config), Some(Disk::Catalog(disk))) => {
                 let node = start_node(&config.node, Role::Catalog).await?;

@@ -102,7 +102,7 @@ impl Process {
         for action in self.member.take_actions() {
             match &action {
                 Action::Write(write) => self.unsynced.push_back(write.clone()),
-                Action::Witness(link, Step::Ask(node)) => {
+                Action::Witness(link, Step::Ask(node, _)) => {
                     drop(self.links.insert(*link, node.name.clone()))
                 }
                 _ => {}

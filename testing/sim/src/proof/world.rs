@@ -304,7 +304,7 @@ impl World {
         let heard = match (node.notebook.as_mut().filter(|_| node.life == link.node_life), step) {
             (_, Step::Close) => return,
             (None, _) => Heard::Lost,
-            (Some(notebook), Step::Ask(_)) => Heard::Asked(notebook.ask(Author::default())),
+            (Some(notebook), Step::Ask(..)) => Heard::Asked(notebook.ask(Author::default())),
             (Some(_), Step::Echo(round)) => Heard::Echoed(round),
             (Some(notebook), Step::Keep(keep)) => match notebook.keep(keep) {
                 None => Heard::Refused,
@@ -384,7 +384,7 @@ impl World {
         let machine = &mut self.members[seat];
         let name = &machine.process.as_ref().expect("it has just run").links[&number];
         let node: usize = name.parse().expect("a node is named for its number");
-        if matches!(step, Step::Ask(_)) {
+        if matches!(step, Step::Ask(..)) {
             machine.connections.entry(number).or_insert((node, self.nodes[node].life));
         }
         // No life of a node has a connection that was only in a member's memory.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use keelhaul_model::note::{Keep, Note, Witness, WitnessList};
+use keelhaul_model::note::{Keep, Mark, Note, Witness, WitnessList};
 
 use crate::member::{Action, Heard, Step};
 use crate::timers::RETRY_AFTER;
@@ -134,7 +134,12 @@ impl Links {
     }
 
     /// Asks the nodes that have rested. One that may have moved is dialled at both addresses in turn.
-    pub(super) fn ask<C>(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
+    pub(super) fn ask<C>(
+        &mut self,
+        depends_on: Option<Mark>,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) {
         for link in self.all.values_mut() {
             if matches!(link.stage, Stage::Resting { until } if until <= now) {
                 self.last_number += u64::from(link.number.is_none());
@@ -143,7 +148,7 @@ impl Links {
                 let rumour = self.rumours.get(&link.node.name).filter(|_| link.losses % 2 == 1);
                 let address = rumour.unwrap_or(&link.node.address).clone();
                 let node = Witness { address, ..link.node.clone() };
-                actions.push(Action::Witness(number, Step::Ask(node)));
+                actions.push(Action::Witness(number, Step::Ask(node, depends_on)));
             }
         }
     }
@@ -191,11 +196,12 @@ impl Links {
         self.all.values_mut().filter(is_ripe).for_each(|link| link.stage = Stage::Ready);
     }
 
-    /// Sends a note that covers the writes up to `through` to the nodes that are due one.
+    /// Sends a note that covers the writes up to `through` to the nodes that are due one. Each is
+    /// to have one that covers those up to `for_all`.
     pub(super) fn send<'a, C>(
         &mut self,
         lists: impl Iterator<Item = &'a WitnessList>,
-        (through, note): (u64, impl Fn() -> Note),
+        (for_all, through, note): (u64, u64, impl Fn() -> Note),
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) {
@@ -205,7 +211,8 @@ impl Links {
             self.visits % self.all.len().max(1)
         });
         for (at, (name, link)) in self.all.iter_mut().enumerate() {
-            let is_behind = link.noted == 0 || link.noted < through && holders.contains(&**name);
+            let is_behind =
+                link.noted < for_all || link.noted < through && holders.contains(&**name);
             if let (Some(number), Stage::Ready) = (link.number, link.stage)
                 && (is_behind || visited == Some(at))
             {

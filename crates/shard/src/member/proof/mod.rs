@@ -162,7 +162,8 @@ impl Prover {
 
     /// See [`Order`].
     pub(super) fn obey<C>(&mut self, order: Order, now: Instant, actions: &mut Vec<Action<C>>) {
-        let Order { witnesses, give_up, without, stop, dismiss_doubts_ms } = order;
+        let Order { witnesses, give_up, without, stop, dismiss_doubts_ms, depends_on, must_have } =
+            order;
         let known = self.history.witnesses.iter().chain(&self.order.witnesses);
         let epoch = known.map(|list| list.epoch).max().unwrap_or(0);
         if let Some(list) = &witnesses {
@@ -177,6 +178,13 @@ impl Prover {
         }
         let doubts = self.history.doubts.extract_if(.., |it| it.found_ms <= dismiss_doubts_ms);
         self.has_changed |= doubts.count() > 0;
+        if self.is_open() && depends_on > self.history.depends_on {
+            (self.history.depends_on, self.has_changed) = (depends_on, true);
+        }
+        // One that is still opening may yet find the write in a tail.
+        if let Some(mark) = must_have.filter(|_| self.is_open()) {
+            self.check(mark, "another shard", now, actions);
+        }
         stop.into_iter().for_each(|reason| self.stop(reason));
         self.follow_lists(now, actions);
     }
@@ -249,7 +257,7 @@ impl Prover {
             self.confirm(self.last_write);
             self.change_lists(now, actions);
         }
-        self.links.ask(now, actions);
+        self.links.ask(self.history.depends_on, now, actions);
         // A first list may have the notes of a shard that this one is an old copy of.
         let is_heard =
             |list: &WitnessList| list.is_enough(|it| self.links.is(it, links::Link::is_up));
@@ -258,8 +266,10 @@ impl Prover {
         {
             let (mark, through) =
                 (Some(self.history.tip(self.applied.last_write)), self.noteable());
-            let note = || Note { mark, tail: self.tail.clone().into() };
-            self.links.send(lists_of(&self.history), (through, note), now, actions);
+            let depends_on = self.history.depends_on;
+            let note = || Note { mark, tail: self.tail.clone().into(), depends_on };
+            let for_all = self.last_change.min(through);
+            self.links.send(lists_of(&self.history), (for_all, through, note), now, actions);
         }
     }
 

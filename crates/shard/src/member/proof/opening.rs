@@ -67,7 +67,7 @@ impl Prover {
         let node = node.to_owned();
         match heard {
             Heard::Asked(reply) => {
-                let Some(Note { mark: Some(mark), mut tail }) = reply.note else { return };
+                let Some(Note { mark: Some(mark), mut tail, .. }) = reply.note else { return };
                 tail.retain(|write| self.signer.has_signed(mark.reign_id, write));
                 if self.check(mark, &format!("storage node {node}"), now, actions) {
                     self.hear_tail(node, mark, tail, (now, wall_ms), actions);

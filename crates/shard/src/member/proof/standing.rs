@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keelhaul_catalog::transport::Proof;
-use keelhaul_model::note::{self, Standing};
+use keelhaul_model::note::{self, Mark, Standing};
 
 use super::links::Link;
 use super::{Phase, Prover};
@@ -50,6 +50,9 @@ impl Prover {
             is_inherited: self.is_inherited(),
             // Only the driver knows it.
             creation: 0,
+            confirmed: (self.mark().filter(|_| self.confirmed >= self.last_change))
+                .map(|mark| Mark { write: mark.write.min(self.confirmed), ..mark }),
+            depends_on: self.history.depends_on.filter(|_| is_settled),
             doubts: self.history.doubts.clone(),
         }
     }
