@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use keelhaul_lab::harness::Harness;
-use keelhaul_lab::{Builder, Cluster, files_under, first_panic, keelhaul, wait_until};
+use keelhaul_lab::{Builder, Cluster, files_under, first_panic, isolated, keelhaul, wait_until};
 
 fn is_running(pid: i32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
@@ -433,13 +433,50 @@ fn each_machine_starts_its_nodes_from_its_bundle_alone() {
 }
 
 #[test]
+fn one_entry_gives_each_machine_its_disks_and_none_is_used_before_it_is_mounted() {
+    isolated(|| {
+        let (disks, machines) =
+            (tempfile::tempdir().unwrap(), Machines(tempfile::tempdir().unwrap()));
+        let disk = |number: u8| disks.path().join(format!("d{number}"));
+        let mount = |number| {
+            let mount =
+                Command::new("mount").args(["-t", "tmpfs", "disk"]).arg(disk(number)).status();
+            assert!(mount.unwrap().success());
+        };
+        (0..3).for_each(|number| fs::create_dir(disk(number)).unwrap());
+        (0..2).for_each(mount);
+        let entry = format!(
+            r#"nodes = [{{ name = "bulk", role = "storage", machine = "m3", port = 7500, class = "hdd", disks = "{}/d{{0..2}}" }},"#,
+            disks.path().display()
+        );
+        let topology = THREE_MACHINES.replace("SUBNET", "0.0").replace("nodes = [", &entry);
+        fs::write(machines.0.path().join("topology.toml"), topology).unwrap();
+        machines.run("generate topology.toml farm --bundles bundles");
+        (1..=2).for_each(|n| {
+            drop(machines.run(&format!("machine up bundles/m{n} --create --detach")))
+        });
+        let said =
+            refusal(&mut machines.command("storage --config farm/nodes/bulk-d2/config.toml"));
+        assert!(said.contains("no disk is mounted on"), "{said}");
+        assert_eq!(fs::read_dir(disk(2)).unwrap().count(), 0);
+
+        mount(2);
+        machines.run("machine up bundles/m3 --create --detach");
+        let is_healthy = || machines.command("admin status").output().unwrap().status.success();
+        wait_until("the cluster is healthy", is_healthy);
+        assert!(machines.run("admin status --json").contains("bulk-d2"));
+        assert!((0..3).all(|number| fs::read_dir(disk(number)).unwrap().count() > 0));
+    });
+}
+
+#[test]
 fn the_guides_topology_of_a_hundred_machines_is_valid() {
     let guide = include_str!("../../docs/operate/deployment.md");
     let topology = guide.split("```").find_map(|block| block.strip_prefix("toml\nnodes"));
     let machines = Machines(tempfile::tempdir().unwrap());
     fs::write(machines.0.path().join("t.toml"), format!("nodes{}", topology.unwrap())).unwrap();
     machines.run("generate t.toml farm --bundles bundles");
-    assert!(machines.run("machine status bundles/disks-59").contains("store060.farm.example:7412"));
+    assert!(machines.run("machine status bundles/disks-59").contains("store060.farm.example:7522"));
 }
 
 #[test]

@@ -23,6 +23,9 @@ pub struct Config {
     pub catalog: CatalogConfig,
     /// Where it keeps its chunks. A missing or empty folder is a new disk.
     pub data_dir: ConfigPath,
+    /// It does not start unless a file system is mounted on `data_dir`.
+    #[serde(default)]
+    pub require_mount: bool,
     /// The most disk that it may use. It leaves 64 MiB of the filesystem free in any case.
     #[serde(default)]
     pub capacity: Option<Size>,
@@ -45,6 +48,7 @@ impl Config {
             node,
             catalog: CatalogConfig::default(),
             data_dir: data_dir.into().into(),
+            require_mount: false,
             capacity: None,
             scrub_rate: default_scrub_rate(),
             scrub_pause: default_scrub_pause(),

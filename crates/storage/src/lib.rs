@@ -20,7 +20,8 @@ pub use store::fuzz_disk;
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
@@ -61,6 +62,9 @@ pub enum Error {
     /// Some of its files were removed or replaced while it ran.
     #[error("files have gone from {}, or been replaced; start the node again to have them repaired", .0.display())]
     FilesGone(PathBuf),
+    /// It would take the empty mount point for a new disk, and fill the file system beneath it.
+    #[error("no disk is mounted on {}; mount it, or set require_mount = false", .0.display())]
+    NotMounted(PathBuf),
     /// It has nowhere to read the cluster map.
     #[error("catalog.endpoints is empty")]
     NoCatalog,
@@ -109,6 +113,9 @@ impl Storage {
 
     async fn start_as(node: Node, config: Config) -> Result<Self, Error> {
         let path = config.data_dir.clone();
+        if config.require_mount && !is_mount_point(&path) {
+            return Err(Error::NotMounted(path.to_path_buf()));
+        }
         let open = move || {
             let lock = FolderLock::take(&path)?.ok_or(OpenError::InUse)?;
             Ok((lock, BallastedDisk::new(Arc::new(LocalDisk::new(&path)?), store::is_data_file)))
@@ -244,6 +251,11 @@ impl Storage {
         serving.await;
         Err(error)
     }
+}
+
+fn is_mount_point(folder: &Path) -> bool {
+    let device = |path: &Path| path.metadata().map(|it| it.dev());
+    matches!((device(folder), device(&folder.join(".."))), (Ok(own), Ok(outer)) if own != outer)
 }
 
 /// Runs `work`, which waits for the data folder, on a thread that may block.

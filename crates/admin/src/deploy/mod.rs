@@ -12,6 +12,7 @@
 //! ```
 
 mod bundle;
+mod entries;
 mod front;
 mod ranges;
 mod render;

@@ -12,25 +12,15 @@ use toml::{Table, Value};
 /// Far more than a cluster has, so that a slip of the keyboard is an error and not a long wait.
 const MAX_LENGTH: u32 = 100_000;
 
-/// Reads a list, whose entries may have ranges.
-pub(super) fn list<'de, D: Deserializer<'de>, T: DeserializeOwned>(
-    from: D,
-) -> Result<Vec<T>, D::Error> {
-    let mut all = Vec::new();
-    for entry in Vec::<Table>::deserialize(from)? {
-        let name = entry.get("name").and_then(Value::as_str).unwrap_or("a node");
-        all.extend(expand(name, &entry).map_err(Error::custom)?.into_iter().map(|(_, it)| it));
-    }
-    Ok(all)
-}
-
 /// Reads a map, whose names and entries may have ranges.
 pub(super) fn map<'de, D: Deserializer<'de>, T: DeserializeOwned>(
     from: D,
 ) -> Result<BTreeMap<String, T>, D::Error> {
     let mut all = BTreeMap::new();
     for (name, entry) in BTreeMap::<String, Table>::deserialize(from)? {
-        for (name, entry) in expand(&name, &entry).map_err(Error::custom)? {
+        let named = |reason| Error::custom(complaint(&name, reason));
+        for (name, entry) in expand(&name, &entry).map_err(named)? {
+            let entry = entry.try_into().map_err(|error| named(error.to_string()))?;
             if all.insert(name.clone(), entry).is_some() {
                 return Err(Error::custom(format!("{name} is there twice")));
             }
@@ -39,8 +29,13 @@ pub(super) fn map<'de, D: Deserializer<'de>, T: DeserializeOwned>(
     Ok(all)
 }
 
+/// Says on one line what is wrong with an entry.
+pub(super) fn complaint(name: &str, reason: String) -> String {
+    format!("{name}: {}", reason.trim().replace('\n', ", "))
+}
+
 /// The entries that `entry` stands for, each with its name.
-fn expand<T: DeserializeOwned>(name: &str, entry: &Table) -> Result<Vec<(String, T)>, String> {
+pub(super) fn expand(name: &str, entry: &Table) -> Result<Vec<(String, Table)>, String> {
     let texts = entry.values().filter_map(Value::as_str).chain([name]);
     let mut lengths: Vec<_> =
         texts.flat_map(pieces).filter_map(|it| Some(it.1?.length())).collect();
@@ -48,8 +43,8 @@ fn expand<T: DeserializeOwned>(name: &str, entry: &Table) -> Result<Vec<(String,
     let length = match lengths[..] {
         [] => 1,
         [length @ 1..=MAX_LENGTH] => length,
-        [_] => return Err(format!("{name}: a range counts up, to at most {MAX_LENGTH} values")),
-        _ => return Err(format!("{name}: its ranges are not equally long: {lengths:?}")),
+        [_] => return Err(format!("a range counts up, to at most {MAX_LENGTH} values")),
+        _ => return Err(format!("its ranges are not equally long: {lengths:?}")),
     };
     let instance = |step| {
         let mut entry = entry.clone();
@@ -58,11 +53,9 @@ fn expand<T: DeserializeOwned>(name: &str, entry: &Table) -> Result<Vec<(String,
                 *text = fill(text, step);
             }
         }
-        let named = |error| format!("{name}: {error}").trim().replace('\n', ", ");
-        let entry = entry.try_into().map_err(named)?;
-        Ok((fill(name, step), entry))
+        (fill(name, step), entry)
     };
-    (0..length).map(instance).collect()
+    Ok((0..length).map(instance).collect())
 }
 
 /// `text`, with each range replaced by its value after so many steps.

@@ -137,7 +137,7 @@ pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
                 address: topology.address(node),
                 domain,
                 drain: node.drain,
-                class: Default::default(),
+                class: node.class.unwrap_or_default(),
             },
         )
     });

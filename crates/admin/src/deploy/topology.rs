@@ -6,15 +6,14 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use keelhaul_keeper::check_shard_domains;
+use keelhaul_keeper::{Class, check_shard_domains};
 use keelhaul_model::units::Size;
 use keelhaul_model::{ShardId, address};
 use keelhaul_node::Role;
 use keelhaul_node::config::Override;
 use serde::{Deserialize, Serialize};
 
-/// A node serves on its port, and shows its metrics on the next.
-pub const PORTS_PER_NODE: u16 = 2;
+pub use super::entries::PORTS_PER_NODE;
 
 /// The copies of a chunk, in a cluster.
 const COPIES: usize = 3;
@@ -36,7 +35,7 @@ pub struct Topology {
     #[serde(deserialize_with = "super::ranges::map")]
     pub machines: BTreeMap<String, Machine>,
     /// Every node, of every role.
-    #[serde(deserialize_with = "super::ranges::list")]
+    #[serde(deserialize_with = "super::entries::list")]
     pub nodes: Vec<Node>,
 }
 
@@ -75,6 +74,8 @@ pub struct Node {
     /// only all those of the last shards can be.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drain: bool,
+    /// What kind of disk a storage node has. By default, a solid-state one.
+    pub class: Option<Class>,
     /// By default, `data` in the node's folder.
     pub data_dir: Option<PathBuf>,
     /// Fields for this node's config, over those of its role.
@@ -234,11 +235,12 @@ impl Topology {
         let mut names = HashSet::new();
         let mut ports = BTreeMap::new();
         let mut folders = BTreeMap::new();
-        for Node { name, role, machine, port, shard, data_dir, .. } in &self.nodes {
+        for Node { name, role, machine, port, shard, class, data_dir, .. } in &self.nodes {
             keelhaul_node::pki::check_name(name)?;
             ensure!(names.insert(name), "two nodes are called {name}");
             ensure!(self.machines.contains_key(machine), "{name}: there is no machine {machine:?}");
             ensure!(shard.is_none() || *role == Role::Catalog, "{name}: a {role} has no shard");
+            ensure!(class.is_none() || *role == Role::Storage, "{name}: a {role} has no class");
             ensure!((1..=u16::MAX - PORTS_PER_NODE).contains(port), "{name}: bad port {port}");
             // A relative one is inside the node's own folder.
             if let Some(folder) = data_dir.as_ref().filter(|it| it.is_absolute())

@@ -123,6 +123,7 @@ pub(super) fn node(name: String, role: Role, shard: Option<ShardId>) -> Node {
         domain,
         shard,
         drain: false,
+        class: None,
         data_dir: None,
         settings: None,
     }
