@@ -34,7 +34,7 @@ pub use client::{Config, StorageClient};
 pub use coded::{DECODING_BYTES, Recovery, Rows};
 pub use joiner::Joiner;
 pub use layout::{FEWEST_EXTENTS, MAX_EXTENTS};
-pub use link_limit::most_links;
+pub use link_limit::{links_to_pay_for, most_links};
 pub use reader::Reader;
 pub use waits::Waits;
 pub use writer::{Saved, Writer};

@@ -1,5 +1,5 @@
 //! A connection to a storage node that is dialled when needed, redialled when lost, and closed
-//! when idle, or when another needs its memory.
+//! when idle. It rests, or closes, when another needs its memory.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -55,6 +55,8 @@ enum State {
     Idle,
     Dialling,
     Open(Connection),
+    /// It is open, but has no memory to work with.
+    Resting,
     Failed(Error),
 }
 
@@ -78,7 +80,7 @@ impl Link {
     }
 
     pub(crate) fn is_open(&self) -> bool {
-        matches!(*self.state.borrow(), State::Open(_))
+        matches!(*self.state.borrow(), State::Open(_) | State::Resting)
     }
 
     /// The open connection, or the result of the next dial.
@@ -122,13 +124,25 @@ impl Link {
     /// Keeps the link open for as long as it is used. A node that is down is found to be back
     /// here, so no request has to risk its time on finding out.
     async fn maintain(self: Arc<Self>) {
-        let mut last_used = Instant::now();
+        let (mut last_used, mut resting) = (Instant::now(), None);
         while !self.is_idle(&mut last_used) {
             let permit = self.linker.link_limit.acquire().await;
-            let connection = self.dial().await;
+            let connection = match resting.take() {
+                Some((connection, _permits)) => Some(self.wake(connection).await),
+                None => self.dial().await,
+            };
             sleep(POLL).await;
             match connection {
-                Some(connection) if self.watch(&connection, &mut last_used).await => break,
+                Some(connection) if self.watch(&connection, &mut last_used).await => {
+                    self.state.send_replace(State::Resting);
+                    connection.rest();
+                    match permit.and_then(|it| self.linker.link_limit.rest(it)) {
+                        Some(permits) if self.is_needed_again(&connection).await => {
+                            resting = Some((connection, permits));
+                        }
+                        _ => break,
+                    }
+                }
                 Some(_) => {}
                 None => {
                     drop(permit);
@@ -138,6 +152,21 @@ impl Link {
         }
         self.down.store(false, Relaxed);
         self.state.send_replace(State::Idle);
+    }
+
+    async fn is_needed_again(&self, resting: &Connection) -> bool {
+        tokio::select! {
+            biased;
+            _ = resting.closed() => false,
+            () = self.needed.notified() => resting.is_usable(),
+            () = sleep(self.linker.close_after) => false,
+        }
+    }
+
+    async fn wake(&self, connection: Connection) -> Connection {
+        self.linker.dialer.wake(&connection).await;
+        self.state.send_replace(State::Open(connection.clone()));
+        connection
     }
 
     async fn dial(&self) -> Option<Connection> {
@@ -170,7 +199,10 @@ impl Link {
             let pause = if dozes && !self.used.load(Relaxed) { RECHECK } else { SUSPECT_AFTER / 2 };
             tokio::select! {
                 _ = connection.closed() => break,
-                () = self.linker.link_limit.wanted(), if is_quiet => makes_room = connection.open_streams() == 0,
+                () = self.linker.link_limit.wanted(), if is_quiet => match connection.open_streams() {
+                    0 => makes_room = true,
+                    _ => self.linker.link_limit.want(),
+                },
                 () = self.pause(pause.min(self.linker.close_after)) => {}
             }
         }

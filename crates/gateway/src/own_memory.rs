@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use keelhaul_chunks::{Config, DECODING_BYTES, StorageClient, most_links};
+use keelhaul_chunks::{Config, DECODING_BYTES, StorageClient, links_to_pay_for, most_links};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_mux::{Budget, CONNECTION_BYTES, Charge, LinkMemory};
 use tokio::sync::{Semaphore, watch};
@@ -106,7 +106,7 @@ impl OwnMemory {
     /// how many may be to storage nodes. What is paid for stays so, even if the cluster shrinks.
     pub(crate) fn pay_for_links(&self, map: &ClusterMap) -> usize {
         let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
-        let wanted = members + LINKS_PER_STORAGE_NODE * map.storage_nodes.len();
+        let wanted = members + links_to_pay_for(LINKS_PER_STORAGE_NODE * map.storage_nodes.len());
         self.links.grow_to(wanted.min(self.most_links)).saturating_sub(members)
     }
 

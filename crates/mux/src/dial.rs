@@ -1,16 +1,17 @@
 //! The side that dials, and opens streams.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_wire::{Balance, Content, Frame, MAX_MESSAGE, Violation};
+use parking_lot::Mutex;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::time::{Instant, timeout};
 
-use crate::budget::{Account, Budget, Purpose};
+use crate::budget::{Account, Budget, OpenLink, Purpose};
 use crate::driver::Driver;
 use crate::socket::Socket;
 use crate::state::{Shared, Signals};
@@ -53,11 +54,21 @@ impl Dialer {
             Content::Welcome(welcome) => {
                 let signals = Arc::new(Signals::new());
                 let shared = Shared::client(&self.budget, &self.config, signals.clone());
+                let charge = Arc::new(Mutex::new(charge));
+                let link = Arc::downgrade(&charge);
                 task::spawn(Driver::new(shared.clone(), *socket, charge).run(|_, _| ()));
-                Ok((Connection(Arc::new(Handle { shared, signals })), welcome))
+                Ok((Connection(Arc::new(Handle { shared, signals, link })), welcome))
             }
             Content::GoAway { code, payload, .. } => Err(Error::Closed { code, payload }),
             _ => Err(Error::Unsent(Violation::UnexpectedFrame.into())),
+        }
+    }
+
+    /// Waits for the memory with which a connection that [rests](Connection::rest) can be used again.
+    pub async fn wake(&self, connection: &Connection) {
+        let working = self.budget.open_link().await;
+        if let Some(link) = connection.0.link.upgrade() {
+            *link.lock() = working;
         }
     }
 
@@ -93,9 +104,18 @@ pub struct Connection(Arc<Handle>);
 struct Handle {
     shared: Arc<Shared>,
     signals: Arc<Signals>,
+    /// Its charge, which the driver owns.
+    link: Weak<Mutex<OpenLink>>,
 }
 
 impl Connection {
+    /// Gives back most of its memory. It must have no stream until [`Dialer::wake`].
+    pub fn rest(&self) {
+        if let Some(link) = self.0.link.upgrade() {
+            link.lock().rest();
+        }
+    }
+
     /// Opens a stream, waiting behind earlier callers for a slot. If it fails or is cancelled,
     /// nothing has been sent.
     pub async fn open(&self, open: Open) -> Result<ClientStream, Error> {
@@ -109,7 +129,7 @@ impl Connection {
     }
 
     async fn open_in(&self, open: Open, is_small: bool) -> Result<ClientStream, Error> {
-        let Handle { shared, signals } = &*self.0;
+        let Handle { shared, signals, .. } = &*self.0;
         let ((slot, is_reserved), _caller) = match signals.slots.try_acquire() {
             Ok(slot) => ((Ok(slot), false), None),
             Err(_) => {

@@ -33,7 +33,8 @@ pub mod task;
 
 pub use accept::{Incoming, Permit, accept, accept_within};
 pub use budget::{
-    Account, Block, Budget, Charge, Lease, LinkMemory, Page, Quota, Usage, trim_free_pages,
+    Account, Block, Budget, Charge, Lease, LinkMemory, Page, Quota, RESTING_PER_LINK, Usage,
+    trim_free_pages,
 };
 pub use config::Config;
 pub use dial::{Connection, Dialer};

@@ -7,13 +7,24 @@
 use super::{Budget, Charge, Purpose};
 use crate::socket::CONNECTION_BYTES;
 
+/// So many links that rest take the memory of one that works. Each keeps its keys, its tables and an
+/// empty socket, and has nothing on its way in or out.
+pub const RESTING_PER_LINK: usize = 5;
+
 #[derive(Debug, Default)]
 pub(super) struct Links {
-    open: usize,
+    working: usize,
+    resting: usize,
     /// How many stay paid for while they are closed.
     kept: usize,
-    /// As many as are open or kept, whichever is more.
+    /// As many as are used or kept, whichever is more.
     paid: Vec<Charge>,
+}
+
+impl Links {
+    fn used(&self) -> usize {
+        self.working + self.resting.div_ceil(RESTING_PER_LINK)
+    }
 }
 
 /// Keeps the memory for a number of links, open or not, until it is dropped. A budget has at most one.
@@ -22,7 +33,10 @@ pub struct LinkMemory(Budget);
 
 /// Counts one link as open until it is dropped.
 #[derive(Debug)]
-pub(crate) struct OpenLink(Budget);
+pub(crate) struct OpenLink {
+    budget: Budget,
+    is_resting: bool,
+}
 
 impl LinkMemory {
     /// Keeps none so far.
@@ -50,9 +64,21 @@ impl Drop for LinkMemory {
     }
 }
 
+impl OpenLink {
+    pub(crate) fn rest(&mut self) {
+        if !std::mem::replace(&mut self.is_resting, true) {
+            self.budget
+                .change_links(|it| (it.working, it.resting) = (it.working - 1, it.resting + 1));
+        }
+    }
+}
+
 impl Drop for OpenLink {
     fn drop(&mut self) {
-        self.0.change_links(|links| links.open -= 1);
+        self.budget.change_links(|links| match self.is_resting {
+            true => links.resting -= 1,
+            false => links.working -= 1,
+        });
     }
 }
 
@@ -61,23 +87,23 @@ impl Budget {
     pub(crate) async fn open_link(&self) -> OpenLink {
         let mut is_paid = false;
         self.change_links(|links| {
-            is_paid = links.open < links.paid.len();
-            links.open += usize::from(is_paid);
+            is_paid = links.used() < links.paid.len();
+            links.working += usize::from(is_paid);
         });
         if !is_paid {
             let charge = self.wait_for(Purpose::Essential, CONNECTION_BYTES).await;
             self.change_links(|links| {
                 links.paid.push(charge);
-                links.open += 1;
+                links.working += 1;
             });
         }
-        OpenLink(self.clone())
+        OpenLink { budget: self.clone(), is_resting: false }
     }
 
     fn change_links(&self, change: impl FnOnce(&mut Links)) {
         let mut links = self.0.links.lock();
         change(&mut links);
-        let needed = links.open.max(links.kept);
+        let needed = links.used().max(links.kept);
         let spare = links.paid.split_off(needed);
         // Giving memory back wakes those who wait for it, which is not done under a lock.
         drop(links);

@@ -29,7 +29,8 @@ use tokio::sync::{Notify, oneshot};
 
 pub use self::account::{Account, Lease};
 pub use self::free_list::trim_free_pages;
-pub use self::links::LinkMemory;
+pub(crate) use self::links::OpenLink;
+pub use self::links::{LinkMemory, RESTING_PER_LINK};
 pub(crate) use self::own_page::{FirstPage, OwnPage, PageWait};
 pub(crate) use self::page::Buffer;
 pub use self::page::{Block, Page};
