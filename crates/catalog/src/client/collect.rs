@@ -229,6 +229,17 @@ impl Collector<'_> {
                     };
                     self.pick(Space::Multipart, all_of(position), if_open).await?
                 }
+                (Referrer::Object, _) => {
+                    // A key costs the shard less than a scan does.
+                    let (place, retry) =
+                        (Destination::At(position.as_bytes()), &mut self.0.retry());
+                    let (.., answer) =
+                        self.0.read(place, retry, |_| Query::keys([position.object()])).await?;
+                    layouts.extend(
+                        answer.values[0].as_ref().map(|it| referrer.layout(it)).transpose()?,
+                    );
+                    continue;
+                }
                 (Referrer::Garbage, _) => vec![notes_of(position, &versions)],
                 _ => vec![all_of(position)],
             };
