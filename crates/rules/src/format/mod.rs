@@ -17,7 +17,10 @@ use prost::Message;
 use crate::{Error, Result};
 
 /// Raise it for a change that an older program could not safely ignore.
-const FORMAT: u8 = 1;
+///
+/// A record of format 1 means what it did, and is left as it is. But the rules of that format would
+/// change names without counting or indexing them, and knew of no kept versions.
+const FORMAT: u8 = 2;
 
 pub fn encode(message: &impl Message) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + message.encoded_len());
@@ -29,7 +32,7 @@ pub fn encode(message: &impl Message) -> Bytes {
 /// Fields of the type `Bytes` share the memory of `bytes`.
 pub fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
     match bytes.first() {
-        Some(&FORMAT) => T::decode(bytes.slice(1..)).map_err(|it| Error::Corrupt(it.to_string())),
+        Some(1..=FORMAT) => T::decode(bytes.slice(1..)).map_err(|it| Error::Corrupt(it.to_string())),
         Some(&format) if format > FORMAT => {
             Err(Error::Corrupt(format!("it has format {format}, which is newer than this program")))
         }
@@ -42,6 +45,14 @@ pub fn decode_value<T: Message + Default>(value: &Option<Bytes>) -> Result<Optio
     value.as_ref().map(decode).transpose()
 }
 
+/// Whether two values are one record. That of an older format is encoded again with the present one.
+pub(crate) fn is_same(a: Option<&[u8]>, b: Option<&[u8]>) -> bool {
+    match (a, b) {
+        (Some([1..=FORMAT, a @ ..]), Some([1..=FORMAT, b @ ..])) => a == b,
+        _ => a == b,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::records::Counter;
@@ -52,6 +63,6 @@ mod tests {
         let mut stored = encode(&Counter { value: 7 }).to_vec();
         stored[0] = FORMAT + 1;
         let error = decode::<Counter>(&stored.into()).unwrap_err().to_string();
-        assert!(error.contains("format 2, which is newer"), "{error}");
+        assert!(error.contains("format 3, which is newer"), "{error}");
     }
 }

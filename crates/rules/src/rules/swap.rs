@@ -4,14 +4,15 @@ use super::view::View;
 use crate::context::Effect;
 use crate::format::commands::{Entry, KeySpan, Swap};
 use crate::format::replies::Reply;
-use crate::{Error, Result};
+use crate::{Error, Result, format};
 
 pub(super) fn swap(view: &mut View<'_>, command: Swap) -> Result<Reply> {
     let Swap { checks, writes, files, removals, needs_room } = command;
     if removals.iter().any(|span| span.start >= span.end) {
         return Err(Error::Invalid("a span of keys must end after it starts".into()));
     }
-    if checks.iter().any(|check| view.bytes(&check.key) != check.value) {
+    let holds = |it: &Entry| format::is_same(view.bytes(&it.key).as_deref(), it.value.as_deref());
+    if !checks.iter().all(holds) {
         return Ok(Reply::DECLINED);
     }
     if needs_room || !files.is_empty() {
