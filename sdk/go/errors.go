@@ -183,6 +183,8 @@ type verdict struct {
 	generation *uint64
 	// sinceRefusalMs, with that, has surely passed since the key last found no bucket, if it may have (O-74).
 	sinceRefusalMs *uint32
+	// overQuota, with ErrStorageFull, says that a quota is the cause (O-141).
+	overQuota bool
 }
 
 func (v *verdict) Error() string {
@@ -194,12 +196,14 @@ func (v *verdict) Error() string {
 
 func (v *verdict) Unwrap() error { return v.code }
 
+func (v *verdict) Is(target error) bool { return v.overQuota && target == ErrOverQuota }
+
 // interpret turns the transport's errors into this package's.
 func interpret(err error) error {
 	if closed, ok := errors.AsType[*mux.Closed](err); ok {
 		var failure pb.Failure
 		_ = proto.Unmarshal(closed.Payload, &failure) // the code alone decides (O-11)
-		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing, failure.Generation, failure.SinceRefusalMs}
+		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing, failure.Generation, failure.SinceRefusalMs, failure.OverQuota}
 	}
 	switch {
 	case errors.Is(err, mux.ErrStalled):

@@ -5,6 +5,7 @@
 //! that are given the same arguments agree. `docs/scale.md` says how to use it.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,6 +15,7 @@ use anyhow::Context;
 use clap::Parser;
 use keelhaul_catalog::{BucketName, Sample};
 use keelhaul_keeper::Roster;
+use keelhaul_model::cluster::ExpiryRule;
 use keelhaul_model::object::Metadata;
 use keelhaul_node::{config, files, machine, process};
 use keelhaul_shard::RocksStore;
@@ -45,6 +47,12 @@ struct Args {
     /// The set of keys that they are, in a workload
     #[arg(long, value_name = "NAME", default_value = "archive")]
     keys: String,
+    /// Give the bucket an expiry rule of 30 days, by which one object in N is due
+    #[arg(long, value_name = "N")]
+    due_one_in: Option<NonZeroU64>,
+    /// Leave the usage for the keeper to count, as after an upgrade
+    #[arg(long)]
+    uncounted: bool,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -52,9 +60,15 @@ fn main() -> anyhow::Result<()> {
     process::raise_file_limit();
     let member: keelhaul_shard::Config = config::load(&args.config, &[])?;
     let roster: Roster = serde_json::from_str(&files::read(&args.roster)?).context("the roster")?;
-    let map = keelhaul_keeper::first_map(&member.node.cluster_id, &roster)?;
+    let mut map = keelhaul_keeper::first_map(&member.node.cluster_id, &roster)?;
     let bucket = BucketName { tenant: "default", name: &args.bucket };
+    if args.due_one_in.is_some() {
+        let (tenant, bucket, after_ms) =
+            (bucket.tenant.into(), bucket.name.into(), 30 * 86_400_000);
+        map.policy.expiry_rules.push(ExpiryRule { tenant, bucket, after_ms, ..Default::default() });
+    }
     let sample = Sample::new(map, bucket).for_shard(member.shard);
+    let sample = if args.uncounted { sample } else { sample.counted(args.objects) };
     let store = keelhaul_shard::create(&member)?;
     store.load(BTreeMap::from_iter(sample.base_rows()))?;
 
@@ -63,7 +77,7 @@ fn main() -> anyhow::Result<()> {
         let starts = std::iter::repeat_with(|| next.fetch_add(step, Relaxed));
         let stretches = starts.map(|start| start..args.objects.min(start + step));
         let stretches = stretches.take_while(|numbers| !numbers.is_empty());
-        stretches.map(|numbers| load(&store, &sample, &args.keys, numbers)).sum()
+        stretches.map(|numbers| load(&store, &sample, &args, numbers)).sum()
     };
     let rows = std::thread::scope(|scope| {
         let threads: Vec<_> = (0..machine::cores()).map(|_| scope.spawn(work)).collect();
@@ -80,7 +94,7 @@ fn main() -> anyhow::Result<()> {
 fn load(
     store: &RocksStore,
     sample: &Sample,
-    keys: &str,
+    Args { keys, due_one_in, .. }: &Args,
     numbers: Range<u64>,
 ) -> anyhow::Result<usize> {
     let mut partitions = BTreeMap::<u8, Vec<_>>::new();
@@ -94,11 +108,18 @@ fn load(
             let attributes = attributes.map(|(name, value)| (name.to_owned(), value.to_owned()));
             let metadata =
                 Metadata { attributes: attributes.into_iter().collect(), ..Metadata::default() };
-            let (key, value) = sample.empty_object_row(&name, metadata, &mut random);
+            let is_due = due_one_in.is_some_and(|spacing| number % spacing == 0);
+            let (key, value) = sample.empty_object_row(&name, metadata, is_due, &mut random);
             partitions.entry(key[1]).or_default().push((key, value));
         }
     }
     let rows = partitions.values().map(Vec::len).sum();
+    let mut index = Vec::from_iter(partitions.values().flat_map(|rows| sample.index_rows(rows)));
+    index.sort_unstable();
+    // A key ends with a name. Files that each have one stamp and one partition do not overlap.
+    let head = |key: &[u8]| key.len() - keys.len() - "/0000000000\0".len();
+    let mut runs = index.chunk_by(|(a, _), (b, _)| b.starts_with(&a[..head(a)]));
+    runs.try_for_each(|rows| store.load(rows.iter().cloned()))?;
     partitions.into_values().try_for_each(|rows| store.load(rows))?;
     Ok(rows)
 }

@@ -11,8 +11,10 @@ use crate::client::{backup, list};
 use crate::evaluate::{Clock, Context, Effect, Keys, evaluate};
 use crate::format::commands::Changes;
 use crate::format::guard::Guard;
+use crate::format::index::{IndexList, Indexed};
 use crate::format::records::*;
 use crate::format::replies::Reply;
+use crate::format::usage::Tally;
 use crate::format::{self, keys};
 use crate::map::delta::Delta;
 
@@ -78,6 +80,10 @@ pub fn record(input: &[u8]) {
                 writer.add(backup::file::Row { key: "o".into(), value: bytes.clone(), age_ms: 0 });
             let _ = backup::Backup::inspect(&[&file, &bytes[..]].concat()[..]);
         }
+        40 => _ = reread::<IndexList>(bytes),
+        41 => _ = reread::<Tally>(bytes),
+        42 => _ = Indexed::parse(bytes).map(|it| keys::NamePosition::within(it.position)),
+        43 => _ = keys::bucket_in(bytes),
         _ => _ = (keys::owner_at(bytes), keys::upload_from(bytes)),
     }
 }

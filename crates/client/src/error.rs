@@ -16,6 +16,7 @@ pub struct Error {
     kind: ErrorKind,
     is_in_doubt: bool,
     found_nothing: bool,
+    over_quota: bool,
     reason: String,
     cause: Option<Arc<io::Error>>,
 }
@@ -26,6 +27,7 @@ impl Error {
             kind,
             is_in_doubt: kind == ErrorKind::OutcomeUnknown,
             found_nothing: false,
+            over_quota: false,
             reason: reason.into(),
             cause: None,
         }
@@ -71,6 +73,12 @@ impl Error {
         self.found_nothing && self.kind == ErrorKind::ConditionFailed
     }
 
+    /// Whether storage is full only for this tenant or bucket, which has reached its quota. Like
+    /// [`cause_kind`](Self::cause_kind), it says nothing of whether the write took effect.
+    pub fn is_over_quota(&self) -> bool {
+        self.over_quota && self.kind == ErrorKind::StorageFull
+    }
+
     /// Whether the write may have taken effect, or may yet. To find out, send it again with the
     /// same [`Key`](crate::Key). If this is false, the write had no effect and never will.
     pub fn is_outcome_unknown(&self) -> bool {
@@ -106,6 +114,7 @@ impl From<Error> for io::Error {
             ErrorKind::Invalid | ErrorKind::BadRange => io::ErrorKind::InvalidInput,
             ErrorKind::ChecksumMismatch | ErrorKind::SizeMismatch => io::ErrorKind::InvalidData,
             ErrorKind::BucketExists => io::ErrorKind::AlreadyExists,
+            ErrorKind::StorageFull if error.is_over_quota() => io::ErrorKind::QuotaExceeded,
             ErrorKind::StorageFull => io::ErrorKind::StorageFull,
             ErrorKind::TimedOut => io::ErrorKind::TimedOut,
             _ => io::ErrorKind::Other,
@@ -147,8 +156,8 @@ impl Fault {
     pub(crate) fn into_error(self) -> Error {
         let kind = self.kind();
         match self {
-            Self::Answered(error) => {
-                Error { found_nothing: error.found_nothing, ..Error::new(kind, error.reason) }
+            Self::Answered(model::Error { found_nothing, over_quota, reason, .. }) => {
+                Error { found_nothing, over_quota, ..Error::new(kind, reason) }
             }
             Self::Lost(reason) => Error::new(kind, reason),
             Self::Garbled(reason) => Error::new(kind, reason),

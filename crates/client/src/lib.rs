@@ -61,6 +61,7 @@ pub mod store;
 mod stripe;
 mod timing;
 mod upload;
+mod usage;
 mod watch;
 
 pub use client::{Builder, Client};
@@ -85,4 +86,5 @@ pub use options::{
 pub use settings::{BucketSettings, LifecycleRule, RevokedUrl};
 pub use source::{FileChanged, FileSource, Pages, ReaderSource, Source};
 pub use upload::Upload;
+pub use usage::{BucketUsage, Quota, TenantUsage, Usage};
 pub use watch::{Watch, WatchFrom};

@@ -17,6 +17,7 @@ use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
 use tokio::time::{Instant, sleep_until};
 
 use crate::call::{Call, encode};
+use crate::quotas::{self, Adding};
 use crate::timers::{CHECK_EVERY, SLOW_CLIENT};
 use crate::unnamed::Naming;
 
@@ -152,7 +153,8 @@ impl<'a> Checkpoints<'a> {
                 *naming = covered.or(naming.take());
             }
         }
-        Ok(())
+        // Afterwards, so that what has been stored counts, and the upload can be resumed from it.
+        quotas::check_write(self.call, self.write, Adding::Bytes)
     }
 
     /// Pays for the extents of the chunk that is being sealed and of the open one, before they exist.

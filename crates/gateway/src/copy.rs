@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::Checkpoints;
+use crate::quotas::{self, Adding};
 use crate::renewal::Reading;
 use crate::unnamed::Naming;
 use crate::validate;
@@ -74,6 +75,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
             write.lookup().await?.ok_or(ErrorKind::SourceChanged)?
         }
         Some(Object { info, layout }) => {
+            quotas::check_write(call, &write, Adding::Object)?;
             let sum = BodySum { size: info.size, checksum: info.checksum };
             let reading = Reading::of(source_bucket, name, &info);
             let (layout, naming) = tokio::select! {

@@ -32,6 +32,7 @@ mod pins;
 mod policy;
 mod probe;
 mod put;
+mod quotas;
 mod reach;
 mod renewal;
 mod revoking;

@@ -15,6 +15,7 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::call::{Answer, Call, encode};
+use crate::quotas::{self, Adding};
 use crate::{body, validate};
 
 /// The memory that a part may take while it is read: the longest layout, raw and decoded.
@@ -32,7 +33,13 @@ pub(crate) async fn create(call: Call<'_>, create: CreateMultipart) -> Answer {
     validate::tag(create.tag.as_ref())?;
     let tenant = call.session.object(Verb::Write, &create.bucket, &create.name)?.tenant;
     let key = call.key(create.key.as_ref())?;
-    let id = call.catalog().multiparts().create(tenant, &create, key, call.new_upload_id()).await?;
+    let room = quotas::check(call, |name| name == create.bucket, Adding::Object);
+    let fresh = room.is_ok().then(|| call.new_upload_id());
+    let id = call.catalog().multiparts().find_or_create(tenant, &create, key, fresh).await?;
+    // A put that gets no upload is sent as it is, and finds its result or is refused then.
+    if id.is_none() && !create.for_put {
+        room?;
+    }
     Ok(encode(&MultipartCreated { id: id.map(Vec::from).unwrap_or_default() }))
 }
 

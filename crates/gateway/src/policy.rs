@@ -15,6 +15,7 @@ use keelhaul_node::token::Rejected;
 use prost::Message;
 
 use crate::access::{VerifiedToken, unauthenticated};
+use crate::quotas;
 use crate::validate::{self, invalid};
 
 /// Every node holds the map, and a catalog member takes it in one value.
@@ -83,6 +84,7 @@ fn policy_of(map: &ClusterMap) -> Policy {
     Policy {
         revocations: map.policy.revocations.clone(),
         tenant_limits: map.policy.tenant_limits.clone(),
+        quotas: map.policy.quotas.clone(),
         expiry_rules: map.policy.expiry_rules.clone(),
         resumption: None,
     }
@@ -108,10 +110,13 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
                 map.policy.tenant_limits.push(limits);
             }
         }
+        Change::Quota(rule) => quotas::set(map, rule)?,
         Change::Expire(rule) => {
             validate::bucket_name(&rule.bucket)?;
             validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)?;
-            let place = |it: &ExpiryRule| (it.tenant.clone(), it.bucket.clone(), it.prefix.clone());
+            let place = |it: &ExpiryRule| {
+                (it.tenant.clone(), it.bucket.clone(), it.prefix.clone(), it.target)
+            };
             map.policy.expiry_rules.retain(|old| place(old) != place(&rule));
             if rule.after_ms > 0 {
                 map.policy.expiry_rules.push(rule);

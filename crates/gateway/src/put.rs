@@ -23,6 +23,7 @@ use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::{self, Checkpoints};
 use crate::cpu_queue::Step;
 use crate::memory::WORK_BYTES;
+use crate::quotas::{self, Adding};
 use crate::unnamed::Naming;
 use crate::validate;
 
@@ -134,6 +135,12 @@ async fn start(call: Call<'_>, put: &Put, is_slow: bool) -> Result<(Write, Start
                 return Ok((write, Start::Committed(sum)));
             }
         }
+    }
+    let goes_on = put.part.is_some() || saved.sum.size > 0;
+    let adding = if goes_on { Adding::Bytes } else { Adding::Object };
+    if let Err(error) = quotas::check_write(call, &write, adding) {
+        return Err(Box::pin(unless_decided(&write, error)).await);
+    } else if put.resume {
         send_start(call, saved.sum, salt);
     }
     let upload = Upload { id, owner: write.owner(), salt };

@@ -233,6 +233,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),
         Operation::ConfigureBucket(it) => settings::configure(call, it).boxed(),
         Operation::ListBuckets(list) => names::list_buckets(call, list).boxed(),
+        Operation::ListUsage(list) => crate::quotas::list_usage(call, list).boxed(),
         Operation::CreateMultipart(it) => multipart::create(call, it).boxed(),
         Operation::CompleteMultipart(it) => multipart::complete(call, it).boxed(),
         Operation::AbortMultipart(it) => multipart::abort(call, it).boxed(),
@@ -265,7 +266,8 @@ fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: 
 
     let has_timed_out = error.kind == Cancelled && context.is_expired();
     let is_ours = has_timed_out
-        || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable);
+        || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable)
+            && !error.over_quota;
     metrics.refusals.inc_by((error.kind == Busy).into());
     metrics.failures.inc_by(is_ours.into());
     if is_ours && WARNED_IN.swap(period, Ordering::Relaxed) != period {

@@ -41,6 +41,7 @@ pub mod status;
 mod storage_admin;
 mod survey;
 mod timers;
+mod usage_metrics;
 mod walk;
 mod witnesses;
 
@@ -78,6 +79,7 @@ pub async fn run(
         maps,
         storage,
         metrics,
+        usage: Default::default(),
         deleting: Default::default(),
         map_edits: Default::default(),
         moved: Default::default(),

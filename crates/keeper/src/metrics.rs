@@ -2,14 +2,15 @@
 
 use std::sync::atomic::AtomicU64;
 
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, ExpiryTarget};
 use keelhaul_node::Node;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 
+use crate::usage_metrics::UsageMetrics;
+
 type ByJob<T = Counter> = Family<[(&'static str, &'static str); 1], T>;
-type ByBucket = Family<[(&'static str, String); 2], Gauge>;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -20,8 +21,7 @@ pub(crate) struct Metrics {
     pub(crate) lost_chunks: Gauge,
     pub(crate) unreachable_chunks: Gauge,
     pub(crate) old_records: Gauge,
-    pub(crate) bucket_bytes: ByBucket,
-    pub(crate) bucket_objects: ByBucket,
+    pub(crate) usage: UsageMetrics,
     pub(crate) passes: ByJob,
     pub(crate) failures: ByJob,
     pub(crate) last_pass_seconds: ByJob<Gauge<f64, AtomicU64>>,
@@ -33,6 +33,7 @@ pub(crate) struct Metrics {
     pub(crate) orphan_chunks: Counter,
     pub(crate) expired_uploads: Counter,
     pub(crate) expired_objects: Counter,
+    expired_versions: Counter,
     pub(crate) purged_records: Counter,
 }
 
@@ -40,9 +41,7 @@ impl Metrics {
     pub(crate) fn new(node: &Node) -> Self {
         let metrics = Self::default();
         node.register(|registry| {
-            let (bytes, objects) = (metrics.bucket_bytes.clone(), metrics.bucket_objects.clone());
-            registry.register("bucket_objects", "Objects that the latest audit saw", objects);
-            registry.register("bucket_stored_bytes", "The size of those", bytes);
+            registry.register_collector(Box::new(metrics.usage.clone()));
             let registry = registry.sub_registry_with_prefix("keeper");
             for (name, help, gauge) in metrics.gauges() {
                 registry.register(name, help, gauge.clone());
@@ -65,6 +64,11 @@ impl Metrics {
                 ("expired_uploads", "Unfinished uploads given up on", &metrics.expired_uploads),
                 ("expired_objects", "Objects deleted by expiry rules", &metrics.expired_objects),
                 (
+                    "expired_versions",
+                    "Kept versions and markers, likewise",
+                    &metrics.expired_versions,
+                ),
+                (
                     "purged_records",
                     "Old receipts, tombstones, fences and changes",
                     &metrics.purged_records,
@@ -81,7 +85,7 @@ impl Metrics {
         for (_, _, gauge) in self.gauges() {
             gauge.set(0);
         }
-        self.clear_usage();
+        self.usage.replace(Vec::new());
     }
 
     /// Shows what the audit has recorded in `map`.
@@ -90,9 +94,13 @@ impl Metrics {
         self.unreachable_chunks.set(map.keeper.unreachable_chunks as i64);
     }
 
-    pub(crate) fn clear_usage(&self) {
-        self.bucket_bytes.clear();
-        self.bucket_objects.clear();
+    /// The count of what expiry rules have deleted.
+    pub(crate) fn expired(&self, target: ExpiryTarget) -> &Counter {
+        match target {
+            ExpiryTarget::Objects => &self.expired_objects,
+            ExpiryTarget::OldVersions | ExpiryTarget::Markers => &self.expired_versions,
+            ExpiryTarget::Uploads => &self.expired_uploads,
+        }
     }
 
     fn gauges(&self) -> [(&str, &str, &Gauge); 7] {

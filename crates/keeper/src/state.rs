@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use keelhaul_catalog::Catalog;
+use keelhaul_catalog::{Catalog, Totals};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{Epoch, GroupId};
 use keelhaul_node::Node;
@@ -21,6 +21,7 @@ pub(crate) struct Keeper {
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) storage: StorageAdmin,
     pub(crate) metrics: Metrics,
+    pub(crate) usage: Mutex<Totals>,
     pub(crate) deleting: reclaim::Deleting,
     /// Held while the map is changed. Otherwise moves that end together would only spoil each other's swaps.
     pub(crate) map_edits: Mutex<()>,

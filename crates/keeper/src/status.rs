@@ -34,6 +34,8 @@ pub struct Report {
     /// Each counted once, with those that await collection.
     pub chunks: u64,
     pub bytes: u64,
+    /// None unless every shard has answered.
+    pub usage: Option<UsageReport>,
     pub copies: usize,
     /// How large uploads are kept: `copies`, `4+2` or `6+3`.
     pub scheme: String,
@@ -59,6 +61,27 @@ pub struct Report {
     pub nodes: Vec<NodeReport>,
 }
 
+/// What tenants hold.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct UsageReport {
+    /// What the cluster held before an upgrade is still being counted, so the figures are too low.
+    pub counting: bool,
+    /// Each tenant, and each bucket that has a quota. The largest come first, and only 256 are listed.
+    pub holdings: Vec<Holding>,
+}
+
+/// What a tenant or a bucket holds, as its quota counts it.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Holding {
+    pub tenant: String,
+    /// None for all the tenant's together.
+    pub bucket: Option<String>,
+    pub bytes: u64,
+    pub objects: u64,
+    pub quota_bytes: Option<u64>,
+    pub quota_objects: Option<u64>,
+}
+
 /// Something that needs an operator.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Warning {
@@ -82,6 +105,8 @@ pub enum WarningKind {
     CannotCopy,
     /// A catalog member's disk or quota is nearly used up.
     MemberFull,
+    /// A tenant or a bucket has reached its quota, so its uploads are refused.
+    QuotaReached,
     /// New uploads get a narrower code than the cluster once had, or none.
     NarrowerCoding,
     /// The reporting keeper's config gives clients no time for something.

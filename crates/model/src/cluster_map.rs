@@ -54,8 +54,8 @@ impl Message for ClusterMap {
         context: DecodeContext,
     ) -> Result<(), DecodeError> {
         match tag {
-            20..=22 => self.policy.merge_field(tag, wire_type, buf, context),
-            11 | 15 | 16 | 18 | 19 | 23..=27 | 32 | 50 => {
+            20..=22 | 70 => self.policy.merge_field(tag, wire_type, buf, context),
+            11 | 15 | 16 | 18 | 19 | 23..=27 | 32 | 50 | 71 => {
                 self.keeper.merge_field(tag, wire_type, buf, context)
             }
             _ => self.topology.merge_field(tag, wire_type, buf, context),

@@ -27,6 +27,8 @@ pub struct Error {
     pub generation: Option<u64>,
     /// With that, a time that has surely passed since the key last found no bucket, if it may have (O-74).
     pub since_refusal_ms: Option<u32>,
+    /// Storage is full only for this tenant or bucket, which has reached its quota (O-141).
+    pub over_quota: bool,
 }
 
 impl Error {
@@ -39,6 +41,7 @@ impl Error {
             found_nothing: false,
             generation: None,
             since_refusal_ms: None,
+            over_quota: false,
         }
     }
 
@@ -61,6 +64,7 @@ impl Error {
             found_nothing: self.found_nothing,
             generation: self.generation,
             since_refusal_ms: self.since_refusal_ms,
+            over_quota: self.over_quota,
         };
         (self.kind.code(), failure.encode_to_vec().into())
     }
@@ -75,6 +79,7 @@ impl Error {
             found_nothing: failure.found_nothing,
             generation: failure.generation,
             since_refusal_ms: failure.since_refusal_ms,
+            over_quota: failure.over_quota,
         }
     }
 }

@@ -18,6 +18,7 @@ pub mod proto;
 mod retry_budget;
 pub mod time_left;
 pub mod units;
+mod usage;
 
 pub use error::{Error, ErrorKind};
 pub use etag::etag_digest;

@@ -1,5 +1,7 @@
 //! The rules of puts, deletes, fences and purges, in memory, against a simple model.
 
+mod recount;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -38,6 +40,7 @@ impl Keys for Shard {
 
 impl Shard {
     fn run(&mut self, action: Action) -> Result<Reply, Error> {
+        recount::prepare(&mut self.rows);
         self.now_ms += 100;
         let (clock, wall_ms) = (Clock { now_ms: self.now_ms, period_ms: 100 }, self.wall_ms());
         let command = Command {
@@ -55,6 +58,7 @@ impl Shard {
                 other => panic!("{other:?}"),
             }
         }
+        recount::check(&self.rows);
         match Reply::from_bytes(&evaluated.answer)? {
             Reply::Failed(failure) => {
                 assert_eq!(evaluated.effects, []);

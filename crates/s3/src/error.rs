@@ -77,6 +77,9 @@ pub(crate) fn to_s3(error: Error) -> S3Error {
         ErrorKind::KeyReused => {
             return custom(StatusCode::BAD_REQUEST, "IdempotencyParameterMismatch", message);
         }
+        ErrorKind::StorageFull if error.is_over_quota() => {
+            return custom(StatusCode::FORBIDDEN, "QuotaExceeded", message);
+        }
         ErrorKind::StorageFull => {
             return custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message);
         }

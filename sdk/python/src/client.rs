@@ -232,6 +232,21 @@ impl Client {
         })
     }
 
+    /// `keelhaul._usage.RawUsage`
+    fn usage(&self, py: Python) -> PyResult<Call> {
+        let figures = |it: client::Usage, client::Quota { space_bytes, objects }| {
+            let client::Usage { old_bytes, old_versions, upload_bytes, uploads, .. } = it;
+            let (bytes, count) = (it.space_bytes(), it.count());
+            (bytes, count, space_bytes, objects, old_bytes, old_versions, upload_bytes, uploads)
+        };
+        let client = self.pool(py)?;
+        Call::new(py, "kh://".to_owned(), async move {
+            let all = client.usage().await?;
+            let buckets = all.buckets.into_iter().map(|it| (it.name, figures(it.usage, it.quota)));
+            Ok((figures(all.usage, all.quota), all.counting, Vec::from_iter(buckets)))
+        })
+    }
+
     fn list_buckets(&self, py: Python) -> PyResult<Call> {
         let client = self.pool(py)?;
         Call::new(py, "kh://".to_owned(), async move {

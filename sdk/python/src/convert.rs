@@ -99,6 +99,9 @@ pub(crate) enum Failure {
 impl Failure {
     pub(crate) fn into_exception(self, py: Python, subject: Subject) -> PyErr {
         let (kind, message) = match self {
+            Self::Store(error) if error.is_over_quota() && !error.is_outcome_unknown() => {
+                ("QuotaExceeded".to_owned(), error.to_string())
+            }
             Self::Store(error) => match std::error::Error::source(&error) {
                 Some(cause) => (format!("{:?}", error.kind()), format!("{error}: {cause}")),
                 None => (format!("{:?}", error.kind()), error.to_string()),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
-use keelhaul_client::{Config, ErrorKind, Key, LifecycleRule, PutOptions};
+use keelhaul_client::{Config, ErrorKind, Key, LifecycleRule, ListOptions, PutOptions};
 use keelhaul_lab::eventually;
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_model::cluster::policy_change::Change;
@@ -89,9 +89,12 @@ async fn a_rule_with_many_objects_does_not_keep_another_waiting() {
     eventually("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
     farm.admin(&["expire", "kh://farm/b/", "--after=1ms"]);
     std::fs::remove_file(hold).unwrap();
-    let is_gone = async |name| farm.read(name).await == Err(ErrorKind::NotFound);
-    eventually("the first rule is done", async || is_gone("a/7999").await).await;
-    assert!(is_gone("b/1999").await);
+    let are_gone = async |prefix: &str| {
+        let options = ListOptions { prefix: prefix.into(), limit: 1, ..ListOptions::default() };
+        farm.client.list_page(BUCKET, &options).await.unwrap().entries.is_empty()
+    };
+    eventually("the first rule is done", async || are_gone("a/").await).await;
+    assert!(are_gone("b/").await);
 }
 
 /// Ages go by the catalog's clock. Once a younger object has expired, all the others are as old.

@@ -5,6 +5,7 @@
 mod boundaries;
 mod expiry;
 mod guides;
+mod quotas;
 mod records;
 mod restore;
 mod revoking;

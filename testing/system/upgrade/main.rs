@@ -49,7 +49,9 @@ fn opens_whole(name: &str, then: impl FnOnce(&Cluster, &Told, &Runtime) + Send) 
         cluster.restart_all();
         runtime.block_on(told.check_reads(cluster));
         then(cluster, told, runtime);
+        runtime.block_on(told.check_usage(cluster));
         runtime.block_on(told.check_writes(cluster));
+        runtime.block_on(told.check_expiry(cluster));
         wait_settled(cluster);
     });
 }
@@ -103,7 +105,9 @@ fn the_folder_of_a_single_server_opens_whole() {
     upgrade("ef32bf44-single", |cluster, told, runtime| {
         cluster.start_server(&[]);
         runtime.block_on(told.check_reads(cluster));
+        runtime.block_on(told.check_usage(cluster));
         runtime.block_on(told.check_writes(cluster));
+        runtime.block_on(told.check_expiry(cluster));
         cluster.wait_healthy();
     });
 }

@@ -7,10 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use keelhaul_client::{
-    ChangeKind, Client, ErrorKind, Key, Metadata, ObjectInfo, PutOptions, WatchFrom, Written,
+    BucketUsage, ChangeKind, Client, ErrorKind, Key, LifecycleRule, Metadata, ObjectInfo,
+    PutOptions, Usage, WatchFrom, Written,
 };
 use keelhaul_lab::farm::connect;
-use keelhaul_lab::{Cluster, Front};
+use keelhaul_lab::{Cluster, Front, eventually};
 use serde::Deserialize;
 
 const BUCKET: &str = "media";
@@ -144,6 +145,35 @@ impl Receipt {
 }
 
 impl Told {
+    /// The older program kept no counts, so these are the census's.
+    pub(crate) async fn check_usage(&self, cluster: &Cluster) {
+        let client = client(cluster, &self.token);
+        eventually("all is counted", async || !client.usage().await.unwrap().counting).await;
+        let buckets = client.usage().await.unwrap().buckets;
+        let expected = Usage {
+            objects: self.objects.len() as u64,
+            object_bytes: self.objects.values().map(|it| it.size).sum(),
+            uploads: self.uploads.len() as u64,
+            upload_bytes: self.uploads.iter().flat_map(|it| &it.sizes).sum(),
+            ..Usage::default()
+        };
+        assert_eq!(buckets.iter().find(|it| it.name == BUCKET).unwrap().usage, expected);
+    }
+
+    /// Nor did it keep an index. This leaves the bucket empty.
+    pub(crate) async fn check_expiry(&self, cluster: &Cluster) {
+        let client = client(cluster, &self.token);
+        let rule = LifecycleRule { id: "all".into(), after_ms: 1, ..Default::default() };
+        client.set_lifecycle(BUCKET, vec![rule]).await.unwrap();
+        let is_empty =
+            |it: &BucketUsage| it.name == BUCKET && it.usage.objects + it.usage.object_bytes == 0;
+        eventually("all expire", async || {
+            client.usage().await.unwrap().buckets.iter().any(is_empty)
+        })
+        .await;
+        assert_eq!(cluster.run(&["ls", "-r", "kh://media"]), "");
+    }
+
     pub(crate) async fn check_object(&self, cluster: &Cluster, name: &str) {
         let object = &self.objects[name];
         assert_eq!(object.check(&client(cluster, &self.token), name).await, object.version);

@@ -216,6 +216,14 @@ impl Buckets<'_> {
         Ok(names)
     }
 
+    /// How many buckets of this name have been deleted, as far as that is confirmed.
+    pub async fn generation(self, bucket: BucketName<'_>) -> Result<u64> {
+        let (root, retry) =
+            (self.router.maps.root.shard.with(Proof::Confirmed), &mut self.router.retry());
+        let former = root.get::<Bucket>(Space::FormerBucket.key(&bucket.tuple()), retry).await?;
+        Ok(former.unwrap_or_default().generation)
+    }
+
     pub(super) async fn resolve(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
         Some(self.resolve_ever(bucket, Proof::Usual, retry).await?)
             .filter(|it| !it.is_gone)
@@ -223,7 +231,7 @@ impl Buckets<'_> {
     }
 
     /// The same, but it also finds a bucket that has been deleted.
-    async fn resolve_ever(
+    pub(super) async fn resolve_ever(
         self,
         bucket: BucketName<'_>,
         proof: Proof,

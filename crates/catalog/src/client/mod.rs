@@ -10,16 +10,19 @@ pub(crate) mod collect;
 mod commit;
 pub(crate) mod feed;
 pub(crate) mod handle;
+pub(crate) mod indexes;
 pub(crate) mod leadership;
 pub(crate) mod list;
 pub(crate) mod multipart;
 pub(crate) mod objects;
+mod pinned;
 pub(crate) mod purge;
 mod refusals;
 pub(crate) mod request;
 pub(crate) mod router;
 pub(crate) mod scanner;
 mod settings;
+pub(crate) mod usage;
 pub(crate) mod waiter;
 pub(crate) mod write;
 
@@ -204,7 +207,7 @@ impl Catalog {
     /// Waits until the root cannot lose the map in force and go on serving. Other writes wait for that
     /// by themselves, and [`Self::update_map`] does not.
     pub async fn confirm_map(&self) -> Result<()> {
-        self.router.maps.confirmed().await.map(drop)
+        self.router.confirm(Destination::Root).await
     }
 
     /// Reads from each range that the map gives `shard`, as a request would, for at most `timeout`.

@@ -108,6 +108,8 @@ pub struct MultipartState {
     pub for_put: bool,
     /// It has been completed or aborted, and has only to be cleared.
     pub has_ended: bool,
+    /// Its bucket's, when it began.
+    pub generation: u64,
     pub(super) stamp_ms: Stamp,
 }
 
@@ -182,9 +184,9 @@ impl Scanner<'_> {
     /// The multipart uploads.
     pub async fn multiparts(self, cursor: &Cursor) -> Result<Page<MultipartState>> {
         let parse = |scan: &Scan, owner, _: &Bytes, value: &Bytes| {
-            let Multipart { id, stamp_ms, for_put, used, .. } = decode(value)?;
+            let Multipart { id, stamp_ms, for_put, used, generation, .. } = decode(value)?;
             let (age, has_ended) = (scan.age(stamp_ms), used.is_some());
-            Ok(MultipartState { owner, id, age, for_put, has_ended, stamp_ms })
+            Ok(MultipartState { owner, id, age, for_put, has_ended, generation, stamp_ms })
         };
         self.page(Space::Multipart, cursor, parse).await
     }

@@ -16,7 +16,7 @@ impl BucketName<'_> {
     pub fn expiry_rule(self, rule: &LifecycleRule) -> ExpiryRule {
         let LifecycleRule { id, prefix, after_ms, disabled } = rule.clone();
         let (tenant, bucket) = (self.tenant.to_owned(), self.name.to_owned());
-        ExpiryRule { tenant, bucket, prefix, after_ms, id, disabled }
+        ExpiryRule { tenant, bucket, prefix, after_ms, id, disabled, ..ExpiryRule::default() }
     }
 }
 

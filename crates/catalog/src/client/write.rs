@@ -154,6 +154,11 @@ impl Write {
         keys::owner_at(self.0.intent.position.as_bytes()).expect("a position names its owner")
     }
 
+    /// Whether its bucket has this name.
+    pub fn is_in_bucket(&self, name: &str) -> bool {
+        keys::bucket_in(&self.0.bucket.name).is_ok_and(|(_, own)| own == name)
+    }
+
     /// The result that the key has, if any. A put's body is not compared until its commit.
     pub async fn lookup(&self) -> Result<Option<Written>> {
         match self.step(WriteStep::Lookup(())).await? {

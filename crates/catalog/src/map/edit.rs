@@ -52,7 +52,7 @@ pub(crate) async fn create(maps: &Maps, map: ClusterMap) -> Result<Arc<ClusterMa
 }
 
 async fn create_guard(maps: &Maps, range: &Range) -> Result<()> {
-    let guard = Guard { epoch: range.epoch, ..Guard::default() };
+    let guard = Guard { epoch: range.epoch, is_counted: true, ..Guard::default() };
     let checks = vec![Entry::absent(range.guard_key.clone())];
     let writes = vec![Entry::new(range.guard_key.clone(), Some(&guard))];
     range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await.map(drop)

@@ -7,7 +7,7 @@ use keelhaul_model::cluster::{ClusterMap, KeyRange};
 use keelhaul_model::{Epoch, ShardId};
 
 use crate::format::commands::{Action, Command};
-use crate::format::keys;
+use crate::format::keys::{self, KeySpan, Space};
 use crate::shard::{self, Shard};
 use crate::transport::Proof;
 use crate::{Error, Result};
@@ -76,6 +76,12 @@ impl Range {
 
     pub(crate) fn contains(&self, position: &[u8]) -> bool {
         *self.start <= *position && self.end.as_deref().is_none_or(|end| position < end)
+    }
+
+    /// Its keys in a space that is keyed by position.
+    pub(crate) fn keys_in(&self, space: Space) -> KeySpan {
+        let end = self.end.as_ref().map_or(space.end(), |end| space.key(end));
+        KeySpan { start: space.key(&self.start), end }
     }
 
     pub(crate) fn command(&self, action: Action) -> Command {

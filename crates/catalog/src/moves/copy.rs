@@ -6,7 +6,8 @@ use keelhaul_model::Epoch;
 use super::mover::Mover;
 use crate::format::commands::{Changes, Entry, KeySpan, Swap};
 use crate::format::guard::Guard;
-use crate::format::keys::{self, MoveKeys, Space};
+use crate::format::index::Indexed;
+use crate::format::keys::{MoveKeys, Space};
 use crate::format::records::{Arrival, Counter};
 use crate::transport::{Answer, Query, Span};
 use crate::{Error, Result, format};
@@ -38,9 +39,12 @@ impl MovingKeys {
         Space::BY_POSITION.map(span).into()
     }
 
-    /// The keys of their range's bucket states and feeds. They come after all those of the records.
-    pub(super) fn bucket_states(&self) -> KeySpan {
-        Self::states_of(&self.range)
+    /// The keys of their range's bucket states, feeds and indexes, and of its tallies unless it is being
+    /// split. They are in order, and come after all those of the records.
+    pub(super) fn range_rows(&self) -> impl Iterator<Item = KeySpan> {
+        let spaces =
+            Space::BY_RANGE.into_iter().filter(|it| self.is_whole() || *it != Space::Tally);
+        spaces.map(|space| KeySpan::of_prefix(space.in_range(&self.range, &[])))
     }
 
     /// Goes with the removal of their rows, so that a salvage does not take this shard for their owner.
@@ -51,40 +55,39 @@ impl MovingKeys {
 
     /// All the keys that they get there.
     fn on_destination(&self) -> Vec<KeySpan> {
-        self.records().into_iter().chain([Self::states_of(&self.start)]).collect()
+        let own = Space::BY_RANGE.map(|space| KeySpan::of_prefix(space.in_range(&self.start, &[])));
+        self.records().into_iter().chain(own).collect()
     }
 
-    fn states_of(range: &[u8]) -> KeySpan {
-        let start = keys::bucket_states(range);
-        let end = keys::successor(&start).unwrap_or_default();
-        KeySpan { start: start.into(), end: end.into() }
-    }
-
-    /// A bucket's state and feed are keyed by their range, so the new range gets its own copies.
-    fn on_arrival(&self, entry: Entry) -> Entry {
-        if entry.key.first() != Some(&(Space::BucketState as u8)) {
-            return entry;
-        }
-        let bucket = entry.key.get(keys::bucket_states(&self.range).len()..).unwrap_or_default();
-        Entry { key: [&keys::bucket_states(&self.start), bucket].concat().into(), ..entry }
+    /// What the destination gets for one of the source's rows. Those that are keyed by their range get
+    /// the new range's keys.
+    fn on_arrival(&self, entry: Entry) -> Option<Entry> {
+        let is_its = |space: &Space| entry.key.first() == Some(&(*space as u8));
+        let Some(space) = Space::BY_RANGE.into_iter().find(is_its) else { return Some(entry) };
+        let rows = self.range_rows().find(|rows| entry.key.starts_with(&rows.start))?;
+        let stays = Indexed::parse(&entry.key).is_some_and(|it| *it.position < *self.start);
+        let key = space.in_range(&self.start, &[&entry.key[rows.start.len()..]]);
+        (!stays).then_some(Entry { key, ..entry })
     }
 }
 
 impl Mover<'_> {
-    /// Makes the next delivery of the copy: files of records, and after those the bucket states.
+    /// Makes the next delivery of the copy: files of records, and after those the range's own rows.
     pub(super) async fn copy(&self, arrival: Option<Arrival>) -> Result<()> {
         let (mut swap, from) = match &arrival {
             None => (self.claim_destination().await?, Bytes::new()),
             Some(arrival) => (Swap::default(), arrival.next.clone()),
         };
         let mut next = self.add_files(&mut swap, &from).await?;
-        if next.is_none() {
-            let KeySpan { start, end } = self.moving.bucket_states();
-            let answer = self.read_source(start.max(from), end, Some(PAGE_ROWS)).await?;
+        let mut spans = self.moving.range_rows().filter(|span| span.end > from);
+        while next.is_none()
+            && let Some(KeySpan { start, end }) = spans.next()
+        {
+            let answer = self.read_source(start.max(from.clone()), end, Some(PAGE_ROWS)).await?;
             next = answer.next;
             let rows =
                 answer.rows.into_iter().map(|(key, value)| Entry { key, value: Some(value) });
-            swap.writes.extend(rows.map(|row| self.moving.on_arrival(row)));
+            swap.writes.extend(rows.filter_map(|row| self.moving.on_arrival(row)));
         }
         let (copied, next) = (next.is_none(), next.unwrap_or_default());
         let next = Arrival { copied, next, ..Arrival::default() };
@@ -131,7 +134,7 @@ impl Mover<'_> {
             let mut writes = Vec::new();
             for (_, entry) in &rows {
                 let changes = format::decode::<Changes>(entry)?.writes.into_iter();
-                writes.extend(changes.map(|change| self.moving.on_arrival(change)));
+                writes.extend(changes.filter_map(|change| self.moving.on_arrival(change)));
             }
             let next =
                 Arrival { delivered: arrival.delivered + rows.len() as u64, ..arrival.clone() };
@@ -195,7 +198,7 @@ impl Mover<'_> {
         let spans = if self.destination_has_ranges() {
             self.moving.on_destination()
         } else {
-            let spaces = Space::BY_POSITION.into_iter().chain([Space::BucketState]);
+            let spaces = Space::BY_POSITION.into_iter().chain(Space::BY_RANGE);
             spaces.map(|space| KeySpan { start: space.key(&[]), end: space.end() }).collect()
         };
         for KeySpan { start, end } in spans {

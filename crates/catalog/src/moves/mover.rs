@@ -287,7 +287,7 @@ impl<'a> Mover<'a> {
         let checks = vec![Entry { key: key.clone(), value }];
         let mut writes = vec![Entry::absent(key)];
         if self.moving.is_whole() {
-            removals.push(self.moving.bucket_states());
+            removals.extend(self.moving.range_rows());
             writes.push(self.moving.vacant_guard());
         }
         self.swap(&self.source.shard, Swap { checks, writes, removals, ..Swap::default() }).await?;

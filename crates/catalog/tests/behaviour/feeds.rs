@@ -22,7 +22,7 @@ type Changes = BTreeMap<String, Vec<(ChangeKind, u64)>>;
 const START: From = From::Start(true);
 
 /// A world whose bucket has had a feed from the first.
-async fn with_feed(shards: Shards) -> World {
+pub(crate) async fn with_feed(shards: Shards) -> World {
     let world = World { shards };
     let keeper = world.gateway();
     keeper.create_map(world.map()).await.unwrap();

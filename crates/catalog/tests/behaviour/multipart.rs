@@ -67,7 +67,7 @@ fn writer_of(layout: &Layout) -> UploadId {
 }
 
 /// Reads the parts now, and commits when it is awaited.
-async fn completion(
+pub(crate) async fn completion(
     gateway: &Gateway,
     id: &Id,
     numbers: &[u32],
@@ -85,7 +85,7 @@ async fn completion(
     async move { write.complete(assembly, used, (sum, layout), None).await }
 }
 
-async fn standings(keeper: &Gateway) -> Vec<MultipartState> {
+pub(crate) async fn standings(keeper: &Gateway) -> Vec<MultipartState> {
     let (mut all, mut next) = (Vec::new(), Some(Cursor::default()));
     while let Some(cursor) = next {
         let page = keeper.scanner().multiparts(&cursor).await.unwrap();

@@ -42,7 +42,9 @@ async fn a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read() {
     let gateway = world.gateway();
     let names: Vec<_> = (0..20).map(|n| n.to_string()).collect();
     join_all(names.iter().map(|name| gateway.version(name))).await;
-    let keys = async || world.rows(0, 0..0x80).await.len() + world.rows(1, 0..0x80).await.len();
+    let rows =
+        async |from, to| world.rows(0, from..to).await.len() + world.rows(1, from..to).await.len();
+    let keys = || rows(0, b'z');
     gateway.tap.counts();
     for name in &names {
         let before = keys().await;
@@ -52,6 +54,7 @@ async fn a_fresh_upload_is_one_commit_of_one_key_and_a_get_is_one_read() {
         assert_eq!(gateway.version(name).await, Some(1));
         assert_eq!(gateway.tap.counts(), Counts { reads: 1, ..Counts::default() });
     }
+    assert_eq!(rows(b'z', 0x80).await, 4, "each range has one tally, which is listed once");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

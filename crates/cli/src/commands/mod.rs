@@ -18,6 +18,7 @@ mod mv;
 mod policy;
 mod presign;
 mod profile;
+mod quota;
 mod rb;
 mod recover;
 mod rm;
@@ -63,6 +64,8 @@ pub(crate) enum Command {
     Watch(watch::Args),
     /// Add up the objects under a folder
     Du(du::Args),
+    /// Show what each bucket holds, and the quotas
+    Quota(quota::Args),
     /// Remove objects
     Rm(rm::Args),
     /// Write one object in parts, from many machines
@@ -127,6 +130,7 @@ impl Command {
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
             Self::Watch(args) => runtime::block_on(Some(1), watch::run(args)),
             Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
+            Self::Quota(args) => runtime::block_on(Some(1), quota::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
             Self::Upload(args) => runtime::block_on(Some(1), upload::run(args)),
             Self::S3(args) => s3::run(&args),

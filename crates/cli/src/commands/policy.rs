@@ -3,9 +3,12 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use keelhaul_client::Client;
+use clap::builder::NonEmptyStringValueParser;
+use keelhaul_client::{Client, Quota};
 use keelhaul_model::cluster::policy_change::Change;
-use keelhaul_model::cluster::{ExpiryRule, Policy, PrepareResumption, Revocation, TenantLimits};
+use keelhaul_model::cluster::{
+    ExpiryRule, ExpiryTarget, Policy, PrepareResumption, QuotaRule, Revocation, TenantLimits,
+};
 use keelhaul_model::units::{Size, Time};
 use keelhaul_node::token::Claims;
 
@@ -13,7 +16,7 @@ use crate::remote::{Url, output};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Show the revocations, the tenants' limits and the expiry rules
+    /// Show the revocations, the tenants' limits and quotas, and the expiry rules
     Policy,
     /// Refuse a token, or all of a subject's, and end the connections that use them
     Revoke {
@@ -43,6 +46,19 @@ pub(crate) enum Command {
         streams: Option<u64>,
         #[arg(long, value_name = "SIZE")]
         memory: Option<Size>,
+    },
+    /// Set the most that a tenant, or one of its buckets, may store. A limit that is left out is lifted
+    Quota {
+        tenant: String,
+        /// Set that of this bucket, which holds beside the tenant's
+        #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+        bucket: Option<String>,
+        /// Such as 50TB. It counts objects, kept versions and unfinished uploads, each once
+        #[arg(long, value_name = "SIZE")]
+        space: Option<Size>,
+        /// It counts kept versions and open multipart uploads too
+        #[arg(long, value_name = "N")]
+        objects: Option<u64>,
     },
     /// Have objects whose names begin with a prefix deleted some time after they were written
     Expire {
@@ -78,6 +94,10 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
         Command::Limit { tenant, connections, streams, memory } => {
             let memory_bytes = memory.map(|size| size.0);
             Change::Limit(TenantLimits { tenant, connections, streams, memory_bytes })
+        }
+        Command::Quota { tenant, bucket, space, objects } => {
+            let quota = Some(Quota { space_bytes: space.map(|size| size.0), objects });
+            Change::Quota(QuotaRule { tenant, bucket: bucket.unwrap_or_default(), quota })
         }
         Command::Expire { url: Url { bucket, name: prefix }, after, tenant, never } => {
             let after_ms =
@@ -134,10 +154,24 @@ fn show(policy: &Policy) -> anyhow::Result<()> {
         let limits: Vec<_> = limits.into_iter().flatten().collect();
         output::line(format!("limited  {tenant} to {}", limits.join(", ")))?;
     }
+    for rule in &policy.quotas {
+        output::line(format!(
+            "quota    of {} for {}",
+            rule.quota.unwrap_or_default(),
+            rule.subject()
+        ))?;
+    }
     let in_force = policy.expiry_rules.iter().filter(|rule| !rule.disabled).cloned();
-    for ExpiryRule { tenant, bucket, prefix, after_ms, .. } in in_force {
+    for rule in in_force {
+        let what = match rule.target() {
+            ExpiryTarget::Objects => "",
+            ExpiryTarget::OldVersions => "old versions in ",
+            ExpiryTarget::Uploads => "unfinished uploads in ",
+            ExpiryTarget::Markers => "lone delete markers in ",
+        };
+        let ExpiryRule { tenant, bucket, prefix, after_ms, .. } = rule;
         let (url, after) = (Url { bucket, name: prefix }, Time::millis(after_ms));
-        output::line(format!("expires  {url} of {tenant} after {after}"))?;
+        output::line(format!("expires  {what}{url} of {tenant} after {after}"))?;
     }
     Ok(())
 }

@@ -50,6 +50,7 @@ impl Kind {
             Operation::CreateBucket(_)
             | Operation::DeleteBucket(_)
             | Operation::ConfigureBucket(_)
+            | Operation::ListUsage(_)
             | Operation::ListBuckets(_) => Self::Bucket,
             Operation::CreateMultipart(_)
             | Operation::CompleteMultipart(_)

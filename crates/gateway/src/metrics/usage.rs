@@ -158,6 +158,7 @@ fn bucket_of(operation: &Operation) -> &str {
         Operation::CreateBucket(it) => &it.bucket,
         Operation::DeleteBucket(it) => &it.bucket,
         Operation::ListBuckets(_)
+        | Operation::ListUsage(_)
         | Operation::AdminStatus(_)
         | Operation::AdminApply(_)
         | Operation::AdminView(_)

@@ -12,6 +12,7 @@ mod place;
 mod repair;
 mod reshard;
 mod sweep;
+mod usage;
 mod watch;
 mod witnesses;
 
@@ -48,6 +49,8 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, multipart::Multiparts),
         run(keeper, collect::Purge),
         run(keeper, dates::SkipDates),
+        run(keeper, usage::Census),
+        run(keeper, usage::Quotas),
         run(keeper, collect::TrimFeeds),
         run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep),

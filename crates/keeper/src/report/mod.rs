@@ -9,6 +9,7 @@ mod agreement;
 mod obstacles;
 mod short;
 mod standing;
+mod usage;
 mod warnings;
 
 use std::collections::{BTreeMap, HashMap};
@@ -85,7 +86,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards, &members));
     let mut warnings = warnings::all(&survey, &members, &keeper.config);
-    warnings.extend(standings.warnings());
+    warnings.extend(standings.warnings().chain(usage::warnings(&map)));
     let gateways = map.gateways.iter().zip(reaches);
     let gateways =
         gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards, &members));
@@ -109,6 +110,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         warnings,
         chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
         bytes: fullest().map(|(_, digest)| digest.bytes).sum(),
+        usage: usage::read(keeper, &map, &shards).await,
         copies: map.groups.first().map_or(0, |group| group.members.len()),
         scheme: map.scheme().to_string(),
         coded_bytes: fullest()

@@ -8,9 +8,11 @@ use prost::{Message, Oneof};
 
 pub use super::guard::Claim;
 use super::guard::{AuditFence, Departure};
-pub use super::keys::KeySpan;
+use super::index::{Expire, Reindex};
 use super::keys::NamePosition;
+pub use super::keys::{Entry, KeySpan};
 use super::records::{Bucket, CREATE_BUCKET, CREATE_BUCKET_WITH_FEED, Outcome, Progress};
+use super::usage::Count;
 pub use super::write_key::WriteKey;
 
 #[derive(Clone, PartialEq, Message)]
@@ -27,7 +29,7 @@ pub struct Command {
     pub sent_ms: u64,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30, 40, 41, 42"
     )]
     pub action: Option<Action>,
 }
@@ -77,6 +79,13 @@ pub enum Action {
     TrimFeed(TrimFeed),
     #[prost(message, tag = "25")]
     SetAuditFence(SetAuditFence),
+
+    #[prost(message, tag = "40")]
+    Count(Count),
+    #[prost(message, tag = "41")]
+    Reindex(Reindex),
+    #[prost(message, tag = "42")]
+    Expire(Expire),
 
     /// Starts to log the changes to the positions that are to move.
     #[prost(message, tag = "19")]
@@ -221,25 +230,6 @@ pub struct Swap {
     pub needs_room: bool,
 }
 
-/// A key, and its value or absence.
-#[derive(Clone, PartialEq, Message)]
-pub struct Entry {
-    #[prost(bytes = "bytes", tag = "1")]
-    pub key: Bytes,
-    #[prost(bytes = "bytes", optional, tag = "2")]
-    pub value: Option<Bytes>,
-}
-
-impl Entry {
-    pub fn new(key: Bytes, record: Option<&impl Message>) -> Self {
-        Self { key, value: record.map(super::encode) }
-    }
-
-    pub fn absent(key: Bytes) -> Self {
-        Self { key, value: None }
-    }
-}
-
 /// One entry of a move's log: what one command did to the keys that are moving.
 #[derive(Clone, PartialEq, Message)]
 pub struct Changes {
@@ -261,9 +251,9 @@ pub struct CreateMultipart {
     /// The digest of the metadata and the tag.
     #[prost(fixed64, tag = "4")]
     pub request: u64,
-    /// The id for the upload, if it is new.
-    #[prost(message, required, tag = "5")]
-    pub fresh: UploadId,
+    /// The id for the upload, if it is new. With none, a new one is declined.
+    #[prost(message, optional, tag = "5")]
+    pub fresh: Option<UploadId>,
     #[prost(message, optional, tag = "6")]
     pub metadata: Option<Metadata>,
     #[prost(message, optional, tag = "7")]

@@ -13,6 +13,7 @@ use prost::Message;
 
 use super::clock::Clock;
 use super::records::Receipt;
+use super::usage::Census;
 use super::write_key::WriteKey;
 
 #[derive(Clone, PartialEq, Message)]
@@ -55,6 +56,11 @@ pub struct Guard {
     /// Set once suspects have been noted while the shard was full.
     #[prost(message, optional, tag = "30")]
     pub overdraft: Option<Overdraft>,
+    /// The tallies include all of the range's records. A range of format 1 needs a census first.
+    #[prost(bool, tag = "40")]
+    pub is_counted: bool,
+    #[prost(message, optional, boxed, tag = "41")]
+    pub census: Option<Box<Census>>,
 }
 
 /// The notes of suspects that a full shard has taken, whose rows or fences may still be there.

@@ -28,8 +28,34 @@ pub struct KeySpan {
     pub end: Bytes,
 }
 
+impl KeySpan {
+    /// The keys that begin with `start`, which must begin with a space's letter.
+    pub fn of_prefix(start: Bytes) -> Self {
+        Self { end: successor(&start).unwrap_or_default().into(), start }
+    }
+}
+
+/// A key, and its value or absence.
+#[derive(Clone, PartialEq, Message)]
+pub struct Entry {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", optional, tag = "2")]
+    pub value: Option<Bytes>,
+}
+
+impl Entry {
+    pub fn new(key: Bytes, record: Option<&impl Message>) -> Self {
+        Self { key, value: record.map(super::encode) }
+    }
+
+    pub fn absent(key: Bytes) -> Self {
+        Self { key, value: None }
+    }
+}
+
 /// The bytes of a position that come before the name.
-const NAME_OFFSET: usize = 9;
+pub(super) const NAME_OFFSET: usize = 9;
 
 // The root shard's records that there is one of. Their letter is `M`.
 pub const MAP: Bytes = Bytes::from_static(b"Mmap");
@@ -73,6 +99,10 @@ pub enum Space {
     /// By the start of its range, and bucket id. With the suffix `g`, the bucket's generation, and
     /// with `f` and a number, an entry of its feed. Both halves of a range that is split get them all.
     BucketState = b'x',
+    /// By the start of its range: see [`index`](super::index).
+    Index = b'y',
+    /// By the start of its range: see [`usage`](super::usage).
+    Tally = b'z',
 
     // These belong to one shard, and never move.
     /// What has changed in a range that is departing: see [`MoveKeys`].
@@ -85,6 +115,8 @@ pub enum Space {
     Bucket = b'B',
     /// By tenant and name: the record of a bucket that was deleted.
     FormerBucket = b'F',
+    /// By bucket id: see [`bucket_name`].
+    BucketId = b'I',
     /// By tenant: how many names its buckets have had.
     BucketNames = b'N',
     /// By tenant and name: a bucket's settings.
@@ -122,6 +154,20 @@ impl Space {
         [&[self as u8], position, suffix].concat().into()
     }
 
+    /// The spaces whose keys begin with the start of their range, in the order of keys.
+    pub const BY_RANGE: [Self; 3] = [Self::BucketState, Self::Index, Self::Tally];
+
+    /// A key in one of those.
+    pub fn in_range(self, range_start: &[u8], parts: &[&[u8]]) -> Bytes {
+        let length = parts.iter().map(|part| part.len()).sum::<usize>();
+        let mut key = Vec::with_capacity(range_start.len() + 2 + length);
+        key.push(self as u8);
+        escape(range_start, &mut key);
+        key.push(0);
+        parts.iter().for_each(|part| key.extend_from_slice(part));
+        key.into()
+    }
+
     /// The first key after this space.
     pub fn end(self) -> Bytes {
         vec![self as u8 + 1].into()
@@ -142,6 +188,17 @@ pub fn refusal(bucket: &[u8], write: Option<(&str, &[u8])>) -> Bytes {
     let (object, digest) = write.unwrap_or_default();
     let row = crc32c(&[bucket, digest, object.as_bytes()].concat()) as u16;
     Space::Refusal.suffixed(tenant_of(bucket), &row.to_be_bytes())
+}
+
+/// The key under which the root keeps the [`tuple()`] of the bucket that has this id, if it does.
+pub fn bucket_name(bucket_id: BucketId) -> Bytes {
+    Space::BucketId.key(&bucket_id.0.to_be_bytes())
+}
+
+/// The tenant and the name in a bucket's [`tuple()`].
+pub fn bucket_in(tuple: &[u8]) -> Result<(String, String)> {
+    let (tenant, name) = tuple.split_at(tenant_of(tuple).len());
+    unescape(tenant).zip(unescape(name)).ok_or_else(|| Error::Corrupt("a bucket's name".into()))
 }
 
 /// The first part of a bucket's [`tuple()`].
@@ -247,6 +304,13 @@ impl NamePosition {
         Self(position.into())
     }
 
+    /// That with which a record's position begins.
+    pub fn within(position: &[u8]) -> Self {
+        let name = position.iter().skip(NAME_OFFSET).position(|byte| *byte == 0);
+        let end = name.map_or(position.len(), |length| NAME_OFFSET + length + 1);
+        Self(Bytes::copy_from_slice(&position[..end]))
+    }
+
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
@@ -298,7 +362,7 @@ impl NamePosition {
     }
 }
 
-fn bucket_id_at(position: &[u8]) -> Option<BucketId> {
+pub fn bucket_id_at(position: &[u8]) -> Option<BucketId> {
     Some(BucketId(u64::from_be_bytes(position.get(1..NAME_OFFSET)?.try_into().ok()?)))
 }
 

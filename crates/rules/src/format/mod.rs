@@ -4,11 +4,14 @@
 
 pub mod clock;
 pub mod commands;
+pub mod footprint;
 pub mod guard;
+pub mod index;
 pub mod keys;
 pub mod records;
 pub mod referrer;
 pub mod replies;
+pub mod usage;
 pub mod write_key;
 
 use bytes::Bytes;
@@ -32,7 +35,9 @@ pub fn encode(message: &impl Message) -> Bytes {
 /// Fields of the type `Bytes` share the memory of `bytes`.
 pub fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
     match bytes.first() {
-        Some(1..=FORMAT) => T::decode(bytes.slice(1..)).map_err(|it| Error::Corrupt(it.to_string())),
+        Some(1..=FORMAT) => {
+            T::decode(bytes.slice(1..)).map_err(|it| Error::Corrupt(it.to_string()))
+        }
         Some(&format) if format > FORMAT => {
             Err(Error::Corrupt(format!("it has format {format}, which is newer than this program")))
         }

@@ -304,6 +304,12 @@ pub struct Multipart {
     /// The [generation](Bucket::generation) of the bucket in which it began.
     #[prost(uint64, tag = "9")]
     pub generation: u64,
+    /// The stamp of its beginning. One of format 1 has none.
+    #[prost(uint64, optional, tag = "10")]
+    pub begun_ms: Option<u64>,
+    /// The size of the `used` parts that have yet to be cleared.
+    #[prost(uint64, tag = "11")]
+    pub joined_bytes: u64,
 }
 
 impl Multipart {

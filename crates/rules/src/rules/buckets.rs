@@ -36,6 +36,7 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
             let step = 1 + u64::from(crc32c(&[&key.digest()[..], name].concat()));
             let id = view.count(&LAST_BUCKET_ID)?.saturating_add(step);
             view.put(LAST_BUCKET_ID, &Counter { value: id });
+            view.put(keys::bucket_name(BucketId(id)), name);
             Bucket { id: BucketId(id), ..Bucket::default() }
         }
     };

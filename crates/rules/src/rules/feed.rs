@@ -5,15 +5,15 @@ use keelhaul_model::object::ChangeKind;
 
 use super::view::View;
 use crate::Result;
-use crate::format::commands::{Intent, TrimFeed};
-use crate::format::keys;
+use crate::format::commands::TrimFeed;
+use crate::format::keys::{self, NamePosition};
 use crate::format::records::{BucketState, FeedEntry, Receipt};
 use crate::format::replies::Reply;
 
 /// Appends the change that `receipt` describes, if the bucket has a feed.
 pub(super) fn record(
     view: &mut View<'_>,
-    intent: &Intent,
+    position: &NamePosition,
     mut bucket: BucketState,
     kind: ChangeKind,
     receipt: &Receipt,
@@ -21,7 +21,7 @@ pub(super) fn record(
     if !bucket.has_feed || (kind == ChangeKind::Delete && Defect::NoDeleteInFeed.is_planted()) {
         return Ok(());
     }
-    let owner = keys::owner_at(intent.position.as_bytes())?;
+    let owner = keys::owner_at(position.as_bytes())?;
     let entry = FeedEntry {
         stamp_ms: receipt.stamp_ms,
         name: owner.name,

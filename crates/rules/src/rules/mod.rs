@@ -7,7 +7,9 @@
 mod buckets;
 mod checkpoints;
 mod collect;
+mod expiry;
 mod feed;
+mod ledger;
 mod moves;
 mod multipart;
 mod purge;
@@ -44,10 +46,15 @@ pub(crate) fn run(
     let is_of_move = moves::is_step(&action);
     let departure = view.guard.departure.clone();
     let is_tenants = is_tenants(&action);
+    let is_swap = matches!(action, Action::Swap(_));
     let reply = apply(&mut view, action)?;
     if is_tenants && view.context.is_full && view.only_adds() {
         // An answer that leaves no receipt must not be given, since a repeat might get another.
         return Err(Error::Full);
+    }
+    // Whoever loads records by a swap loads their tallies and indexes too.
+    if !is_swap {
+        ledger::settle(&mut view)?;
     }
     if !is_of_move {
         // Otherwise a write could escape the move's log, or its freeze.
@@ -94,6 +101,9 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::Purge(purge) => purge::purge(view, purge),
         Action::TrimFeed(trim) => feed::trim(view, &trim),
         Action::SetAuditFence(set) => Ok(collect::set_audit_fence(view, set)),
+        Action::Count(count) => ledger::count(view, count),
+        Action::Reindex(reindex) => ledger::reindex(view, reindex),
+        Action::Expire(expire) => expiry::expire(view, expire),
         Action::BeginMove(departure) => Ok(moves::begin(view, departure)),
         Action::Freeze(epoch) => Ok(moves::freeze(view, Epoch(epoch))),
         Action::Thaw(frozen) => Ok(moves::thaw(view, &frozen)),

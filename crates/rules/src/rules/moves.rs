@@ -19,7 +19,7 @@ pub(super) fn is_step(action: &Action) -> bool {
 /// Appends to the move's log what the command has done to the keys that are departing.
 pub(super) fn log(view: &mut View<'_>, departure: &Departure) -> Result<()> {
     let departs = |entry: &Entry| match entry.key.split_first() {
-        Some((&letter, _)) if letter == Space::BucketState as u8 => true,
+        Some((&letter, _)) if Space::BY_RANGE.iter().any(|&it| it as u8 == letter) => true,
         Some((&letter, position)) => {
             Space::BY_POSITION.iter().any(|&space| space as u8 == letter)
                 && *position >= *departure.start

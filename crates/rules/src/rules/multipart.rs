@@ -55,6 +55,7 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
     if !is_reserved {
         view.check_unexpired(&key)?;
     }
+    let Some(fresh) = fresh else { return Ok(Reply::DECLINED) };
     // An upload that ends leaves a fence, so no id is ever open twice.
     if collect::is_fenced(view, at, fresh) {
         return Err(Error::Superseded);
@@ -64,7 +65,7 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
     let (id, stamp_ms, generation) = (fresh, view.stamp_ms(), view.generation(at)?);
     let record =
         Multipart { id, stamp_ms, generation, for_put, metadata, tag, ..Default::default() };
-    view.put(at.multipart(id), &record);
+    view.put(at.multipart(id), &Multipart { begun_ms: Some(stamp_ms.0), ..record });
     let receipt = Receipt { request, multipart: Some(id), ..view.lasting_receipt(&key) };
     view.put(at.receipt(&key.digest()), &receipt);
     if let Some(put_key) = put_key.filter(|key| key.is_dated()) {
@@ -125,12 +126,13 @@ pub(super) fn complete(
     view: &mut View<'_>,
     at: &NamePosition,
     completion: Completion,
+    joined_bytes: u64,
 ) -> Result<()> {
     let record = open(view, at, completion.id)?;
     if record.replacements != completion.replacements {
         return Err(Error::PartReplaced);
     }
-    end(view, at, record, completion.used);
+    end(view, at, Multipart { joined_bytes, ..record }, completion.used);
     Ok(())
 }
 
@@ -149,15 +151,17 @@ pub(super) fn expire(view: &mut View<'_>, seen: &ExpireMultipart) -> Result<Repl
 pub(super) fn clear_parts(view: &mut View<'_>, command: &ClearParts) -> Result<Reply> {
     let ClearParts { position: at, id, numbers, is_last } = command;
     let record = view.get::<Multipart>(&at.multipart(*id))?;
-    let Some(used) = record.and_then(|record| record.used).map(PartSet) else {
+    let Some((used, mut record)) = record.and_then(|it| Some((PartSet(it.used.clone()?), it)))
+    else {
         return Ok(Reply::DECLINED);
     };
     let (mut garbage, mut first_writer) = (Layout::default(), None);
     for &number in numbers {
         let key = at.part(*id, number);
-        if !used.contains(number)
-            && let Some(part) = view.get::<StoredPart>(&key)?
-        {
+        let Some(part) = view.get::<StoredPart>(&key)? else { continue };
+        if used.contains(number) {
+            record.joined_bytes = record.joined_bytes.saturating_sub(part.info.size);
+        } else {
             first_writer.get_or_insert(part.writer);
             garbage.extents.extend(part.layout.extents);
         }
@@ -168,6 +172,8 @@ pub(super) fn clear_parts(view: &mut View<'_>, command: &ClearParts) -> Result<R
     }
     if *is_last {
         view.remove(at.multipart(*id));
+    } else {
+        view.put(at.multipart(*id), &record);
     }
     Ok(Reply::DONE)
 }

@@ -1,5 +1,7 @@
 //! One range of a shard, as a rule sees it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use keelhaul_model::{BucketId, Stamp, Version};
 use prost::Message;
@@ -147,7 +149,48 @@ impl<'a> View<'a> {
         self.count(&self.generation_key(at.bucket_id()))
     }
 
-    fn range_start(&self) -> &[u8] {
+    pub(super) fn range_start(&self) -> &[u8] {
         &self.guard_key[1..]
+    }
+
+    /// Runs `rule` for each item, with a view that has the changes which it made for the earlier ones.
+    /// It may only set and remove keys, and not the guard's.
+    pub(super) fn one_by_one<T>(
+        &mut self,
+        items: Vec<T>,
+        mut rule: impl FnMut(&mut View<'_>, T) -> Result<()>,
+    ) -> Result<()> {
+        let mut keys = Changed { below: self.keys, values: BTreeMap::new() };
+        for item in items {
+            let (guard_key, guard, effects) =
+                (self.guard_key.clone(), self.guard.clone(), Vec::new());
+            let (context, sent_ms, bounds) = (self.context, self.sent_ms, self.bounds);
+            let mut view =
+                View { keys: &mut keys, guard_key, context, guard, sent_ms, effects, bounds };
+            rule(&mut view, item)?;
+            for effect in view.effects {
+                match effect {
+                    Effect::Put(key, value) => keys.values.insert(key, Some(value)),
+                    Effect::Delete(key) => keys.values.insert(key, None),
+                    other => unreachable!("{other:?} is only a swap's"),
+                };
+            }
+        }
+        self.effects.extend(keys.values.into_iter().map(|(key, value)| match value {
+            Some(value) => Effect::Put(key, value),
+            None => Effect::Delete(key),
+        }));
+        Ok(())
+    }
+}
+
+struct Changed<'a> {
+    below: &'a mut dyn Keys,
+    values: BTreeMap<Bytes, Option<Bytes>>,
+}
+
+impl Keys for Changed<'_> {
+    fn get(&mut self, key: &[u8]) -> Option<Bytes> {
+        self.values.get(key).cloned().unwrap_or_else(|| self.below.get(key))
     }
 }

@@ -175,20 +175,20 @@ fn store(
     let position = &intent.position;
     state.check_basis(intent)?;
     if let Some(completion) = content.completes {
-        multipart::complete(view, position, completion)?;
+        multipart::complete(view, position, completion, size)?;
     }
     let last_version = match state.record.take() {
         Some(old) => retire(view, position, old),
         None => remove_tombstone(view, position)?.unwrap_or(view.guard.floor),
     };
     receipt.version = last_version.next();
-    // The receipt lives in the object's record, so a fresh upload writes one key.
+    // The receipt lives in the object's record, so a fresh upload adds one key.
     let Content { layout, metadata, tag, .. } = content;
     view.put(position.object(), &Record::new(&intent.key, &receipt, layout, metadata, tag));
     if state.is_reserved {
         view.remove(position.receipt(&intent.key.digest()));
     }
-    feed::record(view, intent, state.bucket, ChangeKind::Put, &receipt)?;
+    feed::record(view, position, state.bucket, ChangeKind::Put, &receipt)?;
     Ok(receipt)
 }
 
@@ -197,13 +197,23 @@ fn delete(view: &mut View<'_>, intent: &Intent, state: &mut State) -> Result<Rec
     if !state.meets(intent) {
         state.fail(&mut receipt);
     } else if let Some(old) = state.record.take() {
-        receipt.version = retire(view, position, old);
-        view.remove(position.object());
-        let tombstone = Tombstone { stamp_ms: receipt.stamp_ms, version: receipt.version };
-        view.put(position.tombstone(), &tombstone);
-        feed::record(view, intent, state.bucket, ChangeKind::Delete, &receipt)?;
+        receipt.version = remove_current(view, position, old, state.bucket)?;
     }
     Ok(keep(view, intent, receipt))
+}
+
+/// Deletes a name's object, and gives the version that it had.
+pub(super) fn remove_current(
+    view: &mut View<'_>,
+    position: &NamePosition,
+    old: Record,
+    bucket: BucketState,
+) -> Result<Version> {
+    let (stamp_ms, version) = (view.stamp_ms(), retire(view, position, old));
+    view.remove(position.object());
+    view.put(position.tombstone(), &Tombstone { stamp_ms, version });
+    let change = Receipt { stamp_ms, version, ..Receipt::default() };
+    feed::record(view, position, bucket, ChangeKind::Delete, &change).map(|()| version)
 }
 
 fn new_receipt(view: &View<'_>, intent: &Intent) -> Receipt {

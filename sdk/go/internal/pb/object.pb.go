@@ -262,8 +262,10 @@ type Failure struct {
 	// With `generation`, if the key may have been refused for want of that bucket: at least this much
 	// time has passed since then. A call that has been running for as long must not go on (O-74).
 	SinceRefusalMs *uint32 `protobuf:"varint,5,opt,name=since_refusal_ms,json=sinceRefusalMs,proto3,oneof" json:"since_refusal_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With StorageFull: it is the tenant or the bucket that has reached its quota (O-141).
+	OverQuota     bool `protobuf:"varint,6,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -331,6 +333,13 @@ func (x *Failure) GetSinceRefusalMs() uint32 {
 	return 0
 }
 
+func (x *Failure) GetOverQuota() bool {
+	if x != nil {
+		return x.OverQuota
+	}
+	return false
+}
+
 // The payload of OPEN.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -359,6 +368,7 @@ type Request struct {
 	//	*Request_AdminApply
 	//	*Request_AdminView
 	//	*Request_AdminPolicy
+	//	*Request_ListUsage
 	//	*Request_ConfigureBucket
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -587,6 +597,15 @@ func (x *Request) GetAdminPolicy() *AdminPolicy {
 	return nil
 }
 
+func (x *Request) GetListUsage() *ListUsage {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListUsage); ok {
+			return x.ListUsage
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetConfigureBucket() *ConfigureBucket {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ConfigureBucket); ok {
@@ -676,6 +695,10 @@ type Request_AdminPolicy struct {
 	AdminPolicy *AdminPolicy `protobuf:"bytes,50,opt,name=admin_policy,json=adminPolicy,proto3,oneof"`
 }
 
+type Request_ListUsage struct {
+	ListUsage *ListUsage `protobuf:"bytes,60,opt,name=list_usage,json=listUsage,proto3,oneof"`
+}
+
 type Request_ConfigureBucket struct {
 	ConfigureBucket *ConfigureBucket `protobuf:"bytes,70,opt,name=configure_bucket,json=configureBucket,proto3,oneof"`
 }
@@ -717,6 +740,8 @@ func (*Request_AdminApply) isRequest_Operation() {}
 func (*Request_AdminView) isRequest_Operation() {}
 
 func (*Request_AdminPolicy) isRequest_Operation() {}
+
+func (*Request_ListUsage) isRequest_Operation() {}
 
 func (*Request_ConfigureBucket) isRequest_Operation() {}
 
@@ -3588,6 +3613,325 @@ func (x *BucketPage) GetMore() bool {
 	return false
 }
 
+// Asks what the tenant's buckets hold. The body is a UsagePage; the answer is empty.
+type ListUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartAfter    string                 `protobuf:"bytes,1,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsage) Reset() {
+	*x = ListUsage{}
+	mi := &file_object_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsage) ProtoMessage() {}
+
+func (x *ListUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsage.ProtoReflect.Descriptor instead.
+func (*ListUsage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ListUsage) GetStartAfter() string {
+	if x != nil {
+		return x.StartAfter
+	}
+	return ""
+}
+
+type UsagePage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Buckets []*BucketUsage         `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// Ask again, starting after the last one.
+	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// For all the tenant's buckets together.
+	Quota *Quota `protobuf:"bytes,3,opt,name=quota,proto3" json:"quota,omitempty"`
+	// What the cluster held before an upgrade is still being counted, so the figures are too low.
+	Counting      bool `protobuf:"varint,4,opt,name=counting,proto3" json:"counting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsagePage) Reset() {
+	*x = UsagePage{}
+	mi := &file_object_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsagePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsagePage) ProtoMessage() {}
+
+func (x *UsagePage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsagePage.ProtoReflect.Descriptor instead.
+func (*UsagePage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *UsagePage) GetBuckets() []*BucketUsage {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *UsagePage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *UsagePage) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *UsagePage) GetCounting() bool {
+	if x != nil {
+		return x.Counting
+	}
+	return false
+}
+
+type BucketUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Usage         *Usage                 `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	Quota         *Quota                 `protobuf:"bytes,3,opt,name=quota,proto3" json:"quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketUsage) Reset() {
+	*x = BucketUsage{}
+	mi := &file_object_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketUsage) ProtoMessage() {}
+
+func (x *BucketUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
+func (*BucketUsage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *BucketUsage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BucketUsage) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *BucketUsage) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+// What is stored. Bytes are counted once, whatever their copies take.
+type Usage struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Objects     uint64                 `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
+	ObjectBytes uint64                 `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	// Replaced and deleted versions that their bucket keeps.
+	OldVersions uint64 `protobuf:"varint,3,opt,name=old_versions,json=oldVersions,proto3" json:"old_versions,omitempty"`
+	OldBytes    uint64 `protobuf:"varint,4,opt,name=old_bytes,json=oldBytes,proto3" json:"old_bytes,omitempty"`
+	// Multipart uploads that have not ended.
+	Uploads uint64 `protobuf:"varint,5,opt,name=uploads,proto3" json:"uploads,omitempty"`
+	// Of their parts, and of checkpoints.
+	UploadBytes   uint64 `protobuf:"varint,6,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_object_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Usage) GetObjects() uint64 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
+func (x *Usage) GetObjectBytes() uint64 {
+	if x != nil {
+		return x.ObjectBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetOldVersions() uint64 {
+	if x != nil {
+		return x.OldVersions
+	}
+	return 0
+}
+
+func (x *Usage) GetOldBytes() uint64 {
+	if x != nil {
+		return x.OldBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetUploads() uint64 {
+	if x != nil {
+		return x.Uploads
+	}
+	return 0
+}
+
+func (x *Usage) GetUploadBytes() uint64 {
+	if x != nil {
+		return x.UploadBytes
+	}
+	return 0
+}
+
+// Once a Usage has reached either, uploads are refused.
+type Quota struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the three kinds together.
+	SpaceBytes *uint64 `protobuf:"varint,1,opt,name=space_bytes,json=spaceBytes,proto3,oneof" json:"space_bytes,omitempty"`
+	// Objects, old versions and uploads together.
+	Objects       *uint64 `protobuf:"varint,2,opt,name=objects,proto3,oneof" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_object_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Quota) GetSpaceBytes() uint64 {
+	if x != nil && x.SpaceBytes != nil {
+		return *x.SpaceBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetObjects() uint64 {
+	if x != nil && x.Objects != nil {
+		return *x.Objects
+	}
+	return 0
+}
+
 // Changes a bucket's settings, or only asks for them. The body is BucketSettings; the answer is empty.
 type ConfigureBucket struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3606,7 +3950,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3962,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3975,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ConfigureBucket) GetBucket() string {
@@ -3719,7 +4063,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +4075,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +4088,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -3787,7 +4131,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +4143,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +4156,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -3843,7 +4187,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3855,7 +4199,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3868,7 +4212,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -3908,7 +4252,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +4264,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4277,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{52}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -3947,7 +4291,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4303,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4316,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48}
+	return file_object_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AdminView) GetText() string {
@@ -3993,7 +4337,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4349,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4362,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{49}
+	return file_object_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -4039,7 +4383,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4395,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4408,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{50}
+	return file_object_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -4085,7 +4429,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4441,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4482,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4494,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4535,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4547,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4560,7 @@ func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Document.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Document) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43, 0}
+	return file_object_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *ConfigureBucket_Document) GetName() string {
@@ -4243,7 +4587,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4599,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4612,7 @@ func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Lifecycle.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Lifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43, 1}
+	return file_object_proto_rawDescGZIP(), []int{48, 1}
 }
 
 func (x *ConfigureBucket_Lifecycle) GetRules() []*LifecycleRule {
@@ -4297,7 +4641,7 @@ const file_object_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x1b\n" +
 	"\x06origin\x18\n" +
 	" \x01(\x04H\x00R\x06origin\x88\x01\x01B\t\n" +
-	"\a_origin\"\xe4\x01\n" +
+	"\a_origin\"\x83\x02\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12#\n" +
@@ -4305,9 +4649,11 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x12-\n" +
-	"\x10since_refusal_ms\x18\x05 \x01(\rH\x01R\x0esinceRefusalMs\x88\x01\x01B\r\n" +
+	"\x10since_refusal_ms\x18\x05 \x01(\rH\x01R\x0esinceRefusalMs\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"over_quota\x18\x06 \x01(\bR\toverQuotaB\r\n" +
 	"\v_generationB\x13\n" +
-	"\x11_since_refusal_ms\"\xa0\n" +
+	"\x11_since_refusal_ms\"\xdd\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
@@ -4335,7 +4681,9 @@ const file_object_proto_rawDesc = "" +
 	"adminApply\x12;\n" +
 	"\n" +
 	"admin_view\x18( \x01(\v2\x1a.keelhaul.object.AdminViewH\x00R\tadminView\x12A\n" +
-	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicy\x12M\n" +
+	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicy\x12;\n" +
+	"\n" +
+	"list_usage\x18< \x01(\v2\x1a.keelhaul.object.ListUsageH\x00R\tlistUsage\x12M\n" +
 	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucketB\v\n" +
 	"\toperation\"\x99\x01\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
@@ -4575,7 +4923,33 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"BucketPage\x125\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1b.keelhaul.object.BucketInfoR\abuckets\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xb1\x03\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\",\n" +
+	"\tListUsage\x12\x1f\n" +
+	"\vstart_after\x18\x01 \x01(\tR\n" +
+	"startAfter\"\xa1\x01\n" +
+	"\tUsagePage\x126\n" +
+	"\abuckets\x18\x01 \x03(\v2\x1c.keelhaul.object.BucketUsageR\abuckets\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12,\n" +
+	"\x05quota\x18\x03 \x01(\v2\x16.keelhaul.object.QuotaR\x05quota\x12\x1a\n" +
+	"\bcounting\x18\x04 \x01(\bR\bcounting\"}\n" +
+	"\vBucketUsage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x05usage\x18\x02 \x01(\v2\x16.keelhaul.object.UsageR\x05usage\x12,\n" +
+	"\x05quota\x18\x03 \x01(\v2\x16.keelhaul.object.QuotaR\x05quota\"\xc1\x01\n" +
+	"\x05Usage\x12\x18\n" +
+	"\aobjects\x18\x01 \x01(\x04R\aobjects\x12!\n" +
+	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12!\n" +
+	"\fold_versions\x18\x03 \x01(\x04R\voldVersions\x12\x1b\n" +
+	"\told_bytes\x18\x04 \x01(\x04R\boldBytes\x12\x18\n" +
+	"\auploads\x18\x05 \x01(\x04R\auploads\x12!\n" +
+	"\fupload_bytes\x18\x06 \x01(\x04R\vuploadBytes\"h\n" +
+	"\x05Quota\x12$\n" +
+	"\vspace_bytes\x18\x01 \x01(\x04H\x00R\n" +
+	"spaceBytes\x88\x01\x01\x12\x1d\n" +
+	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
+	"\f_space_bytesB\n" +
+	"\n" +
+	"\b_objects\"\xb1\x03\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -4634,7 +5008,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -4680,20 +5054,25 @@ var file_object_proto_goTypes = []any{
 	(*ListBuckets)(nil),               // 41: keelhaul.object.ListBuckets
 	(*BucketInfo)(nil),                // 42: keelhaul.object.BucketInfo
 	(*BucketPage)(nil),                // 43: keelhaul.object.BucketPage
-	(*ConfigureBucket)(nil),           // 44: keelhaul.object.ConfigureBucket
-	(*BucketSettings)(nil),            // 45: keelhaul.object.BucketSettings
-	(*RevokedUrl)(nil),                // 46: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 47: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 48: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 49: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 50: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 51: keelhaul.object.AdminPolicy
-	nil,                               // 52: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),             // 53: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 54: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 55: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 56: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 57: keelhaul.object.BucketSettings.DocumentsEntry
+	(*ListUsage)(nil),                 // 44: keelhaul.object.ListUsage
+	(*UsagePage)(nil),                 // 45: keelhaul.object.UsagePage
+	(*BucketUsage)(nil),               // 46: keelhaul.object.BucketUsage
+	(*Usage)(nil),                     // 47: keelhaul.object.Usage
+	(*Quota)(nil),                     // 48: keelhaul.object.Quota
+	(*ConfigureBucket)(nil),           // 49: keelhaul.object.ConfigureBucket
+	(*BucketSettings)(nil),            // 50: keelhaul.object.BucketSettings
+	(*RevokedUrl)(nil),                // 51: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 52: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 53: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 54: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 55: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 56: keelhaul.object.AdminPolicy
+	nil,                               // 57: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),             // 58: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 59: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 60: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 61: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 62: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
 	10, // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
@@ -4705,72 +5084,77 @@ var file_object_proto_depIdxs = []int32{
 	39, // 6: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
 	40, // 7: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
 	41, // 8: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	48, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	53, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
 	24, // 10: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
 	28, // 11: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
 	31, // 12: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
 	32, // 13: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
 	33, // 14: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
 	37, // 15: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	50, // 16: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	49, // 17: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	51, // 18: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	44, // 19: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	52, // 20: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	7,  // 21: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 22: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	5,  // 23: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 24: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,  // 25: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	30, // 26: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	12, // 27: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,  // 28: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	53, // 29: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	16, // 30: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,  // 31: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,  // 32: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,  // 33: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	5,  // 34: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 35: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	54, // 36: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,  // 37: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	25, // 38: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,  // 39: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 40: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,  // 41: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,  // 42: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,  // 43: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	5,  // 44: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 45: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 46: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 47: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 48: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,  // 49: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	12, // 50: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,  // 51: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 52: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,  // 53: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	36, // 54: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	34, // 55: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,  // 56: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	36, // 57: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	36, // 58: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,  // 59: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 60: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	42, // 61: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	55, // 62: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	46, // 63: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	56, // 64: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	57, // 65: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	46, // 66: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	47, // 67: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	9,  // 68: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	47, // 69: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	55, // 16: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	54, // 17: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	56, // 18: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	44, // 19: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
+	49, // 20: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	57, // 21: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	7,  // 22: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 23: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	5,  // 24: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 25: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,  // 26: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	30, // 27: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	12, // 28: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,  // 29: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	58, // 30: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	16, // 31: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,  // 32: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,  // 33: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,  // 34: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	5,  // 35: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 36: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	59, // 37: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,  // 38: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	25, // 39: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,  // 40: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 41: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,  // 42: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,  // 43: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,  // 44: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	5,  // 45: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 46: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 47: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 48: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 49: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,  // 50: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	12, // 51: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,  // 52: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 53: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,  // 54: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	36, // 55: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	34, // 56: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,  // 57: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	36, // 58: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	36, // 59: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,  // 60: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 61: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	42, // 62: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	46, // 63: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	48, // 64: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	47, // 65: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	48, // 66: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	60, // 67: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	51, // 68: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	61, // 69: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	62, // 70: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	51, // 71: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	52, // 72: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	9,  // 73: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	52, // 74: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -4800,6 +5184,7 @@ func file_object_proto_init() {
 		(*Request_AdminApply)(nil),
 		(*Request_AdminView)(nil),
 		(*Request_AdminPolicy)(nil),
+		(*Request_ListUsage)(nil),
 		(*Request_ConfigureBucket)(nil),
 	}
 	file_object_proto_msgTypes[4].OneofWrappers = []any{}
@@ -4824,7 +5209,8 @@ func file_object_proto_init() {
 	}
 	file_object_proto_msgTypes[26].OneofWrappers = []any{}
 	file_object_proto_msgTypes[30].OneofWrappers = []any{}
-	file_object_proto_msgTypes[43].OneofWrappers = []any{
+	file_object_proto_msgTypes[47].OneofWrappers = []any{}
+	file_object_proto_msgTypes[48].OneofWrappers = []any{
 		(*ConfigureBucket_Document_)(nil),
 		(*ConfigureBucket_RevokeUrl)(nil),
 		(*ConfigureBucket_Lifecycle_)(nil),
@@ -4835,7 +5221,7 @@ func file_object_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ from ._core import Change, Entry, ObjectInfo, Part, UploadInfo, WriteOptions, Wr
 from ._files import Reader, Writer
 from ._parts import AsyncUpload, Upload
 from ._sync import Client, Watch
+from ._usage import Usage
 from .errors import (
     AlreadyExists,
     BadRange,
@@ -16,6 +17,7 @@ from .errors import (
     NotFound,
     OutcomeUnknown,
     PermissionDenied,
+    QuotaExceeded,
     TimedOut,
     Unavailable,
 )
@@ -40,11 +42,13 @@ __all__ = [
     "OutcomeUnknown",
     "Part",
     "PermissionDenied",
+    "QuotaExceeded",
     "Reader",
     "TimedOut",
     "Unavailable",
     "Upload",
     "UploadInfo",
+    "Usage",
     "Watch",
     "WriteOptions",
     "Writer",

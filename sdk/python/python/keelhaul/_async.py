@@ -20,6 +20,7 @@ from ._core import (
 )
 from ._loop import run
 from ._parts import AsyncUpload
+from ._usage import Usage, usage_from
 
 
 class AsyncWatch(_core.BaseWatch):
@@ -184,6 +185,9 @@ class AsyncClient(_core.BaseClient):
 
     async def list_buckets(self) -> list[str]:
         return await run(self._pool.list_buckets())
+
+    async def usage(self) -> Usage:
+        return usage_from(await run(self._pool.usage()))
 
     async def list(
         self,

@@ -20,6 +20,7 @@ from ._core import (
 )
 from ._files import Reader, Writer, save_all
 from ._parts import Upload
+from ._usage import Usage, usage_from
 
 
 class Watch(_core.BaseWatch):
@@ -172,6 +173,10 @@ class Client(_core.BaseClient):
 
     def list_buckets(self) -> list[str]:
         return self._pool.list_buckets().wait()
+
+    def usage(self) -> Usage:
+        """What the tenant's buckets hold, and their quotas."""
+        return usage_from(self._pool.usage().wait())
 
     def list(
         self,

@@ -41,6 +41,10 @@ class PermissionDenied(Error, PermissionError):
     """The token is not valid, or does not allow this."""
 
 
+class QuotaExceeded(Error):
+    """The tenant or the bucket has reached its quota. Deletes still work."""
+
+
 class TimedOut(Error, TimeoutError):
     """There was no progress for the client's timeout."""
 
@@ -77,6 +81,7 @@ _KINDS: dict[str, tuple[type[Error], int]] = {
     "Draining": (Unavailable, errno.EHOSTDOWN),
     "Unavailable": (Unavailable, errno.EHOSTDOWN),
     "StorageFull": (Error, errno.ENOSPC),
+    "QuotaExceeded": (QuotaExceeded, errno.EDQUOT),
     "OutcomeUnknown": (OutcomeUnknown, errno.EIO),
 }
 
@@ -87,5 +92,5 @@ def _from_kind(kind: str, message: str, url: str, if_absent: bool) -> Error:
     if exception is ConditionFailed and if_absent:
         exception, number = AlreadyExists, errno.EEXIST
     error = exception(number, message, url)
-    error.kind = kind
+    error.kind = "StorageFull" if exception is QuotaExceeded else kind
     return error

@@ -14,6 +14,7 @@ mod credentials;
 mod disk;
 mod ending;
 mod faults;
+mod ledger;
 mod load;
 mod machine;
 mod network;

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures::future::{join, join3};
 use keelhaul_node::Role;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::ending::Ending;
 use super::faults::{self, Kind};
+use super::ledger;
 use super::load::{self, Application, Phase};
 use super::machine::Machine;
 use super::network::{Link, network};
@@ -49,6 +51,7 @@ impl Scenario<'_> {
         let Self { world, operator } = self;
         operator.await_healthy().await;
         load::make_buckets(&operator.client()).await;
+        ledger::set_rules(&operator.client(), load::TENANT).await;
         for number in 0..world.plan.load.clients {
             let config = world.client_config(load::TENANT, format!("client-{number}"));
             world.add_client(Application::new(number, config, &world.plan));
@@ -56,11 +59,14 @@ impl Scenario<'_> {
         let far_client = world.with_role(None)[0].ip;
         *network().link(far_client) = world.plan.bad_link.unwrap_or_default();
         let mut has_damage = false;
+        let race = |name: &str| ledger::race_with_expiry(operator.client(), name.into());
+        let races = JoinSet::from_iter(["a", "b", "c"].map(race));
         for round in 0..world.plan.faults.rounds {
             tracing::info!("ROUND {round}");
             has_damage = self.round(has_damage).await;
         }
 
+        drop(races);
         tracing::info!("CALM");
         *network().link(far_client) = Link::default();
         operator.await_settled().await;
@@ -91,6 +97,8 @@ impl Scenario<'_> {
         load::judge(&world.credentials.path("history.jsonl"));
         let lost = load::first_unreadable(&operator.client()).await;
         require!(lost.is_none(), Check::NoLoss, "{lost:?}");
+        ledger::await_expiry(&operator.client()).await;
+        ledger::recount(world).await;
         self.check_one_rack_has_everything().await;
         if world.plan.rollbacks > 0 {
             self.await_repair(has_damage).await;
@@ -99,6 +107,7 @@ impl Scenario<'_> {
                 return;
             }
             operator.resume_collection().await;
+            ledger::recount(world).await;
         }
 
         if world.plan.faults.ends_in_disaster {

@@ -35,6 +35,8 @@ pub(crate) enum Check {
     Script,
     /// A feed has exactly the changes that were made, and a cursor lasts as long as it should.
     Feed,
+    /// The catalog's counts of usage and its indexes agree with its records.
+    Usage,
     /// The report does not say "healthy" while a node is down or an object is lost, nor call garbage short.
     Health,
     /// Nothing panics, aborts or hangs.

@@ -23,11 +23,13 @@ use keelhaul_model::{BucketId, Epoch, Stamp, Version, now_ms};
 use super::file::{Reader, Row};
 use super::{BATCH_ROWS, Backup, BackupError, Progress};
 use crate::format::commands::{Entry, Swap};
+use crate::format::footprint::Footprint;
 use crate::format::guard::{Dates, Guard, Restored};
 use crate::format::keys::{
     self, DRAFT_MAP, LAST_BUCKET_ID, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
 };
 use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Receipt, Record};
+use crate::format::usage::{Sums, TallyKeys};
 use crate::map::routes::{Range, Routes};
 use crate::map::{self, Maps};
 use crate::transport::{MemberStatus, Query};
@@ -67,8 +69,8 @@ pub(crate) async fn restore(
     futures::try_join!(try_join_all(loaders), dealer)?;
     let restored = Some(Restored { origin: map.origin, earlier_dates: past });
     let root_guard = Guard { restored, ..Guard::default() };
-    let guard =
-        Guard { epoch: Epoch(leap), floor: Version(leap), feed_origin: leap, ..root_guard.clone() };
+    let (epoch, floor) = (Epoch(leap), Version(leap));
+    let guard = Guard { epoch, floor, feed_origin: leap, is_counted: true, ..root_guard.clone() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &guard))).await?;
 
     let mut writes = Vec::from(map::entries(&map));
@@ -166,6 +168,7 @@ async fn deal(
 ) -> Result<(), BackupError> {
     let mut batches = Vec::from_iter(queues.iter().map(|_| Batch::default()));
     let (mut feeds, mut names) = (NewFeeds { buckets, leap, ends: HashMap::new() }, HashSet::new());
+    let mut tallies = vec![Sums::default(); queues.len()];
     while let Some(Row { key, mut value, age_ms }) = reader.next()? {
         let is_object = key[0] == Space::Object as u8;
         // The first range is the root shard's, which has the buckets too.
@@ -185,6 +188,9 @@ async fn deal(
                 format::encode(&BucketSettings { revision, revoked_urls, ..Default::default() });
         }
         let Some(value) = after_restore(&key, &value, age_ms, leap)? else { continue };
+        if let Some(bucket_id) = Footprint::space_of(&key).and(keys::bucket_id_at(&key[1..])) {
+            tallies[at].add(bucket_id, Footprint::of(&key, Some(&value))?.usage);
+        }
         let (batch, mut in_feed) = (&mut batches[at], Vec::new());
         if is_object {
             past.insert(format::decode::<Record>(&value)?.info.modified_ms, now_ms());
@@ -201,6 +207,13 @@ async fn deal(
     }
     for (queue, batch) in queues.iter_mut().zip(batches) {
         let _ = queue.feed(batch).await;
+    }
+    for ((queue, range), sums) in queues.iter_mut().zip(&routes.ranges).zip(tallies) {
+        let rows =
+            sums.iter().flat_map(|(id, usage)| TallyKeys(&range.start).first_rows(id, usage));
+        for writes in Vec::from_iter(rows).chunks(BATCH_ROWS) {
+            let _ = queue.feed(Batch { writes: writes.into(), ..Batch::default() }).await;
+        }
     }
     Ok(())
 }

@@ -105,6 +105,17 @@ impl Multiparts<'_> {
         key: WriteKey,
         fresh: UploadId,
     ) -> Result<Option<[u8; 16]>> {
+        self.find_or_create(tenant, request, key, Some(fresh)).await
+    }
+
+    /// The same, but with no `fresh` id it begins none, and gives `None` if `key` has not.
+    pub async fn find_or_create(
+        self,
+        tenant: &str,
+        request: &CreateMultipart,
+        key: WriteKey,
+        fresh: Option<UploadId>,
+    ) -> Result<Option<[u8; 16]>> {
         let CreateMultipart { metadata, tag, for_put, .. } = request;
         let digest = request_digest(&[
             &metadata.clone().unwrap_or_default().encode_to_vec(),

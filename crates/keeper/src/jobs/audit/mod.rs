@@ -16,7 +16,6 @@
 mod findings;
 mod pass;
 mod search;
-mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -100,9 +99,6 @@ impl Job for Audit {
             }
         };
         persist(|| pass.findings.publish(keeper, record)).await;
-        if !pass.is_resumed {
-            persist(|| pass.usage.publish(keeper)).await;
-        }
         keeper.metrics.audits.inc();
         let rest = if pass.findings.is_empty() {
             REST_ROUNDS * ROUND

@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 use super::findings::Findings;
 use super::persist;
 use super::search::{self, Presence};
-use super::usage::Usage;
 use crate::reclaim::PARALLEL_PROOFS;
 use crate::storage_admin::CHUNKS_PER_FIND;
 use crate::walk::ChunkKey;
@@ -79,7 +78,6 @@ pub(super) struct Pass<'a> {
     /// Those whose writes from before its beginning it may miss.
     pub(super) unaudited_gateways: Vec<String>,
     pub(super) findings: Findings,
-    pub(super) usage: Usage,
 }
 
 impl<'a> Pass<'a> {
@@ -114,7 +112,6 @@ impl<'a> Pass<'a> {
             follows_event,
             follows_loss,
             findings: Findings::default(),
-            usage: Usage::default(),
         }
     }
 
@@ -324,18 +321,7 @@ impl Records {
     }
 
     async fn page(self, pass: &Pass<'_>, at: &Cursor) -> Result<Page<(Owner, Layout)>, Error> {
-        fn map<T, U>(page: Page<T>, convert: impl Fn(T) -> U) -> Page<U> {
-            Page { items: page.items.into_iter().map(convert).collect(), next: page.next }
-        }
-        let catalog = &pass.keeper.catalog;
-        Ok(match self.0 {
-            Referrer::Object => map(catalog.scanner().objects(at).await?, |(owner, it)| {
-                pass.usage.add_object(owner.bucket_id, it.info.size);
-                (owner, it.layout)
-            }),
-            other => {
-                map(catalog.scanner().references(other, at).await?, |it| (it.owner, it.layout))
-            }
-        })
+        let Page { items, next } = pass.keeper.catalog.scanner().references(self.0, at).await?;
+        Ok(Page { items: items.into_iter().map(|it| (it.owner, it.layout)).collect(), next })
     }
 }

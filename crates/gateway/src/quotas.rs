@@ -1,0 +1,94 @@
+//! Quotas (O-140 to O-142). The keeper lists in the cluster map those that have been reached.
+
+use keelhaul_catalog::Write;
+use keelhaul_model::cluster::{ClusterMap, QuotaRule};
+use keelhaul_model::limits::MAX_NAME_BYTES;
+use keelhaul_model::object::{ListUsage, Quota};
+use keelhaul_model::{Error, ErrorKind};
+use prost::Message;
+
+use crate::call::{Answer, Call};
+use crate::{body, validate};
+
+const PAGE_BYTES: usize = 48 << 10;
+const PAGE_WORKING_BYTES: u64 = 1 << 20;
+
+/// What a write is about to add.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Adding {
+    Object,
+    /// More of an upload that has begun, which only a quota of space stops.
+    Bytes,
+}
+
+/// Fails if a quota of the tenant, or of the bucket that `is_bucket` knows, has been reached.
+///
+/// A repeat of a saved write must succeed all the same, and the caller sees to that.
+pub(crate) fn check(
+    call: Call<'_>,
+    is_bucket: impl Fn(&str) -> bool,
+    adding: Adding,
+) -> Result<(), Error> {
+    let stops = |rule: &&QuotaRule| {
+        rule.tenant == call.session.pass.claims.tenant
+            && (rule.bucket.is_empty() || is_bucket(&rule.bucket))
+            && (adding == Adding::Object || rule.quota.is_some_and(|it| it.space_bytes.is_some()))
+    };
+    match call.gateway.maps.borrow().keeper.reached_quotas.iter().find(stops) {
+        Some(rule) => {
+            Err(Error { over_quota: true, ..Error::new(ErrorKind::StorageFull, rule.as_reached()) })
+        }
+        None => Ok(()),
+    }
+}
+
+/// The same, for the bucket of `write`.
+pub(crate) fn check_write(call: Call<'_>, write: &Write, adding: Adding) -> Result<(), Error> {
+    check(call, |name| write.is_in_bucket(name), adding)
+}
+
+/// Replaces a quota. Uploads go on at once, even with no keeper, until the new one is seen to be reached.
+pub(crate) fn set(map: &mut ClusterMap, rule: QuotaRule) -> Result<(), Error> {
+    if rule.tenant.is_empty() {
+        return Err(validate::invalid("a quota needs a tenant"));
+    } else if !rule.bucket.is_empty() {
+        validate::bucket_name(&rule.bucket)?;
+    }
+    if !map.policy.quotas.contains(&rule) {
+        let is_other = |it: &QuotaRule| (&it.tenant, &it.bucket) != (&rule.tenant, &rule.bucket);
+        map.keeper.reached_quotas.retain(is_other);
+        map.policy.quotas.retain(is_other);
+        map.policy
+            .quotas
+            .extend(Some(rule).filter(|it| it.quota.unwrap_or_default() != Quota::default()));
+    }
+    Ok(())
+}
+
+/// Shows the buckets in which the token has some right.
+pub(crate) async fn list_usage(call: Call<'_>, list: ListUsage) -> Answer {
+    validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;
+    let claims = &call.session.pass.claims;
+    let working_memory = || async { call.charge(PAGE_WORKING_BYTES) };
+    body::send_list(call, working_memory, PAGE_BYTES, |bytes| async move {
+        let (map, mut start_after) = (call.catalog().refresh_map().await?, list.start_after);
+        let quota_of = |bucket: &str| {
+            let mut rules = map.policy.quotas.iter();
+            rules.find(|it| it.tenant == claims.tenant && it.bucket == bucket)?.quota
+        };
+        loop {
+            let mut page = call.catalog().usage(&claims.tenant, &start_after).await?;
+            let last = page.buckets.last().map(|bucket| bucket.name.clone());
+            page.buckets.retain(|bucket| claims.sees_bucket(&bucket.name));
+            page.buckets.iter_mut().for_each(|bucket| bucket.quota = quota_of(&bucket.name));
+            page.quota = quota_of("");
+            page.more |= body::cut_short(&mut page.buckets, bytes);
+            match last {
+                // The client could not go on from a page with no names.
+                Some(last) if page.more && page.buckets.is_empty() => start_after = last,
+                _ => return Ok(page.encode_to_vec()),
+            }
+        }
+    })
+    .await
+}
