@@ -171,7 +171,13 @@ impl Wanted<'_> {
         if count == 0 {
             return Err(Error::new(ErrorKind::Internal, "a read of no blocks"));
         }
-        let read = Read { id: chunk.id, column: chunk.column_id(), first_block, blocks: count };
+        let read = Read {
+            id: chunk.id,
+            column: chunk.column_id(),
+            first_block,
+            blocks: count,
+            urgent: false,
+        };
         let priority = scope.context.priority;
         let _watched = (scope.waits.call(node.id), Timer::start(&node.reads));
         let step = scope.for_step();

@@ -7,6 +7,7 @@ use keelhaul_node::{CatalogConfig, ConfigPath};
 use serde::Deserialize;
 
 use crate::Error;
+use crate::disk::Throttle;
 
 /// In a smaller budget, the least write buffers that work would leave too little for the rest.
 pub(crate) const LEAST_MEMORY: Size = Size::mib(32);
@@ -39,6 +40,10 @@ pub struct Config {
     /// so this is for those whose gateway has died.
     #[serde(default = "default_open_chunk_lifetime")]
     pub open_chunk_lifetime: Time,
+    /// Slows its disk to the pace of a spinning one. It gains nothing, and is only for tests and
+    /// benchmarks: see `journal/spinning-disks.md`.
+    #[serde(default)]
+    pub throttle: Option<Throttle>,
 }
 
 impl Config {
@@ -53,6 +58,7 @@ impl Config {
             scrub_rate: default_scrub_rate(),
             scrub_pause: default_scrub_pause(),
             open_chunk_lifetime: default_open_chunk_lifetime(),
+            throttle: None,
         }
     }
 

@@ -36,7 +36,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 pub use crate::config::Config;
-use crate::disk::{BallastedDisk, Disk, FolderLock, LocalDisk};
+use crate::disk::{BallastedDisk, Disk, FolderLock, LocalDisk, ThrottledDisk};
 use crate::recovery::Retirement;
 use crate::service::StorageService;
 pub use crate::store::{OpenError, Tuning};
@@ -282,6 +282,10 @@ fn open_store(
         capacity_bytes: config.capacity.map_or(u64::MAX, |capacity| capacity.0),
         budget,
         tuning,
+    };
+    let disk = match config.throttle {
+        Some(throttle) => Arc::new(ThrottledDisk::new(disk, throttle)),
+        None => disk,
     };
     let store = Store::open(disk, &options)?;
     if let Err(error) = store.reserve_room_for_notes() {

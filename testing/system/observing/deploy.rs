@@ -42,6 +42,7 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
             "#cache",
             "#threads",
             "#capacity",
+            "#throttle",
             "#quota",
             "#token_file",
             "#tls_certificate",

@@ -14,6 +14,7 @@ mod read_only;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(fuzzing, allow(dead_code))]
 pub(crate) mod simulated;
+mod throttled;
 mod timed;
 
 use std::io::{self, IoSlice, IoSliceMut};
@@ -23,7 +24,9 @@ use std::sync::Arc;
 pub(crate) use ballast::BallastedDisk;
 pub(crate) use local::{FolderLock, LocalDisk};
 pub(crate) use read_only::ReadOnlyDisk;
-pub(crate) use timed::TimedDisk;
+pub use throttled::Throttle;
+pub(crate) use throttled::ThrottledDisk;
+pub(crate) use timed::{Activity, TimedDisk};
 
 /// A flat folder of files.
 pub trait Disk: Send + Sync {

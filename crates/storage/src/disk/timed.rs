@@ -1,4 +1,4 @@
-//! Notices a disk that has stopped answering, whichever thread is waiting for it.
+//! Notices how busy a disk is, and if it has stopped answering, whichever thread is waiting for it.
 
 use std::collections::BTreeSet;
 use std::io::{self, IoSlice, IoSliceMut};
@@ -25,6 +25,22 @@ impl TimedDisk {
     pub(crate) fn longest_wait(&self) -> Duration {
         self.calls.0.lock().waiting.first().map_or(Duration::ZERO, |(since, _)| since.elapsed())
     }
+
+    pub(crate) fn activity(&self) -> Activity {
+        let State { busy, busy_since, usual_call, .. } = *self.calls.0.lock();
+        let busy = busy + busy_since.map_or(Duration::ZERO, |since| since.elapsed());
+        Activity { busy, is_idle: busy_since.is_none(), usual_call }
+    }
+}
+
+/// How much a disk has to do.
+#[derive(Clone, Copy)]
+pub(crate) struct Activity {
+    /// For how long, in all, some call has been waiting for it.
+    pub(crate) busy: Duration,
+    pub(crate) is_idle: bool,
+    /// The mean time of its last calls.
+    pub(crate) usual_call: Duration,
 }
 
 #[derive(Default)]
@@ -35,6 +51,10 @@ struct State {
     begun: u64,
     /// When each call began, and its number. There is at most one for each thread.
     waiting: BTreeSet<(Instant, u64)>,
+    /// Since when there has always been a call waiting, and the lengths of earlier such spells.
+    busy_since: Option<Instant>,
+    busy: Duration,
+    usual_call: Duration,
 }
 
 impl Calls {
@@ -44,10 +64,16 @@ impl Calls {
             state.begun += 1;
             let key = (Instant::now(), state.begun);
             state.waiting.insert(key);
+            state.busy_since.get_or_insert(key.0);
             key
         };
         let result = call();
-        self.0.lock().waiting.remove(&key);
+        let (state, now) = (&mut *self.0.lock(), Instant::now());
+        state.waiting.remove(&key);
+        state.usual_call = (state.usual_call * 15 + (now - key.0)) / 16;
+        if let Some(since) = state.busy_since.take_if(|_| state.waiting.is_empty()) {
+            state.busy += now - since;
+        }
         result
     }
 }

@@ -43,11 +43,12 @@ pub(super) struct Source {
     link: OnceCell<Result<Connection, Error>>,
     /// Set by the first read that times out, so that the request waits for it only once.
     is_hung: AtomicBool,
+    is_urgent: bool,
 }
 
 impl Source {
-    pub(super) fn new(node: NodeId) -> Self {
-        Self { node, link: OnceCell::new(), is_hung: false.into() }
+    pub(super) fn new(node: NodeId, is_urgent: bool) -> Self {
+        Self { node, link: OnceCell::new(), is_hung: false.into(), is_urgent }
     }
 }
 
@@ -63,7 +64,8 @@ impl Drop for Unfinished<'_> {
 impl StorageService {
     pub(super) async fn fetch(&self, mut fetch: Fetch) -> Fetched {
         let holdings = std::mem::take(&mut fetch.holdings);
-        let sources: Vec<_> = fetch.sources.iter().copied().map(Source::new).collect();
+        let sources: Vec<_> =
+            fetch.sources.iter().map(|&node| Source::new(node, fetch.urgent)).collect();
         let limits = FetchLimits { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
         let fetch_one = async |holding: Holding| {
             let chunk = holding.chunk;
@@ -103,7 +105,7 @@ impl StorageService {
         let mut next = 0;
         while next < block_count(label.size) {
             let step = (label.size - next * BLOCK_BYTES).min(STEP_BLOCKS * BLOCK_BYTES);
-            self.rate_limiter.admit(u64::from(step) + STEP_OVERHEAD_BYTES, limits).await;
+            self.pace(u64::from(step) + STEP_OVERHEAD_BYTES, limits).await;
             let blocks = self.read_from_any(sources, &chunk, next, &account).await?;
             let count = blocks.len() as u32;
             match &mut staged {
@@ -118,6 +120,13 @@ impl StorageService {
         }
         self.metrics.fetched_bytes.inc_by(label.size.into());
         Ok(())
+    }
+
+    /// Waits until a step that reads so many bytes is within the limits, and this disk has time for it.
+    /// Each source waits for its own disk.
+    pub(super) async fn pace(&self, bytes: u64, limits: FetchLimits) {
+        self.rate_limiter.admit(bytes, limits).await;
+        self.idle_turn(!limits.gives_way).await;
     }
 
     /// At least one verified block, from `first` on.
@@ -179,7 +188,8 @@ impl StorageService {
         let dial = || self.dial(source.node);
         let link = source.link.get_or_init(dial).await.clone()?;
         let count = lease.pages();
-        let read = Read { id: chunk.id, column: chunk.column_id(), first_block, blocks: count };
+        let (id, column, urgent) = (chunk.id, chunk.column_id(), source.is_urgent);
+        let read = Read { id, column, first_block, blocks: count, urgent };
         let request = Request { operation: Some(Operation::Read(read)), ..Request::default() };
         let (end, credit) = (Some(Bytes::new()), Credit::Exactly(lease));
         let open = Open { end, credit, ..Open::new(request.encode_to_vec()) };

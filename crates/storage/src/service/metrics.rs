@@ -7,7 +7,7 @@ use std::time::Instant;
 use keelhaul_model::ErrorKind;
 use keelhaul_model::chunk::request::Operation;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -114,9 +114,12 @@ struct Holdings(Weak<Store>);
 
 impl Collector for Holdings {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let Some(status) = self.0.upgrade().map(|store| store.upkeep().status()) else {
-            return Ok(());
-        };
+        let Some(store) = self.0.upgrade() else { return Ok(()) };
+        let (status, busy) = (store.upkeep().status(), store.disk_activity().busy.as_secs_f64());
+        let help = "Time in which some call was waiting for the disk.";
+        encoder
+            .encode_descriptor("disk_busy_seconds", help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&busy, None)?;
         for (name, help, value) in [
             ("capacity_bytes", "The most disk that the node may use.", status.capacity_bytes),
             ("used_bytes", "Disk in use, with overheads and garbage.", status.used_bytes),

@@ -1,6 +1,7 @@
 //! The store on the network: who may ask for what, and one task for each request.
 
 mod fetch;
+mod idle_time;
 mod keeper;
 mod metrics;
 mod notes;
@@ -28,9 +29,12 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tracing::{Instrument, Span};
 
+use self::idle_time::{IdleTime, Load, Turn};
 use self::metrics::Metrics;
 use self::rate_limiter::RateLimiter;
+use crate::disk::Activity;
 use crate::store::{Blocks, Buffer, Draft, Store};
+use crate::timers::RECENT;
 
 /// The settings of a storage node's end of a link.
 pub(crate) fn link_config() -> keelhaul_mux::Config {
@@ -80,6 +84,9 @@ pub(crate) struct StorageService {
     silent_sources: Mutex<HashSet<NodeId>>,
     fetches: FairQueue,
     rate_limiter: RateLimiter,
+    idle_time: IdleTime,
+    /// When a gateway's bulk request last came.
+    bulk_at: Mutex<Option<Instant>>,
     metrics: Metrics,
 }
 
@@ -103,12 +110,20 @@ impl StorageService {
             silent_sources: Mutex::default(),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
             rate_limiter: RateLimiter::default(),
+            idle_time: IdleTime::default(),
+            bulk_at: Mutex::default(),
         }
     }
 
     pub(crate) fn learn(&self, map: Arc<ClusterMap>) {
         self.store.learn(&map);
         *self.map.lock() = map;
+    }
+
+    /// Waits until the disk has time for a step of background work.
+    pub(crate) async fn idle_turn(&self, is_urgent: bool) -> Turn<'_> {
+        // Boxed, so that clients' reads do not carry it.
+        Box::pin(self.idle_time.turn(self, is_urgent)).await
     }
 
     /// Opens a bulk link to another storage node.
@@ -128,10 +143,17 @@ impl StorageService {
         context: &RequestContext,
         stream: &ServerStream,
     ) -> Result<Bytes, Error> {
+        if context.priority == Priority::Bulk {
+            *self.bulk_at.lock() = Some(Instant::now());
+        }
         let done = match operation {
             Operation::Append(append) => {
                 self.append(append, context, stream).await?;
                 return Ok(self.appended());
+            }
+            Operation::Read(read) if caller.role == Role::Storage => {
+                let _turn = self.idle_turn(read.urgent).await;
+                Box::pin(self.read(read, context, stream)).await
             }
             Operation::Read(read) => self.read(read, context, stream).await,
             Operation::Abandon(abandon) => {
@@ -146,6 +168,19 @@ impl StorageService {
             _ => Err(Error::new(ErrorKind::Forbidden, "only the keeper may ask for that")),
         };
         done.map(|()| Bytes::new())
+    }
+}
+
+impl Load for StorageService {
+    fn activity(&self) -> Activity {
+        self.store.disk_activity()
+    }
+
+    fn clients(&self) -> Option<Priority> {
+        if self.store.has_small_traffic() {
+            return Some(Priority::Small);
+        }
+        self.bulk_at.lock().filter(|at| at.elapsed() < RECENT).map(|_| Priority::Bulk)
     }
 }
 

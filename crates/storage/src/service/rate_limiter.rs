@@ -1,4 +1,5 @@
-//! Spreads repair evenly over time, and has it give way to clients.
+//! Keeps repair within its rate, which bounds what it takes of the network and the cores. What it takes of
+//! the disk is bounded by the [idle time](super::idle_time).
 //!
 //! Repair gets what clients leave of its rate, and never less than a quarter. So an idle node is
 //! refilled at full speed, and a busy one is refilled too.

@@ -80,7 +80,8 @@ impl StorageService {
         let (map, group) = (self.map.lock().clone(), coded.chunk().group);
         let members = map.groups.get(group.index()).into_iter().flat_map(|it| it.members_of(group));
         let indexed = members.filter_map(|it| Some((coded.index_at(it.column.position?), it.node)));
-        let sources: Vec<_> = indexed.map(|(index, node)| (index, Source::new(node))).collect();
+        let sources: Vec<_> =
+            indexed.map(|(index, node)| (index, Source::new(node, false))).collect();
         let sources = sources.iter().map(|(index, source)| (*index, source));
         let rebuild = Rebuild::new(self, coded, index, sources);
 
@@ -113,7 +114,6 @@ impl<'a> Rebuild<'a> {
     /// At least the first of `rows`. It is paced by the bytes that it reads.
     async fn step(&mut self, rows: Range<u32>, limits: FetchLimits) -> Result<Rows, Error> {
         let cost = (rows.len() * BLOCK_SIZE) as u64 + STEP_OVERHEAD_BYTES;
-        let rate_limiter = &self.service.rate_limiter;
         if Defect::AnyPosition.is_planted()
             && let Some(rows) = self.old_rows(rows.clone()).await
         {
@@ -121,7 +121,7 @@ impl<'a> Rebuild<'a> {
         }
         let mut is_damaged = false;
         while !is_damaged && let Some(&original) = self.originals.last() {
-            rate_limiter.admit(cost, limits).await;
+            self.service.pace(cost, limits).await;
             let lease = self.account.lease(rows.len() as u32).await;
             match self.read(self.index, original, rows.start, lease).await {
                 Ok(rows) => return Ok(rows),
@@ -130,7 +130,7 @@ impl<'a> Rebuild<'a> {
                 Err(_) => _ = self.originals.pop(),
             }
         }
-        rate_limiter.admit(cost * self.coded.geometry().scheme.data() as u64, limits).await;
+        self.service.pace(cost * self.coded.geometry().scheme.data() as u64, limits).await;
         match self.recover(rows.clone()).await {
             // Many pieces may be damaged within a cell, and yet each row have enough that are good.
             Err(error)

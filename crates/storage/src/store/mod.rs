@@ -99,7 +99,7 @@ use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
 use self::write_buffers::WriteBuffers;
-use crate::disk::{Disk, Mode, ReadOnlyDisk, TimedDisk};
+use crate::disk::{Activity, Disk, Mode, ReadOnlyDisk, TimedDisk};
 use crate::timers::HUNG_AFTER;
 
 /// How many of the keeper's requests and background steps may have a thread at once.
@@ -236,6 +236,15 @@ impl Store {
 
     pub(crate) fn is_full(&self) -> bool {
         self.core.space.is_full()
+    }
+
+    pub(crate) fn disk_activity(&self) -> Activity {
+        self.core.timed_disk.activity()
+    }
+
+    /// Whether small requests have lately had to wait for the device.
+    pub(crate) fn has_small_traffic(&self) -> bool {
+        self.core.small_traffic.is_present()
     }
 
     pub(crate) fn metrics(&self) -> &Metrics {

@@ -205,7 +205,13 @@ impl Caller {
     /// Reads up to 64 blocks. An error is passed on, and a wrong byte panics.
     pub(crate) async fn read(&self, sample: &Sample, blocks: Range<u32>) -> Result<(), ErrorKind> {
         let (Chunk { id, group, .. }, count) = (sample.chunk, blocks.len() as u32);
-        let read = Read { id, column: ColumnId(group.0), first_block: blocks.start, blocks: count };
+        let read = Read {
+            id,
+            column: ColumnId(group.0),
+            first_block: blocks.start,
+            blocks: count,
+            urgent: false,
+        };
         let mut lease = self.account.empty_lease();
         while lease.pages() < count {
             lease.merge(self.account.child().lease(count - lease.pages()).await);
