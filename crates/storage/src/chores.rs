@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Config;
 use crate::config::default_scrub_rate;
@@ -18,7 +18,8 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// Between two samples of parity, each of which dials the other members of a group.
 const PARITY_PAUSE: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(10);
 
-/// How often the record of damage is saved while none is found. Each save costs two syncs.
+/// How often the record of damage, and the scrubber's place, are saved while none is found.
+/// Each save costs two syncs.
 const SAVE_DAMAGE_EVERY: Duration = Duration::from_secs(60);
 
 /// Keeps the disk's record of damage up to date: at once when more is found, and otherwise now and
@@ -92,7 +93,7 @@ pub(crate) async fn scrub(store: &Store, config: &Config) {
     // The cluster is unhealthy until such a pass has ended, so it is made at once, and in any case.
     while store.has_forgotten_damage() {
         let rate = if bytes_a_second == 0 { default_scrub_rate().0 } else { bytes_a_second };
-        if let Err(error) = scrub_once(store, rate).await {
+        if let Err(error) = scrub_once(store, rate, config.scrub_period.0).await {
             tracing::warn!(%error, "cannot finish looking for damage that was known");
             sleep(TIDY_EVERY).await;
         }
@@ -102,7 +103,7 @@ pub(crate) async fn scrub(store: &Store, config: &Config) {
     }
     loop {
         sleep(config.scrub_pause.0.max(Duration::from_millis(10))).await;
-        if let Err(error) = scrub_once(store, bytes_a_second).await {
+        if let Err(error) = scrub_once(store, bytes_a_second, config.scrub_period.0).await {
             tracing::warn!(%error, "cannot finish scrubbing");
         }
     }
@@ -121,11 +122,19 @@ pub(crate) async fn check_parity(service: &StorageService, config: &Config) {
     }
 }
 
-async fn scrub_once(store: &Store, bytes_a_second: u64) -> Result<(), Error> {
-    let mut pass = store.begin_scrub();
+pub(crate) async fn scrub_once(
+    store: &Store,
+    least_rate: u64,
+    period: Duration,
+) -> Result<(), Error> {
+    let needed_rate = store.scrub_cost() as f64 / period.as_secs_f64();
+    let (mut pass, mut due) = (store.begin_scrub(), Instant::now());
     while let Some((rest, bytes)) = store.scrub(pass).await? {
         pass = rest;
-        sleep(Duration::from_secs_f64(bytes as f64 / bytes_a_second as f64)).await;
+        // The steps' own time counts, but a delay is not made up for in a burst.
+        due += Duration::from_secs_f64(bytes as f64 / needed_rate.max(least_rate as f64));
+        due += due.elapsed().saturating_sub(Duration::from_secs(1));
+        sleep_until(due).await;
     }
     Ok(())
 }

@@ -16,8 +16,8 @@ pub(crate) const LEAST_MEMORY: Size = Size::mib(32);
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Who it is and where it listens. Its `memory` is for streams, and up to half of it for the
-    /// disk engine: its write buffers, and its index at 49 bytes a chunk. The least is 32 MiB.
+    /// Who it is and where it listens. Its `memory` is for streams, and half of it or more for the
+    /// disk engine: its write buffers, and its index at about 28 bytes a chunk. The least is 32 MiB.
     pub node: keelhaul_node::Config,
     /// Where it reads the cluster map.
     #[serde(default)]
@@ -30,9 +30,12 @@ pub struct Config {
     /// The most disk that it may use. It leaves 64 MiB of the filesystem free in any case.
     #[serde(default)]
     pub capacity: Option<Size>,
-    /// How fast it reads its chunks back to look for damage. Zero turns that off.
+    /// How fast it reads its chunks back to look for damage, at the least. Zero turns that off.
     #[serde(default = "default_scrub_rate")]
     pub scrub_rate: Rate,
+    /// It goes faster if it must, to read them all in this time.
+    #[serde(default = "default_scrub_period")]
+    pub scrub_period: Time,
     /// How long it rests before each pass over its chunks.
     #[serde(default = "default_scrub_pause")]
     pub scrub_pause: Time,
@@ -56,6 +59,7 @@ impl Config {
             require_mount: false,
             capacity: None,
             scrub_rate: default_scrub_rate(),
+            scrub_period: default_scrub_period(),
             scrub_pause: default_scrub_pause(),
             open_chunk_lifetime: default_open_chunk_lifetime(),
             throttle: None,
@@ -74,6 +78,11 @@ impl Config {
 /// A terabyte in a day and a half.
 pub(crate) fn default_scrub_rate() -> Rate {
     Rate(8_000_000)
+}
+
+/// For 16 TB that is 13 MB/s, or a tenth of a spinning disk's time.
+fn default_scrub_period() -> Time {
+    Time::secs(14 * 24 * 3600)
 }
 
 fn default_scrub_pause() -> Time {

@@ -12,11 +12,12 @@ mod config;
 pub mod disk;
 mod recovery;
 mod service;
+mod starting;
 mod store;
 mod timers;
 
 #[cfg(fuzzing)]
-pub use store::fuzz_disk;
+pub use store::{fuzz_disk, fuzz_summary};
 
 use std::io;
 use std::net::SocketAddr;
@@ -36,7 +37,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 pub use crate::config::Config;
-use crate::disk::{BallastedDisk, Disk, FolderLock, LocalDisk, ThrottledDisk};
+use crate::disk::{BallastedDisk, Disk, FolderLock, LocalDisk, ThrottledDisk, TimedDisk};
 use crate::recovery::Retirement;
 use crate::service::StorageService;
 pub use crate::store::{OpenError, Tuning};
@@ -134,7 +135,16 @@ impl Storage {
         tuning: Tuning,
     ) -> Result<Self, Error> {
         let (own, budget) = (config.clone(), node.budget().clone());
-        let store = on_folder(&config, move || open_store(&own, &budget, disk, tuning)).await?;
+        let disk = Arc::new(TimedDisk::new(match config.throttle {
+            Some(throttle) => Arc::new(ThrottledDisk::new(disk, throttle)),
+            None => disk,
+        }));
+        let announcing = starting::announce(&node, server_of(&node), Arc::clone(&disk));
+        let store = tokio::select! {
+            biased;
+            store = on_folder(&config, move || open_store(&own, &budget, &disk, tuning)) => store?,
+            never = announcing => never,
+        };
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);
@@ -174,11 +184,7 @@ impl Storage {
         let service =
             Arc::new(StorageService::new(&node, Arc::clone(&store), catalog, &stop_threads));
         let _stop_threads = stop_threads.drop_guard();
-        let server = Server {
-            tls: node.server_tls(),
-            budget: node.budget().clone(),
-            config: service::link_config(),
-        };
+        let server = server_of(&node);
         let following = async {
             let mut maps = maps.await;
             loop {
@@ -258,6 +264,10 @@ fn is_mount_point(folder: &Path) -> bool {
     matches!((device(folder), device(&folder.join(".."))), (Ok(own), Ok(outer)) if own != outer)
 }
 
+fn server_of(node: &Node) -> Server {
+    Server { tls: node.server_tls(), budget: node.budget().clone(), config: service::link_config() }
+}
+
 /// Runs `work`, which waits for the data folder, on a thread that may block.
 async fn on_folder<T: Send + 'static>(
     config: &Config,
@@ -271,7 +281,7 @@ async fn on_folder<T: Send + 'static>(
 fn open_store(
     config: &Config,
     budget: &Budget,
-    disk: Arc<dyn Disk>,
+    disk: &Arc<TimedDisk>,
     tuning: Tuning,
 ) -> Result<Store, OpenError> {
     let started = Instant::now();
@@ -283,11 +293,7 @@ fn open_store(
         budget,
         tuning,
     };
-    let disk = match config.throttle {
-        Some(throttle) => Arc::new(ThrottledDisk::new(disk, throttle)),
-        None => disk,
-    };
-    let store = Store::open(disk, &options)?;
+    let store = Store::open_timed(disk, &options)?;
     if let Err(error) = store.reserve_room_for_notes() {
         tracing::warn!(%error, "cannot set room aside for the catalog's notes");
     }

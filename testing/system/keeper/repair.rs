@@ -58,6 +58,30 @@ fn p1_c_a_dead_nodes_groups_move_although_the_keeper_dies_halfway() {
 }
 
 #[test]
+fn a_node_that_takes_longer_than_dead_after_to_start_keeps_its_groups() {
+    let cluster = Harness::start(Cluster::builder().set("keeper.dead_after=6s"));
+    cluster.fill("before", 100);
+    cluster.wait_healthy();
+    let repaired = cluster.keeper_metric("repaired_chunks_total");
+    // So slow a disk needs minutes to read its segments, though each read is soon over.
+    let config = cluster.dir().join("nodes/storage-0/config.toml");
+    let usual = fs::read_to_string(&config).unwrap();
+    fs::write(&config, format!("throttle.operations = 4\n{usual}")).unwrap();
+    let data_dir = cluster.node("storage-0").data_dir;
+    for number in 1000..1300 {
+        fs::write(data_dir.join(format!("{number:010}.small")), [0; 4096]).unwrap();
+    }
+    cluster.kill("storage-0");
+    cluster.launch(&["storage-0"]);
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert!(!cluster.node("storage-0").is_ready());
+    assert_eq!(cluster.keeper_metric("repaired_chunks_total"), repaired);
+
+    cluster.kill("storage-0");
+    wait_until("it is given up", || cluster.keeper_metric("repaired_chunks_total") > repaired);
+}
+
+#[test]
 fn p1_b_a_node_that_was_given_up_for_dead_gets_its_share_back() {
     let builder = Cluster::builder().set("keeper.dead_after=3s").set("keeper.abandon_after=20s");
     let cluster = Harness::start(builder);

@@ -72,6 +72,10 @@ impl Stamp {
     pub(crate) fn inode(self) -> u64 {
         self.inode
     }
+
+    pub(crate) fn modified_ns(self) -> u64 {
+        (self.modified.0 as u64).wrapping_mul(1_000_000_000).wrapping_add(self.modified.1)
+    }
 }
 
 /// How a file is opened.

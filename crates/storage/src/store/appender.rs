@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::BlockPosition;
@@ -35,6 +35,10 @@ const SYNC_AFTER_BYTES: u64 = 4 << 20;
 
 /// So many waiting runs go in one write, unless small requests would have to wait behind it.
 const MAX_JOINED_RUNS: usize = 4;
+
+/// A write and its seals cost a spinning disk six seeks. So beside reads, it is given them no more
+/// often than this, unless the buffer is filling. Longer leaves more seeks for reads, and delays seals.
+const SPINNING_ROUND: Duration = Duration::from_millis(300);
 
 pub(super) struct Appender {
     core: Arc<Core>,
@@ -119,7 +123,8 @@ impl Appender {
                 state.end_run();
             }
         }
-        if was_idle && !state.full.is_empty() {
+        if was_idle && !state.full.is_empty() || self.core.is_spinning() && self.is_half_full(state)
+        {
             self.wake_writer.notify_one();
         }
         Ok(first)
@@ -173,6 +178,17 @@ impl Appender {
         state.closed = true;
         state.permits.clear();
         self.wake_writer.notify_one();
+    }
+
+    fn is_half_full(&self, state: &State) -> bool {
+        state.full.len() * RUN_BYTES
+            >= self.core.write_buffers.bulk_blocks as usize * BLOCK_SIZE / 2
+    }
+
+    /// Lets appends and seals gather.
+    fn linger(&self, until: Instant) {
+        let may_wait = |state: &mut State| !state.closed && !self.is_half_full(state);
+        self.wake_writer.wait_while_until(&mut self.state.lock(), may_wait, until);
     }
 
     /// Waits for runs to write, or for a seal that wants more than `synced`. Returns the runs'
@@ -235,8 +251,14 @@ impl Writer {
 
     fn run(mut self) {
         let appender = Arc::clone(&self.appender);
+        let (core, mut misses) = (&appender.core, 0);
         while let Some((mut waiting, wanted)) = appender.await_work(self.synced) {
-            let most = if appender.core.small_traffic.is_present() { 1 } else { MAX_JOINED_RUNS };
+            let started = Instant::now();
+            let most = match (core.is_spinning(), core.small_traffic.is_present()) {
+                (true, _) => usize::MAX,
+                (false, true) => 1,
+                (false, false) => MAX_JOINED_RUNS,
+            };
             while waiting > 0 {
                 // A long write must not carry the heap further past its sync than a single run would.
                 let until_sync = (SYNC_AFTER_BYTES - self.unsynced_bytes) as usize;
@@ -248,6 +270,10 @@ impl Writer {
             }
             if wanted > self.synced {
                 self.sync();
+            }
+            let earlier_misses = std::mem::replace(&mut misses, core.metrics.cache_misses.get());
+            if core.is_spinning() && misses > earlier_misses {
+                appender.linger(started + SPINNING_ROUND);
             }
         }
     }

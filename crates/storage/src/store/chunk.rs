@@ -24,6 +24,14 @@ pub(super) const MAX_BLOCKS: u32 = MAX_CHUNK_BYTES / BLOCK_SIZE as u32;
 pub(crate) struct ChunkKey(pub(super) [u8; 20]);
 
 impl ChunkKey {
+    pub(super) fn new(upload: UploadId, sequence: u32) -> Self {
+        let mut key = Self::default();
+        key.0[..8].copy_from_slice(&upload.started_ms.to_be_bytes());
+        key.0[8..16].copy_from_slice(&upload.random.to_be_bytes());
+        key.0[16..].copy_from_slice(&sequence.to_be_bytes());
+        key
+    }
+
     /// The highest key of an upload that began at `started_ms`.
     pub(super) fn last_at(started_ms: u64) -> Self {
         let mut key = Self([0xff; _]);
@@ -57,12 +65,7 @@ impl TryFrom<Option<ChunkId>> for ChunkKey {
         let Some(ChunkId { upload: Some(upload), sequence }) = id else {
             return Err(Error::Invalid("the chunk id is missing"));
         };
-        let mut key = Self::default();
-        let mut rest = &mut key.0[..];
-        rest.put_u64(upload.started_ms);
-        rest.put_u64(upload.random);
-        rest.put_u32(sequence);
-        Ok(key)
+        Ok(Self::new(upload, sequence))
     }
 }
 

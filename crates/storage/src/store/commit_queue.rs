@@ -208,7 +208,7 @@ impl Committer {
             return;
         }
         let (core, kind) = (Arc::clone(&self.core), self.kind);
-        let size = (current.size() * 2).min(core.max_segment_bytes());
+        let size = (current.size() * 2).min(core.max_segment_bytes(kind));
         let thread = thread::Builder::new().name("prepare-segment".into()).spawn(move || {
             core.space.take(size)?;
             prepare(&core, kind, size)

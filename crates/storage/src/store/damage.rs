@@ -25,10 +25,13 @@ impl Store {
         self.core.damage_found.notified().await;
     }
 
+    /// Also saves how far the scrubber has looked for more.
     pub(crate) async fn save_damage(&self) -> Result<(), Error> {
         self.blocking(|core| {
             core.edit_superblock(|next| {
                 let has_forgotten = core.has_forgotten_damage.load(SeqCst);
+                // First, so that all the damage that was found before that place is saved with it.
+                next.scrub_place = *core.scrub_place.lock();
                 next.damage = core.index.read().damage(MAX_DAMAGE_SAVED);
                 next.has_unlisted_damage = has_forgotten || next.damage.len() == MAX_DAMAGE_SAVED;
             })

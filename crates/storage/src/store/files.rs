@@ -21,6 +21,8 @@ pub(super) enum Kind {
     /// A segment whose records point into the heap.
     Large,
     Heap,
+    /// It has the number of the large segment that it sums up.
+    Summary,
 }
 
 impl Kind {
@@ -29,6 +31,7 @@ impl Kind {
             Self::Small => "small",
             Self::Large => "large",
             Self::Heap => "heap",
+            Self::Summary => "summary",
         }
     }
 }
@@ -43,10 +46,14 @@ pub(super) struct FileId {
 impl FileId {
     pub(super) fn parse(name: &str) -> Option<Self> {
         let number = name.split_once('.')?.0.parse().ok()?;
-        [Kind::Small, Kind::Large, Kind::Heap]
+        [Kind::Small, Kind::Large, Kind::Heap, Kind::Summary]
             .map(|kind| Self { number, kind })
             .into_iter()
             .find(|id| id.name() == name)
+    }
+
+    pub(super) fn summary(self) -> Self {
+        Self { kind: Kind::Summary, ..self }
     }
 
     pub(super) fn name(self) -> String {
@@ -54,7 +61,7 @@ impl FileId {
     }
 }
 
-/// Whether a file of this name holds chunks.
+/// Whether a file of this name is for chunks.
 pub(crate) fn is_data_file(name: &str) -> bool {
     FileId::parse(name).is_some()
 }
@@ -75,7 +82,8 @@ impl Files {
     pub(super) fn new(disk: Arc<dyn Disk>, found: &[FileId]) -> io::Result<Self> {
         let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let mut expected = FxHashMap::default();
-        for &id in found {
+        // Nothing is lost with a summary.
+        for &id in found.iter().filter(|id| id.kind != Kind::Summary) {
             match disk.stamp(&id.name()) {
                 Ok(stamp) => drop(expected.insert(id, stamp.inode())),
                 // Recovery will find that it cannot be read.
@@ -95,7 +103,10 @@ impl Files {
 
     /// Keeps new files from taking `number`, or any below it.
     pub(super) fn skip_past(&self, number: u32) {
-        self.next_number.fetch_max(number.saturating_add(1), Ordering::Relaxed);
+        // A start's threads call it for every record, and a mere load keeps them out of each other's way.
+        if number >= self.next_number.load(Ordering::Relaxed) {
+            self.next_number.fetch_max(number.saturating_add(1), Ordering::Relaxed);
+        }
     }
 
     pub(super) fn next_id(&self, kind: Kind) -> FileId {

@@ -1,4 +1,4 @@
-//! What is sealed and where its record is: 48 bytes of memory a chunk.
+//! What is sealed and where its record is: about 28 bytes of memory a chunk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -22,11 +22,31 @@ pub(super) struct SegmentUse {
     pub(super) pinned: bool,
     /// What was live when holes were last punched in its garbage.
     pub(super) punched_at: Option<u64>,
+    /// No entry from this one on has been live.
+    pub(super) entries: u32,
+    /// How many of them the scrubber's pass is to check, or 0 once it has.
+    pub(super) entries_to_scrub: u32,
+    /// `None` if it is sure to have no summary.
+    pub(super) summary: Option<SummaryUse>,
+    /// This process has failed to summarise it.
+    pub(super) is_unfit_for_summary: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SummaryUse {
+    pub(super) bytes: u64,
+    /// If not, it must be removed before the segment changes.
+    pub(super) is_current: bool,
 }
 
 impl SegmentUse {
+    pub(super) fn count(&mut self, record: &Sealed) {
+        self.live += record.footprint();
+        self.entries = self.entries.max(record.entry + 1);
+    }
+
     /// A segment is deleted when this count reaches 0, so it must never run ahead.
-    fn forget(&mut self, record: &Sealed) {
+    pub(super) fn forget(&mut self, record: &Sealed) {
         self.live = self.live.checked_sub(record.footprint()).expect("each live record is counted");
     }
 }
@@ -40,11 +60,21 @@ pub(super) struct Index {
 }
 
 #[derive(Default)]
-struct ColumnIndex {
+pub(super) struct ColumnIndex {
     chunks: SortedIndex,
     damaged: BTreeSet<ChunkKey>,
     /// Of the chunks that are not damaged.
     good: Totals,
+}
+
+impl ColumnIndex {
+    /// Adds chunks that are in order of key, and returns those that it had already.
+    pub(super) fn extend(&mut self, chunks: &[Sealed]) -> Vec<Sealed> {
+        let repeats = self.chunks.extend(chunks);
+        chunks.iter().for_each(|sealed| self.good.add(sealed));
+        repeats.iter().for_each(|sealed| self.good.subtract(sealed));
+        repeats
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -78,16 +108,23 @@ impl Index {
     }
 
     pub(super) fn get(&self, column: ColumnId, key: ChunkKey) -> Option<Sealed> {
-        self.columns.get(&column)?.chunks.get(key).copied()
+        self.columns.get(&column)?.chunks.get(key)
+    }
+
+    /// Adds a column that is new and not empty. Its segments must have counted its records.
+    pub(super) fn adopt(&mut self, id: ColumnId, column: ColumnIndex) {
+        self.bytes += column.chunks.bytes();
+        self.columns.insert(id, column);
     }
 
     /// The chunk must be new to the column.
     pub(super) fn insert(&mut self, column: ColumnId, sealed: Sealed) {
-        self.segments.entry(sealed.file()).or_default().live += sealed.footprint();
+        self.segments.entry(sealed.file()).or_default().count(&sealed);
         let column = self.columns.entry(column).or_default();
         column.good.add(&sealed);
         self.bytes -= column.chunks.bytes();
-        column.chunks.insert(sealed);
+        let is_new = column.chunks.insert(&sealed);
+        assert!(is_new, "a seal's claim keeps a chunk from being added twice");
         self.bytes += column.chunks.bytes();
     }
 
@@ -109,21 +146,22 @@ impl Index {
 
     /// Points a chunk at a copy of its record.
     pub(super) fn relocate(&mut self, column: ColumnId, moved: Sealed) {
-        let found =
-            self.columns.get_mut(&column).and_then(|column| column.chunks.get_mut(moved.key));
-        let Some(sealed) = found else { return };
+        let Some(sealed) = self.get(column, moved.key) else { return };
         let content = |it: &Sealed| (it.size, it.checksum, it.role);
-        assert_eq!(content(sealed), content(&moved), "a chunk has become another by being moved");
-        self.segments.entry(sealed.file()).or_default().forget(sealed);
-        self.segments.entry(moved.file()).or_default().live += moved.footprint();
-        *sealed = moved;
+        assert_eq!(content(&sealed), content(&moved), "a chunk has become another by being moved");
+        let is_damaged = self.is_damaged(column, moved.key);
+        self.remove(column, moved.key);
+        self.insert(column, moved);
+        if is_damaged {
+            self.mark_damaged(column, &moved);
+        }
     }
 
     /// Stops counting a chunk as a copy. Returns false if it has been moved or removed since
     /// `sealed` was looked up, for then the damage says nothing about it.
     pub(super) fn mark_damaged(&mut self, column: ColumnId, sealed: &Sealed) -> bool {
         let Some(column) = self.columns.get_mut(&column) else { return false };
-        let is_current = column.chunks.get(sealed.key) == Some(sealed);
+        let is_current = column.chunks.get(sealed.key) == Some(*sealed);
         if is_current && column.damaged.insert(sealed.key) {
             column.good.subtract(sealed);
         }
@@ -142,10 +180,6 @@ impl Index {
         damage.take(limit).collect()
     }
 
-    pub(super) fn last_key(&self, column: ColumnId) -> Option<ChunkKey> {
-        Some(self.columns.get(&column)?.chunks.last()?.key)
-    }
-
     /// Up to `limit` of a column's chunks, in order.
     pub(super) fn page(
         &self,
@@ -154,7 +188,7 @@ impl Index {
         limit: usize,
     ) -> Vec<Sealed> {
         let chunks = self.columns.get(&column).into_iter().flat_map(|g| g.chunks.after(after));
-        chunks.take(limit).copied().collect()
+        chunks.take(limit).collect()
     }
 
     /// The columns that have any chunk.
@@ -182,7 +216,7 @@ impl Index {
         let from = column.chunks.after(skipped_ms.start.checked_sub(1).map(ChunkKey::last_at));
         from.take_while(|sealed| skipped_ms.contains(&sealed.key.started_ms()))
             .filter(|sealed| !column.damaged.contains(&sealed.key))
-            .for_each(|sealed| totals.subtract(sealed));
+            .for_each(|sealed| totals.subtract(&sealed));
         GroupDigest {
             column: id,
             chunks: totals.chunks,

@@ -16,10 +16,12 @@ pub(super) struct IndexMemory {
 }
 
 impl IndexMemory {
-    /// The index may have what `buffers` leave of half of the budget. The rest is for streams, without
-    /// which a node whose index is full could be neither read nor emptied.
+    /// The index and `buffers` may have all of the budget but 1 GiB, and between half and three quarters.
+    /// The rest is for streams, without which a node whose index is full could be neither read nor emptied.
     pub(super) fn new(budget: &Budget, buffers: &WriteBuffers) -> Self {
-        let step_bytes = ((budget.usage().limit / 2 - buffers.charged_bytes) / STEPS).max(1);
+        let limit = budget.usage().limit;
+        let share = limit.saturating_sub(1 << 30).clamp(limit / 2, limit - limit / 4);
+        let step_bytes = ((share - buffers.charged_bytes) / STEPS).max(1);
         Self { budget: budget.clone(), step_bytes, steps: Mutex::default() }
     }
 

@@ -1,12 +1,13 @@
 //! The disk engine: sealed chunks, kept safe through crashes and given back when deleted.
 //!
-//! A data folder holds a [`superblock`], the catalog's [`notes`], and three kinds of numbered file:
+//! A data folder holds a [`superblock`], the catalog's [`notes`], and four kinds of numbered file:
 //!
 //! | | holds | written by | space comes back by |
 //! |---|---|---|---|
 //! | `.small` | [`record`]s with the chunk inside, up to 256 KiB | its own [`commit_queue`] | compaction |
 //! | `.large` | records that list heap slots | its own commit queue | compaction |
 //! | `.heap` | bare blocks of open and large chunks | the [`appender`] | punching holes |
+//! | `.summary` | what a restart needs of one `.large` file | [`summaries`] | going with that file |
 //!
 //! The first two are [`segment`]s, whose tables are all that a restart needs to rebuild the
 //! [`index`]. A chunk is sealed exactly when a live entry for it is durable in one of them.
@@ -14,7 +15,7 @@
 //! A chunk may be a whole copy, or a [`piece`] of a coded one.
 //!
 //! The store's memory is bounded term by term. The [`write_buffers`], and the [index](index_memory) at
-//! 49 bytes for each sealed chunk, are charged to the node's budget, and may have half of it between
+//! about 28 bytes for each sealed chunk, are charged to the node's budget, and may have half of it or more between
 //! them. Then there are 16 bytes for each block of an open chunk, and a bit for each heap slot. One
 //! batch of each commit queue is dirty in the page cache.
 
@@ -22,6 +23,7 @@ mod appender;
 mod blocking_pool;
 mod chunk;
 mod commit_queue;
+mod contents;
 mod damage;
 mod epochs;
 mod error;
@@ -33,6 +35,7 @@ mod metrics;
 mod note_keeping;
 mod notes;
 mod open;
+mod packed;
 mod piece;
 mod piece_role;
 mod read;
@@ -47,9 +50,12 @@ mod scrub;
 mod sealed;
 mod segment;
 mod shared;
+mod slot_set;
 mod small_traffic;
 mod sorted_index;
 mod space;
+mod summaries;
+mod summary;
 mod superblock;
 mod tampering;
 mod tenure;
@@ -62,10 +68,13 @@ mod write_buffers;
 
 #[cfg(fuzzing)]
 pub use segment::fuzzing::disk as fuzz_disk;
+#[cfg(fuzzing)]
+pub use summary::fuzz as fuzz_summary;
 
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use keelhaul_model::cluster::ClusterMap;
@@ -141,19 +150,27 @@ pub(crate) struct Store {
 }
 
 impl Store {
+    #[cfg(test)]
+    fn open(disk: Arc<dyn Disk>, options: &Options<'_>) -> Result<Self, OpenError> {
+        Self::open_timed(&Arc::new(TimedDisk::new(disk)), options)
+    }
+
     /// Formats or recovers a folder. This blocks.
     ///
     /// A disk that takes no writes may have the last copy of a chunk, so it is opened to be read.
-    pub(crate) fn open(disk: Arc<dyn Disk>, options: &Options<'_>) -> Result<Self, OpenError> {
+    pub(crate) fn open_timed(
+        timed: &Arc<TimedDisk>,
+        options: &Options<'_>,
+    ) -> Result<Self, OpenError> {
         let open = |disk: Arc<dyn Disk>, access| {
-            patiently(|is_last| Self::try_open(Arc::clone(&disk), access, options, is_last))
+            patiently(|is_last| Self::try_open(timed, Arc::clone(&disk), access, options, is_last))
         };
-        match open(Arc::clone(&disk), Mode::Existing) {
+        match open(timed.clone(), Mode::Existing) {
             Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
                 tracing::error!(
                     "the disk is read-only, so this node only reads until it is restarted"
                 );
-                open(Arc::new(ReadOnlyDisk(disk)), Mode::ReadOnly)
+                open(Arc::new(ReadOnlyDisk(timed.clone())), Mode::ReadOnly)
             }
             opened => opened,
         }
@@ -161,14 +178,16 @@ impl Store {
 
     /// What cannot be read is written off only in the last attempt.
     fn try_open(
+        timed_disk: &Arc<TimedDisk>,
         disk: Arc<dyn Disk>,
         access: Mode,
         options: &Options<'_>,
         is_last: bool,
     ) -> Result<Self, OpenError> {
-        let timed_disk = Arc::new(TimedDisk::new(disk));
-        let disk: Arc<dyn Disk> = timed_disk.clone();
-        let files: Vec<_> = disk.names()?.iter().filter_map(|name| FileId::parse(name)).collect();
+        let mut files: Vec<_> =
+            disk.names()?.iter().filter_map(|name| FileId::parse(name)).collect();
+        // That is the order in which they were made, and so about that of their inodes on the disk.
+        files.sort_unstable();
         let mut superblock =
             Superblock::claim(&*disk, access, options.cluster_id, options.node_name)?;
         superblock.enter(&*disk, options.generation);
@@ -180,10 +199,12 @@ impl Store {
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
             notes: Notes::load(&*disk, superblock.seal_of_notes()),
             has_forgotten_damage: superblock.has_unlisted_damage.into(),
+            scrub_place: Mutex::new(superblock.scrub_place),
+            is_spinning: false.into(),
             superblock: Mutex::new(superblock),
             superblock_stamp: Mutex::new(Some(disk.stamp(SUPERBLOCK)?)),
             files: Files::new(disk, &files)?,
-            timed_disk,
+            timed_disk: Arc::clone(timed_disk),
             space: Space::new(options.capacity_bytes),
             index: RwLock::default(),
             index_memory: IndexMemory::new(options.budget, &write_buffers),
@@ -229,9 +250,12 @@ impl Store {
         })
     }
 
-    /// Takes the groups' epochs from a map. No seal is accepted before the first.
+    /// Takes the groups' epochs from a map, and the disk's class. No seal is accepted before the first.
     pub(crate) fn learn(&self, map: &ClusterMap) {
         self.core.epochs.learn(map);
+        let name = self.core.superblock.lock().node_name.clone();
+        let is_spinning = map.storage_nodes.iter().any(|node| node.spinning && node.name == name);
+        self.core.is_spinning.store(is_spinning, Ordering::Relaxed);
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -19,6 +19,10 @@ use crate::disk::Reach;
 /// Skipping less than this much of a record is not worth a second system call.
 const WORTH_SKIPPING_BYTES: usize = 2048;
 
+/// How far a spinning disk reads on into the page cache, so that a slow download costs one seek for each
+/// cell and not one for every few blocks.
+const AHEAD_BLOCKS: u32 = 32;
+
 /// Memory for one block.
 pub(crate) trait Buffer: Send + 'static {
     fn bytes(&mut self) -> &mut [u8; BLOCK_SIZE];
@@ -107,7 +111,8 @@ impl Core {
         let offset = u64::from(sealed.offset);
 
         // The head, and the table up to the rows that are needed. A gap may be left unread.
-        let span = record::rows_span(sealed, numbers.clone());
+        let ahead = if reach == Reach::Device && self.is_spinning() { AHEAD_BLOCKS } else { 0 };
+        let span = record::rows_span(sealed, numbers.start..block_count(size).min(end + ahead));
         let head_length = usize::from(sealed.head_length);
         let mut front =
             vec![0; if sealed.is_small() { record::data_start(sealed) } else { span.end }];
@@ -121,8 +126,7 @@ impl Core {
             file.read(&mut slices[..1], offset, reach)?;
             file.read(&mut slices[1..], offset + skipped as u64, reach)?;
         } else {
-            let (front, blocks) = slices.split_at_mut(1);
-            let front = &mut *front[0];
+            let front = &mut *slices[0];
             if span.start - head_length < WORTH_SKIPPING_BYTES {
                 file.read(&mut [IoSliceMut::new(front)], offset, reach)?;
             } else {
@@ -132,7 +136,14 @@ impl Core {
             }
             let rows = record::rows(sealed, &front[span.clone()]);
             let slots: Vec<_> = rows.map(|row| row.slot).collect();
-            heap::read(&self.files, &slots, blocks, reach)?;
+            let onward = slots.windows(2).skip(numbers.len().saturating_sub(1));
+            let ahead =
+                onward.take_while(|pair| pair[0].0.checked_add(1) == Some(pair[1].0)).count();
+            if ahead > 0 {
+                // Whether those blocks are sound is for their own reads to find.
+                let _ = heap::load(&self.files, &slots[..numbers.len() + ahead]);
+            }
+            heap::read(&self.files, &slots[..numbers.len()], &mut slices[1..], reach)?;
         }
 
         let position = Head::parse(sealed, &front).ok_or_else(mismatch)?.position;

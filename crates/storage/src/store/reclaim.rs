@@ -31,10 +31,9 @@ const MAX_VICTIMS: usize = 32;
 
 /// Compaction writes and syncs this much at a time, so that commits can pass it.
 const COPY_BATCH_BYTES: u64 = 512 << 10;
-const COPY_BATCH_RECORDS: usize = 512;
 
-/// How many chunks are looked at before others get a turn at the index's lock.
-const INDEX_BATCH: usize = 1024;
+/// How many chunks are moved before others get a turn at the index's lock.
+const INDEX_BATCH: usize = 128;
 
 impl Store {
     /// Does one bounded step of reclaiming, and says whether there may be more to do.
@@ -49,7 +48,7 @@ impl Store {
             core.remove_empty_segments()?;
             let heap = Reclaimer(core).reclaim_heap();
             let segments = Reclaimer(core).compact();
-            Ok(heap? | segments?)
+            Ok(core.summarise_one() | heap? | segments?)
         })
         .await
     }
@@ -75,7 +74,10 @@ impl Core {
         if empty.is_empty() {
             return Ok(());
         }
-        let removed = empty.iter().try_for_each(|&(id, _)| self.files.remove(id));
+        let removed = empty.iter().try_for_each(|&(id, _)| {
+            self.discard_summary(id)?;
+            self.files.remove(id)
+        });
         self.noting_failure(removed.and_then(|()| self.files.disk.sync()))?;
         for (id, usage) in empty {
             let removed = self.index.write().segments.remove(&id);
@@ -108,9 +110,7 @@ impl Reclaimer<'_> {
 
     fn reclaim_heap(&self) -> Result<bool, Error> {
         let (live, garbage) = self.0.heap.usage();
-        let due = || !self.tolerates(garbage, live, HEAP_GARBAGE_PERCENT);
-        let found =
-            self.0.heap.dead_file().or_else(|| due().then(|| self.0.heap.dirtiest_file())?);
+        let found = self.0.heap.garbage(!self.tolerates(garbage, live, HEAP_GARBAGE_PERCENT));
         let Some(garbage) = found else { return Ok(false) };
         self.0.noting_failure(self.give_back(&garbage))?;
         self.0.heap.reclaimed(&garbage);
@@ -164,7 +164,7 @@ impl Reclaimer<'_> {
         let of_one_kind = segments.iter().filter(|(id, _)| id.kind == segments[0].0.kind);
         for (id, usage) in of_one_kind.take(MAX_VICTIMS) {
             copied += usage.live;
-            if copied > self.0.max_segment_bytes() && !victims.is_empty() {
+            if copied > self.0.max_segment_bytes(id.kind) && !victims.is_empty() {
                 break;
             }
             victims.insert(*id);
@@ -172,52 +172,47 @@ impl Reclaimer<'_> {
         victims
     }
 
-    /// Asks the index rather than the segments' tables, which may have been damaged since the start.
     /// They come in the order of their places.
     fn chunks_in(&self, segments: &BTreeSet<FileId>) -> Vec<(ColumnId, Sealed)> {
-        let mut found = Vec::new();
-        let columns = self.0.index.read().columns();
-        for column in columns {
-            let mut after = None;
-            loop {
-                let page = self.0.index.read().page(column, after, INDEX_BATCH);
-                let Some(last) = page.last() else { break };
-                after = Some(last.key);
-                let inside = page.into_iter().filter(|sealed| segments.contains(&sealed.file()));
-                found.extend(inside.map(|sealed| (column, sealed)));
-            }
-        }
-        found.sort_unstable_by_key(|(_, sealed)| (sealed.segment, sealed.offset));
-        found
+        segments.iter().flat_map(|&id| self.0.chunks_in(id)).collect()
     }
 
     /// Moves all of the chunks to a new segment, or none.
     fn copy(&self, kind: Kind, chunks: &[(ColumnId, Sealed)]) -> Result<(), Error> {
         let size = SegmentWriter::size_for(chunks.iter().map(|(_, s)| s.footprint()).sum());
         self.0.space.overdraw(size);
-        let mut segment = SegmentWriter::create(self.0, self.0.files.next_id(kind), size)?;
+        let id = self.0.files.next_id(kind);
+        let mut segment = SegmentWriter::create(self.0, id, size)?;
         assert!(
             chunks.iter().all(|(_, it)| it.file().kind == kind),
             "a record would change its kind"
         );
         let mut moved = Vec::with_capacity(chunks.len());
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        for (&(column, sealed), count) in chunks.iter().zip(1..) {
-            let bytes =
-                self.0.read_record(&sealed, record::length(&sealed)).inspect_err(|error| {
-                    self.0.metrics.unreadable_files.inc_by(is_damage(error).into());
-                    self.0.index.write().segments.entry(sealed.file()).or_default().pinned = true;
-                })?;
+        for ((&(column, sealed), bytes), count) in
+            chunks.iter().zip(self.0.read_records(chunks)).zip(1..)
+        {
+            let bytes = bytes.inspect_err(|error| {
+                self.0.metrics.unreadable_files.inc_by(is_damage(error).into());
+                self.0.index.write().segments.entry(sealed.file()).or_default().pinned = true;
+            })?;
             batch.push(Record { column, sealed, parts: [bytes, Vec::new()] });
             batch_bytes += sealed.footprint();
-            let is_full = batch_bytes >= COPY_BATCH_BYTES || batch.len() == COPY_BATCH_RECORDS;
-            if is_full || count == chunks.len() {
+            if batch_bytes >= COPY_BATCH_BYTES || count == chunks.len() {
                 segment.commit(&mut batch)?;
                 moved.extend(batch.drain(..).map(|record| (record.column, record.sealed)));
                 batch_bytes = 0;
             }
         }
         assert_eq!(moved.len(), chunks.len(), "a record was left out of its new segment");
+        {
+            // A chunk must not escape the scrubber by being moved.
+            let segments = &mut self.0.index.write().segments;
+            let mut victims = chunks.chunk_by(|a, b| a.1.segment == b.1.segment);
+            if victims.any(|chunks| segments[&chunks[0].1.file()].entries_to_scrub > 0) {
+                segments.entry(id).or_default().entries_to_scrub = moved.len() as u32;
+            }
+        }
         for batch in moved.chunks(INDEX_BATCH) {
             let mut index = self.0.index.write();
             batch.iter().for_each(|&(column, sealed)| index.relocate(column, sealed));

@@ -111,6 +111,16 @@ impl Sealed {
     pub(super) fn footprint(&self) -> u64 {
         (ENTRY_BYTES + length(self)) as u64
     }
+
+    /// Where its record lies in its segment.
+    pub(super) fn span(&self) -> Range<u64> {
+        self.offset.into()..u64::from(self.offset) + length(self) as u64
+    }
+
+    /// Its record, if all of that is in `bytes`, which were read from its segment at `start`.
+    pub(super) fn within<'a>(&self, bytes: &'a [u8], start: u64) -> Option<&'a [u8]> {
+        bytes.get((u64::from(self.offset) - start) as usize..)?.get(..length(self))
+    }
 }
 
 /// Whether `record` is whole. That says nothing about a large chunk's blocks.
@@ -125,6 +135,12 @@ pub(super) fn is_intact(sealed: &Sealed, record: &[u8]) -> bool {
 /// The table of a whole record.
 pub(super) fn table<'a>(sealed: &Sealed, record: &'a [u8]) -> &'a [u8] {
     &record[sealed.head_length.into()..data_start(sealed)]
+}
+
+/// The slots that a whole record names.
+pub(super) fn slots(sealed: &Sealed, record: &[u8]) -> Vec<HeapSlot> {
+    let table = if sealed.is_small() { &[] } else { table(sealed, record) };
+    rows(sealed, table).map(|row| row.slot).collect()
 }
 
 /// Decodes any whole rows of a chunk's table.

@@ -22,7 +22,8 @@ pub(super) struct Sealed {
     pub(super) head_length: u16,
 }
 
-const _: () = assert!(size_of::<Sealed>() == 48);
+/// The same, with its column.
+pub(super) type Listed = (ColumnId, Sealed);
 
 impl Sealed {
     pub(super) fn is_small(&self) -> bool {

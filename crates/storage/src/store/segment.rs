@@ -21,6 +21,7 @@
 pub(super) mod fuzzing;
 
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
@@ -34,7 +35,7 @@ use super::index::SegmentUse;
 use super::piece_role::PieceRole;
 use super::record::{self, ENTRY_BYTES, Record};
 use super::salvage::Salvage;
-use super::sealed::Sealed;
+use super::sealed::{Listed, Sealed};
 use super::{Core, Error};
 use crate::disk::{File, Mode, Reach};
 
@@ -168,6 +169,22 @@ pub(super) fn is_listed(file: &dyn File, disk_id: u64, sealed: &Sealed) -> io::R
     let bytes = file.read_vec(entry_offset(sealed.entry), ENTRY_BYTES, Reach::Device)?;
     let entry = Entry::decode(&bytes, disk_id, sealed.segment, sealed.entry);
     Ok(entry.is_some_and(|entry| entry.sealed == *sealed) && !is_dead(&bytes))
+}
+
+/// What each of some entries lists, unless it is damaged, and whether it is dead.
+pub(super) fn read_entries(
+    file: &dyn File,
+    disk_id: u64,
+    segment: u32,
+    entries: Range<u32>,
+    reach: Reach,
+) -> io::Result<Vec<Option<(Listed, bool)>>> {
+    let table = file.read_vec(entry_offset(entries.start), entries.len() * ENTRY_BYTES, reach)?;
+    let decode = |(bytes, number)| {
+        let Entry { column, sealed, .. } = Entry::decode(bytes, disk_id, segment, number)?;
+        Some(((column, sealed), is_dead(bytes)))
+    };
+    Ok(table.chunks_exact(ENTRY_BYTES).zip(entries).map(decode).collect())
 }
 
 /// Whether the file is as it was before this entry was written. Mere damage does not look so.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use keelhaul_model::ColumnId;
@@ -13,9 +13,9 @@ use tokio::sync::{Notify, oneshot};
 use super::chunk::ChunkKey;
 use super::epochs::Epochs;
 use super::error::Error;
-use super::files::Files;
+use super::files::{FileId, Files, Kind};
 use super::heap::{self, Heap};
-use super::index::Index;
+use super::index::{Index, SegmentUse};
 use super::index_memory::IndexMemory;
 use super::metrics::Metrics;
 use super::notes::Notes;
@@ -23,7 +23,7 @@ use super::open::OpenChunks;
 use super::sealed::Sealed;
 use super::small_traffic::SmallTraffic;
 use super::space::Space;
-use super::superblock::Superblock;
+use super::superblock::{ScrubPlace, Superblock};
 use super::witnesses::Witnesses;
 use super::write_buffers::WriteBuffers;
 use crate::disk::{Mode, Stamp, TimedDisk};
@@ -76,6 +76,10 @@ pub(super) struct Core {
     pub(super) has_forgotten_damage: AtomicBool,
     /// The damaged records that have been replaced, and whose entries could not yet be killed.
     pub(super) superseded: Mutex<BTreeMap<(ColumnId, ChunkKey), Sealed>>,
+    /// How far the scrubber's pass has got, if one is under way.
+    pub(super) scrub_place: Mutex<Option<ScrubPlace>>,
+    /// The cluster map says that each seek is dear.
+    pub(super) is_spinning: AtomicBool,
     pub(super) witnesses: Mutex<Witnesses>,
     pub(super) heap: Heap,
     pub(super) open: OpenChunks,
@@ -109,6 +113,14 @@ impl Core {
         self.index_memory.follow(bytes)
     }
 
+    pub(super) fn edit_usage<T>(&self, id: FileId, edit: impl FnOnce(&mut SegmentUse) -> T) -> T {
+        edit(self.index.write().segments.entry(id).or_default())
+    }
+
+    pub(super) fn is_spinning(&self) -> bool {
+        self.is_spinning.load(Ordering::Relaxed)
+    }
+
     pub(super) fn is_read_only(&self) -> bool {
         self.access == Mode::ReadOnly
     }
@@ -123,9 +135,12 @@ impl Core {
     }
 
     /// A small disk gets small segments, since the unused end of one is lost to the others.
-    pub(super) fn max_segment_bytes(&self) -> u64 {
+    pub(super) fn max_segment_bytes(&self, kind: Kind) -> u64 {
         let Tuning { first_segment_bytes, max_segment_bytes, .. } = self.tuning;
-        (self.space.limit() / 32).clamp(first_segment_bytes, max_segment_bytes)
+        // A start seeks to each large segment's summary, which is slow on a disk that holds terabytes.
+        let is_doubled = kind == Kind::Large && self.space.used() > max_segment_bytes << 12;
+        (self.space.limit() / 32)
+            .clamp(first_segment_bytes, max_segment_bytes << u32::from(is_doubled))
     }
 
     /// Lets a failure to write show in the node's health.

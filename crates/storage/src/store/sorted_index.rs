@@ -2,16 +2,17 @@
 //!
 //! Ids arrive nearly in order, which leaves a `BTreeMap`'s nodes half empty; and a hash table
 //! cannot be listed in pages, and stops the world to grow. This is a list of sorted runs, each
-//! allocated to fit.
+//! [packed](super::packed) and allocated to fit.
 
 use super::chunk::ChunkKey;
+use super::packed::Packed;
 use super::sealed::Sealed;
 
 /// An insertion moves at most this many chunks.
-const MAX_RUN: usize = 256;
+pub(super) const MAX_RUN: usize = 256;
 
-/// A run grows by this much at a time, and shrinks when it has twice as much to spare.
-const GROWTH: usize = 16;
+/// Fewer chunks than this are put into a run one by one, which is quicker than packing it again.
+const FEW: usize = 16;
 
 #[derive(Default)]
 pub(super) struct SortedIndex {
@@ -19,9 +20,9 @@ pub(super) struct SortedIndex {
     /// a search does not chase a pointer at every step.
     bounds: Vec<ChunkKey>,
     /// None is empty.
-    runs: Vec<Vec<Sealed>>,
-    /// Their capacities, added up.
-    capacity: usize,
+    runs: Vec<Packed>,
+    /// What they have allocated, added up.
+    run_bytes: usize,
 }
 
 impl SortedIndex {
@@ -31,90 +32,115 @@ impl SortedIndex {
 
     /// The memory that it has allocated.
     pub(super) fn bytes(&self) -> usize {
-        self.capacity * size_of::<Sealed>()
-            + self.runs.capacity() * size_of::<Vec<Sealed>>()
+        self.run_bytes
+            + self.runs.capacity() * size_of::<Packed>()
             + self.bounds.capacity() * size_of::<ChunkKey>()
     }
 
-    pub(super) fn last(&self) -> Option<&Sealed> {
-        self.runs.last()?.last()
+    pub(super) fn last(&self) -> Option<Sealed> {
+        self.runs.last().map(|run| run.get(run.len() - 1))
     }
 
-    pub(super) fn get(&self, key: ChunkKey) -> Option<&Sealed> {
+    pub(super) fn get(&self, key: ChunkKey) -> Option<Sealed> {
         let (run, Ok(place)) = self.find(key) else { return None };
-        Some(&self.runs[run][place])
+        Some(self.runs[run].get(place))
     }
 
-    pub(super) fn get_mut(&mut self, key: ChunkKey) -> Option<&mut Sealed> {
-        let (run, Ok(place)) = self.find(key) else { return None };
-        Some(&mut self.runs[run][place])
-    }
-
-    /// The key must be new.
-    pub(super) fn insert(&mut self, sealed: Sealed) {
-        let (number, found) = self.find(sealed.key);
-        let place = found.expect_err("a seal's claim keeps a chunk from being added twice");
+    /// Returns false, and does nothing, if the key is not new.
+    pub(super) fn insert(&mut self, sealed: &Sealed) -> bool {
+        let (number, Err(place)) = self.find(sealed.key) else { return false };
         if self.runs.is_empty() {
-            self.runs.push(Vec::new());
+            self.replace(0, &[*sealed]);
+        } else if self.edit(number, |run| run.insert(place, sealed)) > MAX_RUN {
+            self.replace(number, &Vec::from_iter(self.runs[number].from(0)));
         }
-        let run = &mut self.runs[number];
-        if run.len() == run.capacity() {
-            run.reserve_exact(GROWTH);
-            self.capacity += run.capacity() - run.len();
+        true
+    }
+
+    /// Inserts chunks that are in order of key, and returns those whose keys were not new.
+    pub(super) fn extend(&mut self, mut chunks: &[Sealed]) -> Vec<Sealed> {
+        let mut repeats = Vec::new();
+        while let Some(first) = chunks.first() {
+            let (number, _) = self.find(first.key);
+            let end = self.bounds.get(number);
+            let belonging;
+            (belonging, chunks) =
+                chunks.split_at(chunks.partition_point(|it| end.is_none_or(|&end| it.key < end)));
+            if belonging.len() < FEW {
+                repeats.extend(belonging.iter().filter(|sealed| !self.insert(sealed)));
+                continue;
+            }
+            let mut merged =
+                Vec::from_iter(self.runs.get(number).iter().flat_map(|run| run.from(0)));
+            merged.extend(belonging);
+            merged.sort_by_key(|sealed| sealed.key);
+            merged.dedup_by(|later, earlier| {
+                repeats.extend((later.key == earlier.key).then_some(*later));
+                later.key == earlier.key
+            });
+            self.replace(number, &merged);
         }
-        run.insert(place, sealed);
-        if run.len() == MAX_RUN {
-            // The upper half is the one that will grow, so it keeps the allocation. Shrinking that
-            // instead leaves the allocator with scraps that are just too small for any run.
-            let lower = Vec::from_iter(run.drain(..MAX_RUN / 2));
-            self.capacity += lower.capacity();
-            self.bounds.insert(number, run[0].key);
-            self.runs.insert(number, lower);
-        }
+        repeats
     }
 
     pub(super) fn remove(&mut self, key: ChunkKey) -> Option<Sealed> {
         let (number, Ok(place)) = self.find(key) else { return None };
-        let run = &mut self.runs[number];
-        let sealed = run.remove(place);
-        if run.is_empty() {
-            self.capacity -= self.runs.remove(number).capacity();
+        let sealed = self.runs[number].get(place);
+        if self.edit(number, |run| run.remove(place)) == 0 {
+            self.run_bytes -= self.runs.remove(number).bytes();
             if !self.bounds.is_empty() {
                 self.bounds.remove(number.saturating_sub(1));
             }
-        } else if run.capacity() - run.len() >= 2 * GROWTH {
-            self.capacity -= run.capacity();
-            *run = run.clone();
-            self.capacity += run.capacity();
         }
         Some(sealed)
     }
 
     /// The chunks whose keys follow `key`, or all of them.
-    pub(super) fn after(&self, key: Option<ChunkKey>) -> impl Iterator<Item = &Sealed> {
-        let (run, skipped) = match key.map(|key| self.find(key)) {
+    pub(super) fn after(&self, key: Option<ChunkKey>) -> impl Iterator<Item = Sealed> {
+        let (run, mut skipped) = match key.map(|key| self.find(key)) {
             None => (0, 0),
             Some((run, Ok(place))) => (run, place + 1),
             Some((run, Err(place))) => (run, place),
         };
-        self.runs[run..].iter().flatten().skip(skipped)
+        self.runs[run..].iter().flat_map(move |run| run.from(std::mem::take(&mut skipped)))
     }
 
     /// The run where `key` belongs, and where in that run it is or would be.
     fn find(&self, key: ChunkKey) -> (usize, Result<usize, usize>) {
         let number = self.bounds.partition_point(|&bound| bound <= key);
-        let run = self.runs.get(number).map_or(&[][..], Vec::as_slice);
-        (number, run.binary_search_by_key(&key, |sealed| sealed.key))
+        (number, self.runs.get(number).map_or(Err(0), |run| run.search(key)))
+    }
+
+    /// Returns the run's new length.
+    fn edit(&mut self, number: usize, edit: impl FnOnce(&mut Packed)) -> usize {
+        let run = &mut self.runs[number];
+        self.run_bytes -= run.bytes();
+        edit(run);
+        self.run_bytes += run.bytes();
+        run.len()
+    }
+
+    /// Puts runs of equal length that hold `chunks` in the place of one run, or of none if it is empty.
+    fn replace(&mut self, number: usize, chunks: &[Sealed]) {
+        let parts = chunks.chunks(chunks.len().div_ceil(chunks.len().div_ceil(MAX_RUN)));
+        self.bounds.splice(number..number, parts.clone().skip(1).map(|part| part[0].key));
+        let runs = Vec::from_iter(parts.map(Packed::new));
+        self.run_bytes += runs.iter().map(Packed::bytes).sum::<usize>();
+        let replaced = self.runs.splice(number..self.runs.len().min(number + 1), runs);
+        self.run_bytes -= replaced.map(|run| run.bytes()).sum::<usize>();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::BTreeMap;
 
     use proptest::prelude::*;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::store::piece_role::PieceRole;
 
     fn key(number: u32) -> ChunkKey {
         let mut key = ChunkKey::default();
@@ -122,36 +148,66 @@ mod tests {
         key
     }
 
+    /// Each field has a width of its own, from nothing to all that its type holds.
+    fn chunk(key: ChunkKey, random: &mut SmallRng) -> Sealed {
+        let role = PieceRole::new(random.random_range(0..3), random.random_range(0..9));
+        let mut any = || random.random::<u64>().unbounded_shr(random.random_range(0..=64));
+        let [size, segment, entry, offset] = [(); 4].map(|()| any() as u32);
+        let (checksum, head_length, role) = (any(), any() as u16, role.unwrap_or_default());
+        Sealed { key, size, checksum, role, segment, entry, offset, head_length }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
         #[test]
         fn behaves_like_a_sorted_set(
-            steps in prop::collection::vec((any::<bool>(), 0..2000u32, 1..700u32, 1..4usize), 1..20)
+            steps in prop::collection::vec((any::<[bool; 2]>(), 0..2000u32, 1..700u32, 1..4usize), 1..20)
         ) {
-            let (mut sorted_index, mut model) = (SortedIndex::default(), BTreeSet::new());
-            for (add, start, length, stride) in steps {
-                for key in (start..start + length).step_by(stride).map(key) {
-                    prop_assert_eq!(sorted_index.get(key).is_some(), model.contains(&key));
+            let (mut sorted_index, mut model) = (SortedIndex::default(), BTreeMap::new());
+            let random = &mut SmallRng::seed_from_u64(0);
+            for ([add, at_once], start, length, stride) in steps {
+                let keys = (start..start + length).step_by(stride).map(key);
+                let (chunks, mut repeats) = (Vec::from_iter(keys.map(|it| chunk(it, random))), Vec::new());
+                for sealed in &chunks {
+                    prop_assert_eq!(sorted_index.get(sealed.key), model.get(&sealed.key).copied());
                     if !add {
-                        prop_assert_eq!(sorted_index.remove(key).is_some(), model.remove(&key));
-                    } else if model.insert(key) {
-                        sorted_index.insert(Sealed { key, ..Sealed::default() });
+                        prop_assert_eq!(sorted_index.remove(sealed.key), model.remove(&sealed.key));
+                        continue;
                     }
+                    let is_new = model.entry(sealed.key).or_insert(*sealed) == sealed;
+                    repeats.extend((!is_new).then_some(*sealed));
+                    prop_assert!(at_once || sorted_index.insert(sealed) == is_new);
                 }
-                prop_assert!(sorted_index.after(None).map(|sealed| &sealed.key).eq(&model));
-                let rest = sorted_index.after(Some(key(start))).map(|sealed| &sealed.key);
-                prop_assert!(rest.eq(model.range(key(start + 1)..)));
+                if add && at_once {
+                    prop_assert_eq!(sorted_index.extend(&chunks), repeats);
+                }
+                prop_assert!(sorted_index.after(None).eq(model.values().copied()));
+                let rest = model.range(key(start + 1)..).map(|(_, sealed)| *sealed);
+                prop_assert!(sorted_index.after(Some(key(start))).eq(rest));
                 prop_assert_eq!(sorted_index.is_empty(), model.is_empty());
-                let capacity: usize = sorted_index.runs.iter().map(Vec::capacity).sum();
-                prop_assert_eq!(sorted_index.capacity, capacity);
+                let run_bytes: usize = sorted_index.runs.iter().map(Packed::bytes).sum();
+                prop_assert_eq!(sorted_index.run_bytes, run_bytes);
             }
         }
     }
 
     #[test]
-    fn keys_that_come_in_order_leave_little_unused() {
-        let mut sorted_index = SortedIndex::default();
-        (0..50_000).for_each(|n| sorted_index.insert(Sealed { key: key(n), ..Sealed::default() }));
-        assert!(sorted_index.runs.iter().map(Vec::capacity).sum::<usize>() < 50_500);
+    fn pieces_that_come_in_order_take_under_30_bytes_each() {
+        let (mut sorted_index, random) = (SortedIndex::default(), &mut SmallRng::seed_from_u64(0));
+        for number in 0..50_000 {
+            let (started_ms, entry) = (u64::from(number) * 600, number * 24 % 200_000);
+            let upload = keelhaul_model::chunk::UploadId { started_ms, random: random.random() };
+            sorted_index.insert(&Sealed {
+                key: ChunkKey::new(upload, 0),
+                size: random.random_range(300_000..6_000_000),
+                checksum: random.random(),
+                role: PieceRole::new(2, random.random_range(0..9)).unwrap(),
+                segment: number * 24 / 200_000 * 180,
+                entry,
+                offset: (64 << 20) - entry * 240,
+                head_length: random.random_range(50..200),
+            });
+        }
+        assert!(sorted_index.bytes() < 50_000 * 30, "{} bytes", sorted_index.bytes());
     }
 }

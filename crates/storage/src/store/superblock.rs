@@ -27,9 +27,9 @@ pub(crate) const NAME: &str = "superblock";
 const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
 /// Raise it for a change that an older program could not safely ignore.
-pub(super) const FORMAT: u32 = 3;
-/// A folder of this format differs only in having no notes, and gets the new number when it is opened.
-const EARLIER_FORMAT: u32 = 2;
+pub(super) const FORMAT: u32 = 4;
+/// Format 3 has no summaries, and 2 no notes either. Such a folder gets the new number when it is opened.
+const EARLIEST_FORMAT: u32 = 2;
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Superblock {
@@ -57,8 +57,21 @@ pub(super) struct Superblock {
     /// More chunks may have been known to be damaged than `damage` names.
     #[prost(bool, tag = "9")]
     pub(super) has_unlisted_damage: bool,
+    #[prost(message, optional, tag = "10")]
+    pub(super) scrub_place: Option<ScrubPlace>,
     #[prost(message, optional, tag = "20")]
     pub(super) tenure: Option<Tenure>,
+}
+
+/// The first entry that the scrubber's pass has not checked, and the segment at which that pass ends.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(super) struct ScrubPlace {
+    #[prost(uint32, tag = "1")]
+    pub(super) segment: u32,
+    #[prost(uint32, tag = "2")]
+    pub(super) entry: u32,
+    #[prost(uint32, tag = "3")]
+    pub(super) last_segment: u32,
 }
 
 impl Superblock {
@@ -93,7 +106,7 @@ impl Superblock {
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let (format, payload) =
             unwrap(first).or_else(|| unwrap(second)).ok_or(OpenError::BadSuperblock)?;
-        if ![EARLIER_FORMAT, FORMAT].contains(&format) {
+        if !(EARLIEST_FORMAT..=FORMAT).contains(&format) {
             return Err(OpenError::OtherFormat(format));
         }
         let found = Self::decode(payload).map_err(|_| OpenError::BadSuperblock)?;
@@ -215,7 +228,7 @@ mod tests {
 
     #[test]
     fn another_format_is_refused() {
-        for format in [EARLIER_FORMAT - 1, FORMAT + 1] {
+        for format in [EARLIEST_FORMAT - 1, FORMAT + 1] {
             let disk = SimulatedDisk::new(0);
             let file = disk.open(NAME, Mode::Create).unwrap();
             file.write_slice(&wrap(format, b"who knows").repeat(2), 0).unwrap();
@@ -227,11 +240,13 @@ mod tests {
     fn a_folder_of_the_earlier_format_opens_and_gets_the_new_number() {
         let disk = SimulatedDisk::new(0);
         let original = claim(&disk).unwrap();
-        let earlier = wrap(EARLIER_FORMAT, &original.encode_to_vec());
-        disk.open(NAME, Mode::Create).unwrap().write_slice(&earlier.repeat(2), 0).unwrap();
-        assert_eq!(claim(&disk).unwrap(), original);
-        let file = disk.open(NAME, Mode::Existing).unwrap();
-        assert_eq!(unwrap(&file.read_vec(0, 4096, Reach::Device).unwrap()).unwrap().0, FORMAT);
+        for format in [2, 3] {
+            let earlier = wrap(format, &original.encode_to_vec());
+            disk.open(NAME, Mode::Create).unwrap().write_slice(&earlier.repeat(2), 0).unwrap();
+            assert_eq!(claim(&disk).unwrap(), original);
+            let file = disk.open(NAME, Mode::Existing).unwrap();
+            assert_eq!(unwrap(&file.read_vec(0, 4096, Reach::Device).unwrap()).unwrap().0, FORMAT);
+        }
     }
 
     #[test]

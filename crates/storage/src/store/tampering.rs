@@ -3,7 +3,7 @@
 
 use std::io;
 
-use super::{Core, Error, Store, record, segment};
+use super::{Core, Error, Store, segment};
 use crate::disk::Reach;
 
 impl Store {
@@ -27,8 +27,8 @@ impl Core {
             let usage = self.index.read().segments.get(&sealed.file()).copied();
             if usage.is_some_and(|it| it.live > 0 && it.punched_at.is_none()) {
                 let file = self.files.reader(sealed.file(), Reach::Device)?;
-                let end = u64::from(sealed.offset) + record::length(&sealed) as u64;
-                if file.size()? < end || segment::is_unwritten(&*file, sealed.entry)? {
+                if file.size()? < sealed.span().end || segment::is_unwritten(&*file, sealed.entry)?
+                {
                     return Ok(true);
                 }
             }

@@ -18,7 +18,7 @@ use super::heap::HeapSlot;
 use super::read::mismatch;
 use super::record::{self, Head};
 use super::sealed::Sealed;
-use super::{Core, Error, SUPERBLOCK, Store, Superblock, segment};
+use super::{Core, Error, SUPERBLOCK, Store, Superblock};
 
 const MAX_DAMAGE_LISTED: usize = 1000;
 
@@ -299,17 +299,10 @@ impl Core {
     /// Left alone, a second record would bring its chunk back after it had been deleted.
     fn kill_superseded(&self, chunk: (ColumnId, ChunkKey)) -> Result<(), Error> {
         let Some(old) = self.superseded.lock().get(&chunk).copied() else { return Ok(()) };
-        self.kill(old.file(), [old.entry])?;
+        let slots = self.noting_failure(self.kill(old.file(), &[(chunk.0, old)]))?;
         self.superseded.lock().remove(&chunk);
-        self.heap.free(self.slots_of(&old));
+        self.heap.release(&slots);
         Ok(())
-    }
-
-    fn kill(&self, id: FileId, entries: impl IntoIterator<Item = u32>) -> Result<(), Error> {
-        self.noting_failure(match self.files.writer(id) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            opened => opened.and_then(|file| segment::kill(&*file, entries)),
-        })
     }
 
     /// Deletes those of the chunks that are here, by group and key. The caller must be [alone](Self::alone).
@@ -329,18 +322,18 @@ impl Core {
             self.kill_superseded((column, sealed.key))?;
             by_segment.entry(sealed.file()).or_default().push((column, sealed));
         }
-        for (id, chunks) in by_segment {
-            if let Err(error) = self.kill(id, chunks.iter().map(|(_, sealed)| sealed.entry)) {
+        for (id, mut chunks) in by_segment {
+            chunks.sort_unstable_by_key(|(_, sealed)| sealed.entry);
+            let slots = self.noting_failure(self.kill(id, &chunks)).inspect_err(|_| {
                 // They may or may not be there after a restart, so they no longer count as copies.
                 let mut index = self.index.write();
                 chunks.iter().for_each(|(column, sealed)| _ = index.mark_damaged(*column, sealed));
-                return Err(error);
-            }
+            })?;
             for batch in chunks.chunks(INDEX_BATCH) {
                 let mut index = self.index.write();
                 batch.iter().for_each(|(column, sealed)| index.remove(*column, sealed.key));
             }
-            chunks.iter().for_each(|(_, sealed)| self.heap.free(self.slots_of(sealed)));
+            self.heap.release(&slots);
             self.metrics.removed_chunks.inc_by(chunks.len() as u64);
         }
         // This gives memory back. Whether there is room for more does not matter here.
@@ -348,16 +341,13 @@ impl Core {
         Ok(())
     }
 
-    /// None if the table is damaged, for it might name another chunk's. Its own then stay in use
-    /// until a restart.
+    /// None if the table is damaged, for it might name another chunk's.
     pub(super) fn slots_of(&self, sealed: &Sealed) -> Vec<HeapSlot> {
         if sealed.is_small() {
             return Vec::new();
         }
         match self.read_record(sealed, record::length(sealed)) {
-            Ok(bytes) if record::is_intact(sealed, &bytes) => {
-                record::rows(sealed, record::table(sealed, &bytes)).map(|row| row.slot).collect()
-            }
+            Ok(bytes) if record::is_intact(sealed, &bytes) => record::slots(sealed, &bytes),
             _ => Vec::new(),
         }
     }

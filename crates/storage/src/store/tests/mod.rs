@@ -2,8 +2,11 @@
 
 mod crashes;
 mod damage;
+mod full_disk;
+mod scrubbing;
 mod sealing;
 mod space;
+mod summaries;
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;

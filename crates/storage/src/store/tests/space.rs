@@ -215,7 +215,8 @@ async fn p1_e_a_full_disk_that_copies_on_write_drops_groups_and_keeps_its_ballas
 {
     let disk = SimulatedDisk::new(0);
     let ballasted = crate::disk::BallastedDisk::new(Arc::new(disk.clone()), is_data_file);
-    let store = ready(Store::open(Arc::new(ballasted.clone()), &options(TINY_FILES)).unwrap());
+    let open = || ready(Store::open(Arc::new(ballasted.clone()), &options(TINY_FILES)).unwrap());
+    let store = open();
     store.fill_ballast(ballasted.clone()).await.unwrap();
     disk.copy_on_write();
     let ballast = || disk.names().unwrap().iter().filter(|name| name.starts_with('.')).count();
@@ -224,6 +225,10 @@ async fn p1_e_a_full_disk_that_copies_on_write_drops_groups_and_keeps_its_ballas
         sample.label.column = ColumnId(column);
         sample.put(&store, Epoch(1)).await.unwrap();
     }
+    // A spare segment that is still being made would take some of the room that the test counts.
+    drop(store);
+    let store = open();
+    store.core.remove_empty_segments().unwrap();
     disk.set_capacity(disk.used_bytes());
     assert!(matches!(samples[2].put(&store, Epoch(1)).await, Err(Error::Full)));
     assert_eq!(ballast(), whole);
