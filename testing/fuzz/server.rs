@@ -62,7 +62,10 @@ pub(crate) async fn start() -> Config {
 /// As a keeper does, it gives the shard its witness, and then its first map.
 async fn found(catalog: &Catalog, map: ClusterMap) {
     let StorageNode { name, domain, address, .. } = map.storage_nodes[0].clone();
-    let witnesses = Some(WitnessList { nodes: vec![Witness { name, domain, address }], epoch: 1 });
+    let witnesses = Some(WitnessList {
+        nodes: vec![Witness { name, domain, address, spinning: false }],
+        epoch: 1,
+    });
     let order = Order { witnesses, ..Order::default() };
     let patience = Duration::from_secs(30);
     while catalog.order(ShardId(0), order.clone(), patience).await.unwrap().witnesses.is_none() {

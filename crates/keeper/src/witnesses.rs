@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keelhaul_catalog::{Catalog, witnesses_of};
+use keelhaul_catalog::{Catalog, candidate_witnesses, witnesses_of};
 use keelhaul_model::chunk::Status;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::note::{Order, Phase, Standing, Witness, WitnessList};
@@ -47,7 +47,7 @@ async fn tend(
         node.broken
             || node.down && (is_overdue || !listed(&standing).any(|it| it.name == node.name))
     };
-    let wanted = witnesses_of(map, is_dead);
+    let wanted = witnesses_of(map, id, is_dead);
     let has_it = standing.witnesses.as_ref().is_some_and(|list| list.nodes == wanted.nodes);
     if standing.phase() == Phase::Stopped
         || has_it && !standing.is_changing && standing.problem.is_empty()
@@ -59,7 +59,7 @@ async fn tend(
         let heard =
             map.storage_nodes.iter().filter_map(|it| Some((&it.name, survey.status(it.id)?)));
         let (names, statuses): (Vec<_>, Vec<_>) = heard.unzip();
-        if !witnesses_of(map, |_| false).is_enough(|it| names.contains(&&it.name)) {
+        if !candidate_witnesses(map, |_| false).is_enough(|it| names.contains(&&it.name)) {
             return Ok(standing);
         } else if let stop @ Some(_) = catalog.check_upgrade(id, &statuses).await? {
             return Ok(catalog.order(id, Order { stop, ..Order::default() }, ROUND).await?);
@@ -88,12 +88,18 @@ pub(crate) async fn enlist_root(keeper: &Keeper) {
 /// A root that waits for nodes which have moved gives out no map, so it is told where this keeper's
 /// config has them. Never returns.
 pub(crate) async fn tell_addresses(catalog: &Catalog, configured: &ClusterMap) {
-    // A list of no epoch is never taken.
-    let list = WitnessList { epoch: 0, ..witnesses_of(configured, |_| false) };
+    let (known, mut wanted) = (candidate_witnesses(configured, |_| false).nodes, Vec::new());
     loop {
         sleep(ROUND / 2).await;
-        let order = Order { witnesses: Some(list.clone()), ..Order::default() };
-        let _ = catalog.order(ShardId(0), order, ROUND).await;
+        let nodes = known.iter().filter(|node| wanted.contains(&node.name)).cloned().collect();
+        // A list of no epoch is never taken.
+        let order = Order { witnesses: Some(WitnessList { nodes, epoch: 0 }), ..Order::default() };
+        if let Ok(standing) = catalog.order(ShardId(0), order, ROUND).await {
+            wanted = listed(&standing)
+                .map(|it| it.name.clone())
+                .chain(standing.silent.clone())
+                .collect();
+        }
     }
 }
 

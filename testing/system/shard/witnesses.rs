@@ -44,7 +44,12 @@ impl Shard {
     pub(crate) fn list_of(&self, indexes: &[usize], epoch: u64) -> WitnessList {
         let witness = |&index: &usize| {
             let Member { name, listed, .. } = &self.storage[index];
-            Witness { name: name.clone(), domain: name.clone(), address: listed.to_string() }
+            Witness {
+                name: name.clone(),
+                domain: name.clone(),
+                address: listed.to_string(),
+                spinning: false,
+            }
         };
         WitnessList { nodes: indexes.iter().map(witness).collect(), epoch }
     }

@@ -1,8 +1,10 @@
 //! Which storage nodes keep the shards' notes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
+use keelhaul_model::ShardId;
+use keelhaul_model::checksum::crc32c;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::note::{Order, Witness, WitnessList};
 
@@ -13,22 +15,64 @@ use crate::shard::Shard;
 /// With so many, one can fail while the others confirm writes, and a change of the list.
 const DOMAINS: usize = 3;
 
-/// The list that a shard should have under `map`: the storage nodes that are meant to stay. One that
-/// `is_dead` is left out, unless the list would then have too few failure domains.
-pub fn witnesses_of(map: &ClusterMap, is_dead: impl Fn(&StorageNode) -> bool) -> WitnessList {
+/// A leader keeps a link to each witness, and a cold one waits for all their domains but one. More leaves
+/// more to choose from when some fail or are slow.
+const MOST: usize = 12;
+
+/// The list that a shard should have under `map`: a dozen [candidates](candidate_witnesses) at most, in as
+/// many failure domains as can be, and within that on solid-state disks. Each shard ranks the nodes in its
+/// own way, so the notes are spread, and a node that comes or goes changes only the lists that it is in.
+pub fn witnesses_of(
+    map: &ClusterMap,
+    shard: ShardId,
+    is_dead: impl Fn(&StorageNode) -> bool,
+) -> WitnessList {
+    let mut list = candidate_witnesses(map, &is_dead);
+    let dead =
+        BTreeSet::from_iter(map.storage_nodes.iter().filter(|it| is_dead(it)).map(|it| &it.name));
+    let mut ranked = Vec::from_iter(&list.nodes);
+    ranked.sort_by_cached_key(|node| {
+        (dead.contains(&node.name), node.spinning, lot(shard, &node.name))
+    });
+    let mut in_domain = BTreeMap::<_, usize>::new();
+    let mut ranked = Vec::from_iter(ranked.into_iter().map(|node| {
+        (*in_domain.entry(&node.domain).and_modify(|count| *count += 1).or_default(), &node.name)
+    }));
+    ranked.sort_by_key(|(better_in_domain, _)| *better_in_domain);
+    let chosen = BTreeSet::from_iter(ranked.into_iter().take(MOST).map(|(_, name)| name.clone()));
+    list.nodes.retain(|node| chosen.contains(&node.name));
+    list
+}
+
+/// Every keeper draws the same.
+fn lot(shard: ShardId, name: &str) -> u64 {
+    let seed = u64::from(shard.0) << 32 | u64::from(crc32c(name.as_bytes()));
+    (0..3).fold(seed, |state, _| (state ^ state >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+/// The storage nodes that are meant to stay. One that `is_dead` is left out, unless they would then have
+/// too few failure domains.
+pub fn candidate_witnesses(
+    map: &ClusterMap,
+    is_dead: impl Fn(&StorageNode) -> bool,
+) -> WitnessList {
     let staying = || map.storage_nodes.iter().filter(|node| !node.draining);
     let live = BTreeSet::from_iter(staying().filter(|it| !is_dead(it)).map(|it| &it.domain));
     let is_needed = |node: &StorageNode| live.len() < DOMAINS && !live.contains(&node.domain);
     let nodes = staying().filter(|node| !is_dead(node) || is_needed(node)).cloned();
-    let nodes =
-        nodes.map(|StorageNode { name, domain, address, .. }| Witness { name, domain, address });
+    let nodes = nodes.map(|StorageNode { name, domain, address, spinning, .. }| Witness {
+        name,
+        domain,
+        address,
+        spinning,
+    });
     WitnessList { nodes: nodes.collect(), epoch: map.epoch.0 }
 }
 
 /// Gives each shard of a new `map` its first list, which must come before any key.
 pub(crate) async fn enlist(maps: &Maps, map: &ClusterMap) -> Result<()> {
-    let (routes, list) = (maps.plan(map)?, witnesses_of(map, |node| node.down));
-    let enlist = async |shard: &Shard| {
+    let routes = maps.plan(map)?;
+    let enlist = async |(id, shard): (ShardId, &Shard)| {
         let (mut order, retry) = (Order::default(), &mut maps.retry());
         loop {
             let standing = shard.order(order, retry).await?;
@@ -36,10 +80,14 @@ pub(crate) async fn enlist(maps: &Maps, map: &ClusterMap) -> Result<()> {
                 return Ok(());
             }
             retry.pause(standing.problem).await?;
-            order = Order { witnesses: Some(list.clone()), ..Order::default() };
+            order = Order {
+                witnesses: Some(witnesses_of(map, id, |node| node.down)),
+                ..Order::default()
+            };
         }
     };
-    try_join_all(routes.shards().map(enlist)).await.map(drop)
+    let shards = map.shards.iter().filter_map(|it| Some((it.id, routes.shard(it.id)?)));
+    try_join_all(shards.map(enlist)).await.map(drop)
 }
 
 #[cfg(test)]
@@ -59,7 +107,41 @@ mod tests {
         };
         let storage_nodes = nodes.chars().map(node).collect();
         let map = Topology { storage_nodes, ..Topology::default() }.into();
-        witnesses_of(&map, |node| node.down).nodes.into_iter().map(|it| it.name).collect()
+        witnesses_of(&map, ShardId(0), |node| node.down)
+            .nodes
+            .into_iter()
+            .map(|it| it.name)
+            .collect()
+    }
+
+    #[test]
+    fn eighty_shards_spread_short_lists_over_the_solid_state_disks_of_four_thousand() {
+        let node = |number: usize| StorageNode {
+            name: format!("storage-{number}"),
+            domain: format!("machine-{}", number / 12),
+            spinning: !number.is_multiple_of(12),
+            ..StorageNode::default()
+        };
+        let map =
+            Topology { storage_nodes: (0..4000).map(node).collect(), ..Topology::default() }.into();
+        let lists = |dead: &str| {
+            Vec::from_iter(
+                (0..80).map(|id| witnesses_of(&map, ShardId(id), |it| it.name == dead).nodes),
+            )
+        };
+        let mut notes = BTreeMap::<_, usize>::new();
+        for (list, later) in lists("").into_iter().zip(lists("storage-0")) {
+            assert_eq!(
+                (list.len(), BTreeSet::from_iter(list.iter().map(|it| &it.domain)).len()),
+                (12, 12)
+            );
+            assert!(
+                list.iter()
+                    .all(|it| !it.spinning && later.contains(it) == (it.name != "storage-0"))
+            );
+            list.into_iter().for_each(|node| *notes.entry(node.name).or_default() += 1);
+        }
+        assert!(notes.into_values().max() <= Some(12));
     }
 
     #[test]

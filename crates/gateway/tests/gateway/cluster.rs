@@ -299,7 +299,12 @@ async fn serve_as_witnesses(
 ) {
     let mut nodes = Vec::new();
     for (storage, StorageNode { name, domain, .. }) in storage {
-        nodes.push(Witness { name, domain, address: storage.address().to_string() });
+        nodes.push(Witness {
+            name,
+            domain,
+            address: storage.address().to_string(),
+            spinning: false,
+        });
         tokio::spawn(storage.serve(std::future::ready(maps.subscribe()), Shutdown::new()));
     }
     let order = Order { witnesses: Some(WitnessList { nodes, epoch: 1 }), ..Order::default() };

@@ -38,7 +38,7 @@ mod tests {
         let node = |(at, domain): (usize, char)| Witness {
             name: at.to_string(),
             domain: domain.into(),
-            address: String::new(),
+            ..Witness::default()
         };
         WitnessList { nodes: domains.chars().enumerate().map(node).collect(), epoch: 0 }
     }

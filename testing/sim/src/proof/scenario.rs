@@ -324,6 +324,7 @@ impl World {
         numbers.sort_unstable();
         self.note(format_args!("LIST {numbers:?}"));
         let witness = |number: usize| Witness {
+            spinning: false,
             name: number.to_string(),
             domain: number.min(NODES - 2).to_string(),
             address: number.to_string(),

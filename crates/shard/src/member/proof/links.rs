@@ -228,7 +228,9 @@ impl Links {
         let mut nodes = Vec::from_iter(list.by_domain());
         nodes.rotate_left(self.first % list.nodes.len().max(1));
         nodes.retain(|(node, _)| self.is(node, |link| link.noted > 0));
-        nodes.sort_by_cached_key(|(node, _)| self.is(node, |link| link.is_late(now)));
+        nodes.sort_by_cached_key(|(node, _)| {
+            (self.is(node, |link| link.is_late(now)), node.spinning)
+        });
         let mut domains = BTreeSet::new();
         nodes.retain(|(_, domain)| domains.insert(*domain));
         nodes.into_iter().take(HOLDERS).map(|(node, _)| &*node.name).collect()
