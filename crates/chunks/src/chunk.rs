@@ -88,7 +88,8 @@ impl Destination {
         let (mut tries, StorageClient { shared, scope }) = (0, &self.storage);
         loop {
             let topology = self.storage.topology();
-            let mut chunk = self.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
+            let mut chunk =
+                self.new_chunk(topology.choose_group(priority.is_small())?, Scheme::Copies, origin);
             grow(&mut chunk, &blocks);
             let group = topology.group(chunk.group)?;
             let nodes = topology.writers(group);
@@ -170,7 +171,7 @@ pub(crate) struct OpenChunk {
 impl OpenChunk {
     pub(crate) fn new(destination: Arc<Destination>, origin: BlockPosition) -> Result<Self, Error> {
         let topology = destination.storage.topology();
-        let chunk = destination.new_chunk(topology.choose_group()?, Scheme::Copies, origin);
+        let chunk = destination.new_chunk(topology.choose_group(false)?, Scheme::Copies, origin);
         let nodes = topology.writers(topology.group(chunk.group)?);
         Ok(Self::on(destination, chunk, nodes, topology.quorum()))
     }

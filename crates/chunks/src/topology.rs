@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use crate::link::Linker;
+use crate::lottery::Lottery;
 use crate::node::{Node, Preference};
 
 /// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
@@ -24,10 +25,12 @@ const MAX_CODED_DRAWS: usize = 128;
 pub(crate) struct Topology {
     pub(crate) map: Arc<ClusterMap>,
     nodes: FxHashMap<NodeId, Arc<Node>>,
-    /// The ids of the groups of copies.
-    copied: Vec<GroupId>,
-    /// Those of the groups that have the map's scheme, and each member in a domain of its own.
-    coded: Vec<GroupId>,
+    /// The groups on solid-state disks, if the cluster keeps those for small objects.
+    small: Lottery,
+    /// The other groups of copies.
+    copied: Lottery,
+    /// The groups that have the map's scheme, and each member in a domain of its own.
+    coded: Lottery,
 }
 
 impl Topology {
@@ -50,15 +53,18 @@ impl Topology {
                 group.members.iter().filter_map(|it| domains.get(it)).collect();
             apart.len() == group.scheme().pieces() && apart.len() == group.members.len()
         };
-        let (mut copied, mut coded) = (Vec::new(), Vec::new());
+        let (mut small, mut copied, mut coded) = (Vec::new(), Vec::new(), Vec::new());
         for (id, group) in map.groups_by_id() {
-            if group.scheme == Scheme::Copies as i32 {
+            if group.for_small_chunks {
+                small.push(id);
+            } else if group.scheme == Scheme::Copies as i32 {
                 copied.push(id);
             } else if group.scheme == map.scheme && is_spread(group) {
                 coded.push(id);
             }
         }
-        Self { map, nodes, copied, coded }
+        let [small, copied, coded] = [small, copied, coded].map(|it| Lottery::new(&map, it));
+        Self { map, nodes, small, copied, coded }
     }
 
     pub(crate) fn node(&self, id: NodeId) -> Result<Arc<Node>, Error> {
@@ -81,45 +87,56 @@ impl Topology {
         self.map.write_quorum.max(1) as usize
     }
 
-    /// Picks the group for a new chunk of copies.
-    pub(crate) fn choose_group(&self) -> Result<GroupId, Error> {
-        let best = self.choose_among(&self.copied, MAX_DRAWS);
+    /// Picks the group for a new chunk of copies. A small one goes to spinning disks only if the
+    /// solid-state ones are full or down. A large one never takes their room.
+    pub(crate) fn choose_group(&self, is_small: bool) -> Result<GroupId, Error> {
+        let lotteries = [&self.small, &self.copied];
+        let best = self.choose_among(&lotteries[usize::from(!is_small)..], MAX_DRAWS);
         Ok(best.ok_or_else(|| not_in_map("a placement group".to_owned()))?.1)
     }
 
     /// Picks the group for a new coded chunk, if there is one with no member down. A chunk that
     /// began a piece short would fail with the next node, and copies can be written instead.
     pub(crate) fn choose_coded_group(&self, scheme: Scheme) -> Option<GroupId> {
-        let (cost, id) = self.choose_among(&self.coded, MAX_CODED_DRAWS)?;
+        let (cost, id) = self.choose_among(&[&self.coded], MAX_CODED_DRAWS)?;
         (scheme == self.map.scheme() && cost.down == 0).then_some(id)
+    }
+
+    /// A group with no member down, from the first of `lotteries` that has an open one, or else a
+    /// closed one, whose disks still have their reserve. Failing that, the best that was drawn.
+    fn choose_among(&self, lotteries: &[&Lottery], max_draws: usize) -> Option<(Cost, GroupId)> {
+        let (rng, mut best) = (&mut rand::rng(), None::<(Cost, _)>);
+        for draw in [Lottery::draw_open, Lottery::draw_any] {
+            for lottery in lotteries {
+                let found =
+                    self.better_of_two(std::iter::from_fn(|| draw(lottery, rng)).take(max_draws));
+                best = best.into_iter().chain(found).min_by_key(|(cost, _)| cost.down);
+                if best.is_some_and(|(cost, _)| cost.down == 0) {
+                    return best;
+                }
+            }
+        }
+        best
     }
 
     /// The less loaded of two healthy groups, drawn at random.
     ///
     /// Chance keeps the spread even and keeps gateways from herding; the comparison steers writes
     /// away from a node as soon as they start to queue there.
-    fn choose_among(&self, groups: &[GroupId], max_draws: usize) -> Option<(Cost, GroupId)> {
-        if groups.is_empty() {
-            return None;
-        }
-        let now = Instant::now();
-        let draw = || {
-            let id = groups[rand::random_range(0..groups.len())];
-            (Cost::of(self.nodes(&self.map.groups[id.index()].members), now), id)
-        };
-        let mut best = draw();
-        let mut healthy = usize::from(best.0.is_healthy());
-        for _ in 1..max_draws {
-            let next = draw();
-            healthy += usize::from(next.0.is_healthy());
-            if next.0 < best.0 {
-                best = next;
+    fn better_of_two(&self, draws: impl Iterator<Item = GroupId>) -> Option<(Cost, GroupId)> {
+        let (mut now, mut best, mut healthy) = (None, None::<(Cost, _)>, 0);
+        for id in draws {
+            let members = self.nodes(&self.map.groups[id.index()].members);
+            let cost = Cost::of(members, *now.get_or_insert_with(Instant::now));
+            healthy += usize::from(cost.is_healthy());
+            if best.is_none_or(|(least, _)| cost < least) {
+                best = Some((cost, id));
             }
             if healthy == 2 {
                 break;
             }
         }
-        Some(best)
+        best
     }
 
     /// The members of `group` to write to. Those that are down are left to repair, unless the

@@ -3,12 +3,15 @@
 //! The gateway makes them itself, by compare-and-swap, so a token can be revoked while no keeper
 //! runs.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 
 use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::resume_collection::Restore;
-use keelhaul_model::cluster::{ClusterMap, ExpiryRule, Policy, ResumeCollection, Revocation};
+use keelhaul_model::cluster::{
+    ClusterMap, ExpiryRule, Maintenance, Policy, ResumeCollection, Revocation,
+};
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Rejected;
@@ -23,6 +26,9 @@ pub(crate) const MAX_POLICY_BYTES: usize = 256 << 10;
 
 /// A revocation outlasts its token by this much, for the sake of gateways with slow clocks.
 pub(crate) const CLOCK_SLACK_SECONDS: u64 = 86_400;
+
+/// Repair waits for so long at most, unless an operator asks again.
+const LONGEST_MAINTENANCE_MS: u64 = 86_400_000;
 
 /// Makes `change`, if there is one, and gives the policy in force.
 pub(crate) async fn change(
@@ -86,6 +92,7 @@ fn policy_of(map: &ClusterMap) -> Policy {
         tenant_limits: map.policy.tenant_limits.clone(),
         quotas: map.policy.quotas.clone(),
         expiry_rules: map.policy.expiry_rules.clone(),
+        maintenance: map.policy.maintenance.clone(),
         resumption: None,
     }
 }
@@ -135,7 +142,34 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
         Change::PrepareResumption(_) => {}
         Change::ResumeCollection(_) => map.keeper.restored = None,
         Change::ForgetGateway(name) => map.former_gateways.retain(|it| it.name != name),
+        Change::Maintain(maintenance) => announce(maintenance, map)?,
     }
+    Ok(())
+}
+
+fn announce(
+    Maintenance { nodes: names, for_ms, .. }: Maintenance,
+    map: &mut ClusterMap,
+) -> Result<(), Error> {
+    if for_ms > LONGEST_MAINTENANCE_MS {
+        return Err(invalid("maintenance may last 24 hours at most"));
+    }
+    let mut nodes = BTreeSet::new();
+    for name in names {
+        let meant = || map.storage_nodes.iter().filter(|it| it.name == name || it.domain == name);
+        if meant().next().is_none() {
+            return Err(invalid(format!("there is no storage node or failure domain {name:?}")));
+        }
+        nodes.extend(meant().map(|node| node.name.clone()));
+    }
+    let announced = &mut map.policy.maintenance;
+    announced.iter_mut().for_each(|earlier| earlier.nodes.retain(|it| !nodes.contains(it)));
+    announced.push(Maintenance {
+        nodes: Vec::from_iter(nodes),
+        for_ms,
+        until_ms: now_ms() + for_ms,
+    });
+    announced.retain(|it| it.for_ms > 0 && !it.nodes.is_empty());
     Ok(())
 }
 

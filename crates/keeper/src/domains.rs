@@ -8,30 +8,46 @@ use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Holder;
 use keelhaul_model::{NodeId, ShardId};
 
+use crate::per_node::PerNode;
+
 /// The failure domain of each storage node, and how many members of a group each may have.
 pub(crate) struct Domains {
-    of_node: HashMap<NodeId, String>,
+    of_node: PerNode<Option<usize>>,
     limits: BTreeMap<Scheme, usize>,
 }
 
 impl Domains {
     pub(crate) fn of(map: &ClusterMap) -> Self {
         let staying = || map.storage_nodes.iter().filter(|it| !it.draining).map(|it| &*it.domain);
-        let schemes: BTreeSet<_> = map.groups.iter().map(Group::scheme).collect();
+        let mut schemes = BTreeSet::new();
+        schemes.extend(map.groups.iter().map(Group::scheme));
         let limit = |scheme| Some((scheme, pieces_per_domain(scheme, staying())?));
-        Self {
-            of_node: map.storage_nodes.iter().map(|node| (node.id, node.domain.clone())).collect(),
-            limits: schemes.into_iter().filter(|it| it.is_coded()).filter_map(limit).collect(),
-        }
+        Self::new(
+            map.storage_nodes.iter().map(|node| (node.id, &node.domain)),
+            schemes.into_iter().filter(|it| it.is_coded()).filter_map(limit).collect(),
+        )
     }
 
-    pub(crate) fn get(&self, node: NodeId) -> Option<&str> {
-        self.of_node.get(&node).map(String::as_str)
+    fn new(
+        nodes: impl Iterator<Item = (NodeId, impl Eq + Hash)>,
+        limits: BTreeMap<Scheme, usize>,
+    ) -> Self {
+        let mut numbers = HashMap::new();
+        let number = |(node, name)| {
+            let next = numbers.len();
+            (node, Some(*numbers.entry(name).or_insert(next)))
+        };
+        Self { of_node: nodes.map(number).collect(), limits }
+    }
+
+    /// The number of a node's domain. They count from 0.
+    pub(crate) fn get(&self, node: NodeId) -> Option<usize> {
+        self.of_node[node]
     }
 
     /// The most members of a group that may be in one domain. It is one, unless domains were merged
     /// after the cluster had made coded groups.
-    fn limit(&self, scheme: Scheme) -> usize {
+    pub(crate) fn limit(&self, scheme: Scheme) -> usize {
         self.limits.get(&scheme).copied().unwrap_or(1)
     }
 
@@ -40,8 +56,14 @@ impl Domains {
     }
 
     /// Whether `node` may join `members` in a group.
-    pub(crate) fn has_room(&self, scheme: Scheme, members: &[NodeId], node: NodeId) -> bool {
-        !members.contains(&node) && self.count_beside(node, members) < self.limit(scheme)
+    pub(crate) fn has_room<'a>(
+        &self,
+        scheme: Scheme,
+        members: impl IntoIterator<Item = &'a NodeId>,
+        node: NodeId,
+    ) -> bool {
+        let beside = members.into_iter().filter(|&&member| self.get(member) == self.get(node));
+        beside.zip(1..).all(|(&member, count)| member != node && count < self.limit(scheme))
     }
 
     /// How many copies or different pieces these holders have, if no domain counts for more than
@@ -139,8 +161,8 @@ mod tests {
 
     #[test]
     fn p1_h_a_piece_counts_only_with_a_position_and_a_domain_of_its_own() {
-        let of_node = (1..=5).map(|node| (NodeId(node), node.min(4).to_string())).collect();
-        let domains = Domains { of_node, limits: BTreeMap::new() };
+        let domains =
+            Domains::new((1..=5).map(|node| (NodeId(node), node.min(4))), BTreeMap::new());
         let spread = |pieces: &[(u32, u8)]| {
             let holders = pieces.iter().map(|&(node, position)| pieces_on(node, position));
             domains.spread(Scheme::Rs4Plus2, holders)

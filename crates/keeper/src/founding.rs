@@ -15,7 +15,7 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::Node;
 use tokio::sync::watch;
 
-use crate::placement::NodeState;
+use crate::placement::{Disks, NodeState};
 use crate::storage_admin::StorageAdmin;
 use crate::survey::Survey;
 use crate::timers::{RETRY_AFTER, ROUND};
@@ -43,15 +43,13 @@ pub(crate) async fn establish_map(
     node: &Node,
     catalog: &Catalog,
 ) -> Result<watch::Receiver<Arc<ClusterMap>>, Error> {
-    let mut first = placement::first_map(&config.node.cluster_id, &config.roster)?;
-    placement::choose_scheme(&mut first, config.erasure_coding, |_| NodeState::Fit);
-    let first = Arc::new(first);
+    let first = Arc::new(placement::first_map(&config.node.cluster_id, &config.roster)?);
     let (_sender, only_first) = watch::channel(first.clone());
     let storage = StorageAdmin::new(node, only_first);
     let mut explained = Instant::now();
     loop {
         let found = tokio::select! {
-            found = find_or_make(catalog, &storage, &first, config.node.generation) => found,
+            found = find_or_make(catalog, &storage, &first, config) => found,
             () = witnesses::tell_addresses(catalog, &first) => continue,
         };
         match found {
@@ -75,17 +73,22 @@ async fn find_or_make(
     catalog: &Catalog,
     storage: &StorageAdmin,
     first: &Arc<ClusterMap>,
-    generation: u64,
+    config: &Config,
 ) -> Result<Arc<ClusterMap>, Obstacle> {
     if catalog.has_map().await? {
         return Ok(catalog.refresh_map().await?);
     }
     // A recovered cluster is not new, even if all its storage nodes are.
-    if generation != 0 {
+    if config.node.generation != 0 {
         return Err(Obstacle::NotLoaded);
     }
-    check_all_unused(&Survey::take(storage, first.clone(), &Status::default()).await)?;
-    Ok(catalog.create_map(ClusterMap::clone(first)).await?)
+    let survey = Survey::take(storage, first.clone(), &Status::default()).await;
+    check_all_unused(&survey)?;
+    let (mut map, disks) =
+        (ClusterMap::clone(first), Disks::of(&survey, first, config.dead_after.0));
+    placement::regroup(&mut map, config.roster.copies, &disks);
+    placement::choose_scheme(&mut map, config.erasure_coding, &disks, |_| NodeState::Fit);
+    Ok(catalog.create_map(map).await?)
 }
 
 /// Most will not do: whatever emptied the catalog may have emptied the nodes that answer, too.

@@ -13,6 +13,7 @@ pub(crate) fn assert_may_follow(current: &ClusterMap, next: &ClusterMap) {
         current.groups_by_id().zip(&next.groups).filter(|((_, old), new)| old != new)
     {
         assert_eq!(old.scheme, new.scheme, "group {id} has changed its scheme");
+        assert_eq!(old.for_small_chunks, new.for_small_chunks, "group {id} has changed its class");
         assert!(new.epoch >= old.epoch, "group {id} has gone back to an earlier epoch");
         if old.members != new.members {
             assert!(new.epoch > old.epoch, "group {id} has other members at the same epoch");

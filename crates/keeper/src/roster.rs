@@ -89,8 +89,10 @@ impl Roster {
     /// cluster that gave `report`.
     pub fn narrowing_of(&self, report: &Report) -> Option<String> {
         let before = placement::CODED.into_iter().find(|it| it.to_string() == report.scheme)?;
-        let staying = self.storage.values().filter(|it| !it.drain).map(|it| &it.domain);
-        placement::narrowing(before, placement::scheme_for(staying.collect::<HashSet<_>>().len()))
+        let staying = self.storage.values().filter(|it| !it.drain);
+        let staying = staying.map(|it| (&*it.domain, it.class == Class::Hdd));
+        let domains = placement::bulk_domains(staying, before.pieces());
+        placement::narrowing(before, placement::scheme_for(domains))
     }
 
     /// Fails unless this can be the next roster of the cluster that has `map`.

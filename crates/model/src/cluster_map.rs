@@ -6,7 +6,7 @@ use prost::bytes::{Buf, BufMut};
 use prost::encoding::{DecodeContext, WireType};
 use prost::{DecodeError, Message};
 
-use crate::cluster::{KeeperState, StoredPolicy, Topology};
+use crate::cluster::{KeeperState, StorageNode, StoredPolicy, Topology};
 
 /// All that the root shard tells every node. Most want only its topology, to which it dereferences.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -17,6 +17,11 @@ pub struct ClusterMap {
     pub policy: StoredPolicy,
     /// It lets the next keeper go on, and any keeper report.
     pub keeper: KeeperState,
+}
+
+impl StorageNode {
+    /// The `fullness` of one that is to get no more writes.
+    pub const FULL: u32 = 1000;
 }
 
 impl From<Topology> for ClusterMap {
@@ -54,7 +59,7 @@ impl Message for ClusterMap {
         context: DecodeContext,
     ) -> Result<(), DecodeError> {
         match tag {
-            20..=22 | 70 => self.policy.merge_field(tag, wire_type, buf, context),
+            20..=22 | 65 | 70 => self.policy.merge_field(tag, wire_type, buf, context),
             11 | 15 | 16 | 18 | 19 | 23..=27 | 32 | 50 | 71 => {
                 self.keeper.merge_field(tag, wire_type, buf, context)
             }

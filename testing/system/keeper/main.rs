@@ -9,5 +9,6 @@ mod founding;
 mod late_commits;
 mod losses;
 mod mistakes;
+mod placement;
 mod repair;
 mod report;

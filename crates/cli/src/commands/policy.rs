@@ -7,7 +7,8 @@ use clap::builder::NonEmptyStringValueParser;
 use keelhaul_client::{Client, Quota};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{
-    ExpiryRule, ExpiryTarget, Policy, PrepareResumption, QuotaRule, Revocation, TenantLimits,
+    ExpiryRule, ExpiryTarget, Maintenance, Policy, PrepareResumption, QuotaRule, Revocation,
+    TenantLimits,
 };
 use keelhaul_model::units::{Size, Time};
 use keelhaul_node::token::Claims;
@@ -16,7 +17,7 @@ use crate::remote::{Url, output};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Show the revocations, the tenants' limits and quotas, and the expiry rules
+    /// Show the revocations, the tenants' limits and quotas, the expiry rules and announced maintenance
     Policy,
     /// Refuse a token, or all of a subject's, and end the connections that use them
     Revoke {
@@ -36,6 +37,19 @@ pub(crate) enum Command {
     /// Say that a gateway which was removed or moved has stopped at its old address, so that
     /// revocations no longer wait for it
     ForgetGateway { name: String },
+    /// Announce that storage nodes will be down, so that their data is not rebuilt elsewhere meanwhile.
+    /// What has no copy or piece to spare is rebuilt all the same
+    Maintenance {
+        /// Storage nodes, or whole failure domains
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// From now, such as 30m. The most is 24h
+        #[arg(long = "for", value_name = "TIME", required_unless_present = "end")]
+        time: Option<Time>,
+        /// End it now
+        #[arg(long, conflicts_with = "time")]
+        end: bool,
+    },
     /// Set the most that a tenant may have of each gateway. A limit that is left out is lifted
     Limit {
         tenant: String,
@@ -91,6 +105,11 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
             if undo { Change::Reinstate(entry) } else { Change::Revoke(entry) }
         }
         Command::ForgetGateway { name } => Change::ForgetGateway(name),
+        Command::Maintenance { names, time, end } => {
+            let for_ms = time.map_or(0, |time| time.0.as_millis().try_into().unwrap_or(u64::MAX));
+            ensure!(end || for_ms > 0, "--for must be at least 1ms");
+            Change::Maintain(Maintenance { nodes: names, for_ms, until_ms: 0 })
+        }
         Command::Limit { tenant, connections, streams, memory } => {
             let memory_bytes = memory.map(|size| size.0);
             Change::Limit(TenantLimits { tenant, connections, streams, memory_bytes })
@@ -172,6 +191,11 @@ fn show(policy: &Policy) -> anyhow::Result<()> {
         let ExpiryRule { tenant, bucket, prefix, after_ms, .. } = rule;
         let (url, after) = (Url { bucket, name: prefix }, Time::millis(after_ms));
         output::line(format!("expires  {what}{url} of {tenant} after {after}"))?;
+    }
+    for Maintenance { nodes, until_ms, .. } in &policy.maintenance {
+        let left = (until_ms / 1000).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
+        let left = humantime::format_duration(Duration::from_secs(left));
+        output::line(format!("awaited  {}, in maintenance for {left} more", nodes.join(", ")))?;
     }
     Ok(())
 }

@@ -10,18 +10,18 @@
 //!
 //! No step records that it was done, and each can be done twice. After a crash, start again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, FetchFailure, Holding};
 use keelhaul_model::column::Holder;
-use keelhaul_model::{ErrorKind, now_ms};
+use keelhaul_model::{ErrorKind, NodeId, now_ms};
 use keelhaul_mux::Code;
 use prost::Message;
 
-use super::crash_point;
+use super::{crash_point, describe};
 use crate::compare::Comparison;
 use crate::survey::{GroupSurvey, agree, ids};
 use crate::timers::SETTLE;
@@ -35,6 +35,8 @@ const MAX_FETCH_BYTES: u64 = 16 << 20;
 pub(super) struct GroupRepair {
     pub(super) keeper: Arc<Keeper>,
     pub(super) group_survey: GroupSurvey,
+    /// Nodes that were taken for dead, and may be about to get the group back. They keep their chunks.
+    pub(super) returning: Arc<HashSet<NodeId>>,
 }
 
 impl GroupRepair {
@@ -59,7 +61,9 @@ impl GroupRepair {
             Comparison::start(storage, &holders, now_ms(), agree).await.sparing(&unheard);
         let (mut whole, mut stalled, mut left_with) = (true, Vec::new(), BTreeSet::new());
         while let Some(short) = comparison.next(is_short, SETTLE).await? {
-            let short = comparison.describe(&short).await?;
+            let (described, rest) = describe::by_one_holder(storage, short).await;
+            let mut short = comparison.describe(&rest).await?;
+            short.extend(described);
             let able = Vec::from_iter(heard().filter(|member| !stalled.contains(member)));
             for (&member, filled) in able.iter().zip(self.copy(short, &able, &mut left_with).await)
             {
@@ -77,7 +81,7 @@ impl GroupRepair {
         crash_point("GroupCopied");
         self.retire_leavers().await?;
         crash_point("GroupRetired");
-        raised.retain(|holder| !sick.contains(&holder));
+        raised.retain(|it| !sick.contains(&it) && !self.returning.contains(&it.node));
         // If this is cut short, the rest are strays, and get the same treatment again.
         let outsiders = ids(raised.leavers.iter().chain(&raised.strays));
         assert!(!members.iter().any(|it| outsiders.contains(it)), "a member would lose its chunks");
@@ -283,7 +287,8 @@ struct Batch {
 
 impl Batch {
     fn has_room_for(&self, model: &Holding) -> bool {
-        self.encoded + model.encoded_len() <= MAX_FETCH_ENCODED && self.bytes < MAX_FETCH_BYTES
+        let written = self.bytes / model.chunk.unwrap_or_default().scheme().data() as u64;
+        self.encoded + model.encoded_len() <= MAX_FETCH_ENCODED && written < MAX_FETCH_BYTES
     }
 
     fn add(&mut self, member: Holder, model: &Holding, copies: &Copies) {

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use keelhaul_model::chunk::Health;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
-use keelhaul_model::{GroupId, NodeId};
+use keelhaul_model::{Epoch, GroupId, NodeId};
 use tokio::time::Instant;
 
 use super::Job;
+use super::plan_basis::{Basis, DOWN_AFTER};
 use super::watch::{Observation, Observations};
-use crate::placement::{self, NodeState, Stall};
+use crate::maintenance::Announcements;
+use crate::per_node::PerNode;
+use crate::placement::{self, Disks, NodeState, Stall};
 use crate::sites::{self, Arrival};
 use crate::survey::{Survey, agree, holds_nothing};
-use crate::timers::ROUND;
 use crate::{Config, Error, Keeper, gateways, roster};
 
 /// A node that has stalled is tried again after this many times `dead_after`.
@@ -34,13 +36,28 @@ pub(super) struct Placement {
     failing: HashMap<NodeId, (u64, Instant)>,
     /// When each node that the map calls stalled was last found to be.
     stalled: HashMap<NodeId, Instant>,
-    /// The edition of the last observation, if it left nothing to wait for.
-    settled: Option<u64>,
+    announcements: Announcements,
+    /// What the last plan was made from, if it left nothing to wait for.
+    settled: Option<Basis>,
 }
 
 impl Placement {
     pub(super) fn new(observations: Observations) -> Self {
-        Self { observations, failing: HashMap::new(), stalled: HashMap::new(), settled: None }
+        let (failing, stalled, announcements) = Default::default();
+        Self { observations, failing, stalled, announcements, settled: None }
+    }
+
+    /// Whether the mere passing of time calls for a change.
+    fn is_due(&self, map: &ClusterMap, config: &Config) -> bool {
+        let dead_after = config.dead_after.0;
+        let breaks = |node: &StorageNode| {
+            !node.broken
+                && self.failing.get(&node.id).is_some_and(|it| it.1.elapsed() >= dead_after)
+        };
+        map.policy.maintenance.iter().any(|it| self.announcements.is_over(it))
+            || self.stalled.values().any(|last| last.elapsed() > STALLED_FOR * dead_after)
+            || !self.failing.is_empty()
+                && map.storage_nodes.iter().filter(|it| !it.down).any(breaks)
     }
 
     fn update(
@@ -64,7 +81,10 @@ impl Placement {
             seen.survey.map.storage_nodes.iter().filter(answered).map(|it| it.id).collect();
         // `map` may have made a node fit since the survey, but the gateways were not asked about it.
         let (_, unasked) = nodes_with_no_group(&seen.survey);
-        let mut states = HashMap::new();
+        map.policy.maintenance.retain(|it| !self.announcements.is_over(it));
+        let announced: HashSet<_> =
+            map.policy.maintenance.iter().flat_map(|it| it.nodes.clone()).collect();
+        let (mut states, mut returned) = (PerNode::default(), HashSet::new());
         for node in &mut map.storage_nodes {
             node.silent_since_drain &= !draining_alive.contains(&node.id);
             node.given_up &= node.silent_since_drain;
@@ -74,28 +94,35 @@ impl Placement {
             }
             // A new leader has heard little silence yet. That is no reason to say a node is up.
             let silence = seen.silences.get(&node.id);
-            // A round adds two `ROUND`s of silence at most, so one late answer changes nothing.
-            node.down = silence.is_some_and(|&silence| node.down || silence >= ROUND * 5 / 2);
+            node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
             let has_stalled = troubles.stalls.iter().any(|stall| stall.member == node.id);
             self.judge_copying(node, has_stalled, config);
-            let state = match self.state_of(node, seen, config) {
+            let own_state = self.state_of(node, seen, config);
+            let state = match own_state {
                 NodeState::Fit if troubles.unreached.contains(&node.id) => NodeState::Unfit,
                 NodeState::Fit if unasked.contains(&node.id) => NodeState::Unfit,
+                NodeState::Dead if announced.contains(&node.name) && !node.draining => {
+                    NodeState::Away
+                }
                 state => state,
             };
-            states.insert(node.id, state);
+            states[node.id] = Some(state);
+            node.taken_for_dead |= own_state == NodeState::Dead;
+            let has_started = seen.survey.status(node.id).is_some_and(|it| it.map_epoch > Epoch(0));
+            returned.extend(
+                (node.taken_for_dead && has_started && state == own_state).then_some(node.id),
+            );
         }
+        self.stalled.retain(|&node, _| states[node].is_some());
         let mut empty = roster::retired(&seen.survey.map);
         empty.retain(|node| seen.survey.status(*node).is_some_and(holds_nothing));
         roster::mark_drained(map, &seen.survey.map, &empty);
         roster::remove_departed(map);
-        let state_of = |id| *states.get(&id).unwrap_or(&NodeState::Silent);
-        placement::choose_scheme(map, config.erasure_coding, state_of);
-        let room = seen.survey.statuses.iter().filter_map(|(&node, status)| {
-            status.as_ref().ok().map(|it| (node, it.capacity_bytes.saturating_sub(it.used_bytes)))
-        });
-        placement::relieve(map, &troubles.stalls, state_of, room.collect());
-        placement::begin_moves(map, state_of);
+        let state_of = |id| states[id].unwrap_or(NodeState::Silent);
+        let disks = Disks::of(&seen.survey, map, config.dead_after.0);
+        placement::choose_scheme(map, config.erasure_coding, &disks, state_of);
+        placement::begin_moves(map, disks, &troubles.stalls, state_of);
+        map.storage_nodes.iter_mut().for_each(|it| it.taken_for_dead &= !returned.contains(&it.id));
     }
 
     fn judge_copying(&mut self, node: &mut StorageNode, has_stalled: bool, config: &Config) {
@@ -141,11 +168,6 @@ impl Troubles {
                 own.is_some_and(|own| it.holders().any(|other| !agree(&[*own, *other])))
             })
         };
-        let stall = |(group, member): (GroupId, NodeId)| {
-            let it = groups.get(group.index())?;
-            let bytes = it.holders().map(|(_, digest)| digest.bytes).max()?;
-            Some(Stall { group, member, bytes: bytes / it.group.scheme().data() as u64 })
-        };
         // Each failure keeps other repairs waiting, so a node need not prove itself anew in each group.
         let stalled = survey.map.storage_nodes.iter().filter(|node| node.stalled);
         let stalled: HashSet<_> = stalled.map(|node| node.id).collect();
@@ -153,7 +175,7 @@ impl Troubles {
             if stalled.contains(&node) { Duration::ZERO } else { keeper.config.dead_after.0 }
         };
         let lasting = keeper.stalls.lasting(time, still_lacks);
-        let stalls = lasting.into_iter().filter_map(stall).collect();
+        let stalls = lasting.into_iter().map(|(group, member)| Stall { group, member }).collect();
 
         let (mut unreached, _) = nodes_with_no_group(survey);
         if !unreached.is_empty() {
@@ -183,7 +205,12 @@ impl Job for Placement {
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let seen = self.observations.next().await;
-        if self.settled == Some(seen.edition) && keeper.stalls.is_empty() {
+        let (map, basis) = (keeper.map(), Basis::of(&seen, keeper.config.dead_after.0));
+        self.announcements.observe(&map.policy.maintenance);
+        if self.settled.as_ref().is_some_and(|settled| settled.still_serves(&basis))
+            && keeper.stalls.is_empty()
+            && !self.is_due(&map, &keeper.config)
+        {
             return Ok(Duration::ZERO);
         }
         let arrivals = sites::arrivals(keeper, &seen.survey).await;
@@ -208,10 +235,10 @@ impl Job for Placement {
         });
         update.await?;
         let map = keeper.map();
-        let is_waiting = map.storage_nodes.iter().any(|it| it.next_site.is_some() || it.stalled)
+        let is_waiting = map.storage_nodes.iter().any(|it| it.next_site.is_some())
             || roster::has_drained_shard(&map)
-            || !(self.failing.is_empty() && troubles.unreached.is_empty());
-        self.settled = (!is_waiting).then_some(seen.edition);
+            || !troubles.unreached.is_empty();
+        self.settled = (!is_waiting).then_some(basis);
         let down = map.storage_nodes.iter().filter(|node| node.down).count();
         let moving = map.groups.iter().filter(|group| !group.leavers.is_empty()).count();
         keeper.metrics.storage_nodes_down.set(down as i64);
@@ -227,6 +254,7 @@ mod tests {
 
     use super::*;
     use crate::jobs::watch::Watch;
+    use crate::placement::model::{Model, TB};
     use crate::roster::tests::roster;
 
     /// Makes a round in which only the nodes up to `last` answer.
@@ -250,11 +278,16 @@ mod tests {
         update(map, &seen);
     }
 
-    fn update(map: &mut ClusterMap, seen: &Observation) {
+    fn config(roster: crate::Roster) -> Config {
         let example = include_str!("../../../../deploy/config/keeper.toml");
-        let mut config: Config =
-            keelhaul_node::config::parse(example, "keeper.toml".as_ref(), &[]).unwrap();
-        config.roster = roster(4, 6);
+        Config {
+            roster,
+            ..keelhaul_node::config::parse(example, "keeper.toml".as_ref(), &[]).unwrap()
+        }
+    }
+
+    fn update(map: &mut ClusterMap, seen: &Observation) {
+        let config = config(roster(4, 6));
         Placement::new(Watch::new().1).update(map, seen, &Troubles::default(), &config);
     }
 
@@ -298,5 +331,79 @@ mod tests {
         assert_eq!(map.storage_nodes.len(), 5, "repair has yet to use its chunk");
         round(&mut map, 5);
         assert_eq!(map.storage_nodes.len(), 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_plan_stands_until_something_happens_and_for_a_while_under_writes() {
+        let mut model = Model::new(25, &[(crate::Class::Hdd, TB); 20]);
+        let basis = |model: &Model, silence: Option<u64>| {
+            let mut survey = model.survey();
+            let silences =
+                HashMap::from_iter(silence.map(|it| (NodeId(1), Duration::from_secs(it))));
+            survey
+                .statuses
+                .extend(silence.map(|_| (NodeId(1), Err(ErrorKind::Unavailable.into()))));
+            Basis::of(&Observation { survey, silences, edition: 0 }, Duration::from_secs(60))
+        };
+        let old = basis(&model, Some(10));
+        tokio::time::sleep(Duration::from_secs(3600)).await;
+        let serves = [None, Some(59), Some(60)].map(|it| old.still_serves(&basis(&model, it)));
+        assert_eq!(serves, [false, true, false]);
+        let recent = basis(&model, Some(10));
+        model.write(0.01);
+        assert_eq!(
+            [old, recent].map(|it| it.still_serves(&basis(&model, Some(10)))),
+            [false, true]
+        );
+    }
+
+    /// Run it with `--release -- --ignored --nocapture`.
+    #[test]
+    #[ignore = "it only prints times"]
+    fn times_of_planning() {
+        use prost::Message;
+        for machines in [84, 334] {
+            let started = Instant::now();
+            let mut model = Model::new(machines, &[(crate::Class::Hdd, 16 * TB); 12]);
+            let (groups, bytes) = (model.map.groups.len(), model.map.encoded_len());
+            println!(
+                "{machines} machines: {groups} groups, {bytes} bytes, {:?}",
+                started.elapsed()
+            );
+            (0..20).for_each(|_| model.write(0.04));
+            let config = config(model.roster.clone());
+            for dead in [0, 1, 12] {
+                let (mut survey, nodes) = (model.survey(), || (1..=dead).map(NodeId));
+                survey.statuses.extend(nodes().map(|it| (it, Err(ErrorKind::Unavailable.into()))));
+                let silences = nodes().map(|node| (node, Duration::MAX)).collect();
+                let (seen, started) =
+                    (Observation { survey, silences, edition: 0 }, Instant::now());
+                let basis = Basis::of(&seen, config.dead_after.0);
+                assert!(basis.still_serves(&basis));
+                let (looking, started) = (started.elapsed(), Instant::now());
+                let mut map = model.map.clone();
+                Placement::new(Watch::new().1).update(
+                    &mut map,
+                    &seen,
+                    &Troubles::default(),
+                    &config,
+                );
+                let planning = started.elapsed();
+                let mut uses = HashMap::<_, u32>::new();
+                let moving =
+                    map.groups.iter().filter(|it| it.scheme().is_coded() && !it.leavers.is_empty());
+                moving
+                    .clone()
+                    .flat_map(|it| &it.members)
+                    .for_each(|it| *uses.entry(it).or_default() += 1);
+                println!(
+                    "  {dead} dead: {looking:?} to look, {planning:?} to plan; {} coded groups move, \
+                     on {} disks, at most {:?} on one",
+                    moving.count(),
+                    uses.len(),
+                    uses.values().max()
+                );
+            }
+        }
     }
 }

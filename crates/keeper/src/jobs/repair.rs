@@ -1,10 +1,11 @@
 //! Chooses which groups to restore, worst first.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::{Epoch, GroupId};
+use keelhaul_model::{Epoch, GroupId, NodeId};
 use tokio::task::{self, AbortHandle, JoinSet};
 use tokio::time::Instant;
 
@@ -16,13 +17,16 @@ use crate::timers::RETRY_AFTER;
 use crate::walk::distinct;
 use crate::{Error, Keeper};
 
-/// Groups restored at once: this many, or one for each storage node if that is more.
+/// Groups restored at once: this many, or one for each storage node if that is more. As many again may be
+/// rebuilding a lost member, since the others may be moves that take hours.
 const MIN_PARALLEL: usize = 16;
 
 pub(super) struct Repair {
     observations: Observations,
     /// Groups that need work and have none under way, the worst last.
     waiting: Vec<GroupSurvey>,
+    /// The nodes that the map of their survey takes for dead.
+    returning: Arc<HashSet<NodeId>>,
     /// Each says whether it made its group whole.
     tasks: JoinSet<bool>,
     /// The group and the epoch that each task is for.
@@ -35,8 +39,8 @@ pub(super) struct Repair {
 
 impl Repair {
     pub(super) fn new(observations: Observations) -> Self {
-        let (waiting, tasks, running, resting) = Default::default();
-        Self { observations, waiting, tasks, running, resting, settled: None }
+        let (waiting, returning, tasks, running, resting) = Default::default();
+        Self { observations, waiting, returning, tasks, running, resting, settled: None }
     }
 
     /// Each observation replaces the queue, so a group that has just lost a second copy goes to
@@ -55,13 +59,15 @@ impl Repair {
             return;
         }
         self.waiting = seen.survey.group_surveys().into_iter().filter(needs_work).collect();
+        let returning = seen.survey.map.storage_nodes.iter().filter(|node| node.taken_for_dead);
+        self.returning = Arc::new(returning.map(|node| node.id).collect());
         self.settled = self.waiting.is_empty().then_some(seen.edition);
         keeper.metrics.groups_to_repair.set(self.waiting.len() as i64);
         self.resting.retain(|_, until| *until > Instant::now());
         let running = self.running.values().map(|(group, ..)| group);
         let busy: HashSet<_> = self.resting.keys().chain(running).collect();
         self.waiting.retain(|group_survey| !busy.contains(&group_survey.number));
-        self.waiting.sort_by_key(|group_survey| std::cmp::Reverse(spares(group_survey)));
+        self.waiting.sort_by_cached_key(|it| (Reverse(spares(it)), has_lost_a_member(it)));
     }
 }
 
@@ -78,11 +84,13 @@ impl Job for Repair {
                 }
             }
         }
-        while self.running.len() < keeper.map().storage_nodes.len().max(MIN_PARALLEL)
-            && let Some(group_survey) = self.waiting.pop()
+        let most = keeper.map().storage_nodes.len().max(MIN_PARALLEL);
+        let limit = |next: &GroupSurvey| if has_lost_a_member(next) { 2 * most } else { most };
+        while let Some(group_survey) = self.waiting.pop_if(|next| self.running.len() < limit(next))
         {
             let (group, epoch) = (group_survey.number, group_survey.group.epoch);
-            let repair = GroupRepair { keeper: keeper.clone(), group_survey };
+            let returning = self.returning.clone();
+            let repair = GroupRepair { keeper: keeper.clone(), group_survey, returning };
             let task = self.tasks.spawn(async move {
                 let whole = repair.run().await;
                 whole
@@ -105,6 +113,13 @@ fn needs_work(group_survey: &GroupSurvey) -> bool {
 fn spares(group_survey: &GroupSurvey) -> usize {
     let full = group_survey.holders().filter(|(_, digest)| digest.chunks == group_survey.chunks());
     distinct(full.map(|(holder, _)| *holder)).saturating_sub(group_survey.group.scheme().data())
+}
+
+/// Whether some copy or position has no holder with even half of the chunks.
+fn has_lost_a_member(group_survey: &GroupSurvey) -> bool {
+    let half = group_survey.chunks().div_ceil(2);
+    let filled = group_survey.holders().filter(|(_, digest)| digest.chunks >= half);
+    distinct(filled.map(|(holder, _)| *holder)) < group_survey.group.members.len()
 }
 
 #[cfg(test)]

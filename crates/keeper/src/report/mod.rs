@@ -246,9 +246,10 @@ fn groups_are_due(keeper: &Keeper, survey: &Survey) -> bool {
     let states: HashMap<_, _> = nodes.iter().map(|node| (node.id, state_of(node))).collect();
     let mut next = ClusterMap::clone(&survey.map);
     let state_of = |id| *states.get(&id).unwrap_or(&NodeState::Unfit);
-    placement::choose_scheme(&mut next, keeper.config.erasure_coding, state_of);
-    placement::begin_moves(&mut next, state_of);
-    next != *survey.map
+    let disks = placement::Disks::of(survey, &next, keeper.config.dead_after.0);
+    placement::choose_scheme(&mut next, keeper.config.erasure_coding, &disks, state_of);
+    let is_put_off = placement::begin_moves(&mut next, disks, &[], state_of);
+    is_put_off || (&next.groups, next.scheme) != (&survey.map.groups, survey.map.scheme)
 }
 
 impl NodeReport {

@@ -10,6 +10,7 @@
 //!
 //! A real process runs one history, since nothing that a killed node held is ever freed.
 
+mod absence;
 mod credentials;
 mod disk;
 mod ending;

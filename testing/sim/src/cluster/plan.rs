@@ -24,6 +24,10 @@ pub(super) struct Plan {
     pub(super) bad_link: Option<network::Link>,
     /// How many disasters the catalog has before the ending.
     pub(super) rollbacks: u32,
+    /// Whether disks come in sizes of 1:2:3.
+    pub(super) has_mixed_sizes: bool,
+    /// Whether all storage nodes but the first three have spinning disks.
+    pub(super) has_classes: bool,
 }
 
 #[derive(Debug)]
@@ -143,6 +147,8 @@ impl Plan {
                 network::Link::new(rate, delay, dice.pick(&[0.0, 0.01, 0.1]))
             }),
             rollbacks: dice.pick(&[0, 1, 2, 3]),
+            has_mixed_sizes: dice.0.bool(),
+            has_classes: dice.0.f64() < 0.2,
         }
     }
 

@@ -8,6 +8,7 @@ use keelhaul_node::Role;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::absence;
 use super::ending::Ending;
 use super::faults::{self, Kind};
 use super::ledger;
@@ -100,6 +101,10 @@ impl Scenario<'_> {
         ledger::await_expiry(&operator.client()).await;
         ledger::recount(world).await;
         self.check_one_rack_has_everything().await;
+        if absence::suits(world) && kernel::chance(0.6) {
+            self.await_repair(has_damage).await;
+            absence::play(world, operator).await;
+        }
         if world.plan.rollbacks > 0 {
             self.await_repair(has_damage).await;
             operator.await_settled().await;

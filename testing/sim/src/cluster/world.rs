@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use keelhaul_admin::recovery::Ledger;
-use keelhaul_keeper::{Roster, Storage};
+use keelhaul_keeper::{Class, Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_node::Role;
 use keelhaul_shard::MemberConfig;
@@ -155,10 +155,9 @@ impl World {
             Role::Keeper => drop(roster.keepers.insert(name, address)),
             Role::Storage => {
                 let domain = name.clone();
-                roster.storage.insert(
-                    name,
-                    Storage { address, domain, drain: false, class: Default::default() },
-                );
+                let spins = self.plan.has_classes && roster.storage.len() >= 3;
+                let class = if spins { Class::Hdd } else { Class::Ssd };
+                roster.storage.insert(name, Storage { address, domain, drain: false, class });
             }
             Role::Catalog => unreachable!("members come with their shard"),
             Role::S3 => unreachable!("a front is no part of the cluster"),
@@ -178,6 +177,9 @@ impl World {
     fn install(&self, machine: &Rc<Machine>) {
         let device = Device::default();
         device.condition().latency = self.plan.disk_latency;
+        if self.plan.has_mixed_sizes {
+            device.condition().extra_tib = crate::kernel::pick(&[0, 1, 2]);
+        }
         machine.disk.replace(match machine.role {
             Some(Role::Storage) => Some(Disk::Storage(StorageDisk::empty(device))),
             Some(Role::Catalog) => Some(self.new_member_disk(device)),

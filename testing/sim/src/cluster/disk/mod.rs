@@ -18,6 +18,8 @@ pub(super) struct Condition {
     /// The longest that a sync, or a read from the device, takes when it is well.
     pub(super) latency: Duration,
     pub(super) is_slow_by: Duration,
+    /// How much larger it is than the smallest.
+    pub(super) extra_tib: u64,
     pub(super) is_full: bool,
     /// It says that it has no room, and yet takes every write.
     pub(super) is_nearly_full: bool,
@@ -50,8 +52,8 @@ impl Device {
     }
 
     fn free_bytes(&self) -> u64 {
-        let Condition { is_full, is_nearly_full, .. } = *self.condition();
-        if is_full || is_nearly_full { 0 } else { 1 << 40 }
+        let Condition { is_full, is_nearly_full, extra_tib, .. } = *self.condition();
+        if is_full || is_nearly_full { 0 } else { (1 + extra_tib) << 40 }
     }
 }
 

@@ -1,0 +1,22 @@
+//! Which nodes keep which groups. These are pure functions of the cluster map and a survey.
+//!
+//! What one member keeps of a group is a *column*. Groups of one kind make a *pool*, and each pool is
+//! spread over its nodes by itself, in proportion to their capacities.
+
+mod disks;
+mod groups;
+mod loads;
+#[cfg(test)]
+pub(crate) mod model;
+mod moves;
+mod node_state;
+mod pools;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use disks::Disks;
+pub(crate) use groups::{CODED, choose_scheme, narrowing, regroup, scheme_for};
+pub use groups::{first_map, recovered_map};
+pub(crate) use moves::{Stall, begin_moves};
+pub(crate) use node_state::NodeState;
+pub(crate) use pools::bulk_domains;

@@ -1,0 +1,447 @@
+//! Choosing which groups to move, and where.
+//!
+//! To begin a move is to swap a member for a newcomer, list it as a leaver, and raise the epoch. The
+//! repair job does the rest. To call one off is just another such swap, so it is as safe.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashSet};
+
+use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::column::Holder;
+use keelhaul_model::{GroupId, NodeId};
+
+use super::disks::Disks;
+use super::groups::add_groups;
+use super::loads::{Level, Loads};
+use super::node_state::NodeState;
+use super::pools::{Pool, Tiers};
+use crate::domains::Domains;
+use crate::per_node::PerNode;
+
+/// Who may take a group that has to move, the best first.
+const SUCCESSORS: &[NodeState] = &[NodeState::Fit, NodeState::Recovered, NodeState::Stalled];
+
+/// How many columns of a pool one node is sent at once, if they can wait. More would only share its
+/// disk, and keep the leavers' space taken for longer.
+const MOST_INCOMING: usize = 8;
+
+/// How many light nodes are tried for a heavy one's groups. It is more than a group can rule out.
+const TARGETS_TRIED: usize = 12;
+
+/// A member that repair cannot fill.
+pub(crate) struct Stall {
+    pub(crate) group: GroupId,
+    pub(crate) member: NodeId,
+}
+
+/// Begins the moves that are due: all that restore redundancy or save copying, and then, if the cluster
+/// is calm, a few that separate members which share a failure domain, drain nodes, or even them out.
+///
+/// Says whether it has put off the evening out, until some long repair has ended.
+pub(crate) fn begin_moves(
+    map: &mut ClusterMap,
+    disks: Disks<'_>,
+    stalls: &[Stall],
+    state_of: impl Fn(NodeId) -> NodeState,
+) -> bool {
+    let mut planner = Planner::new(map, disks, &state_of);
+    planner.take_back_returned();
+    planner.relieve(stalls);
+    let hears_most = planner.hears_most();
+    if hears_most {
+        planner.replace_useless();
+        planner.share_out_refills();
+    }
+    let is_calm = hears_most && planner.ids.iter().all(|&it| state_of(it) != NodeState::Silent);
+    let rebuilds = |&it: &NodeId| state_of(it) == NodeState::Fit && planner.disks.is_rebuilding(it);
+    let is_rebuilding = planner.ids.iter().any(rebuilds);
+    for pool in Vec::from_iter(planner.pools.keys().copied().filter(|_| is_calm)) {
+        planner.separate(pool);
+        planner.even_out(pool, is_rebuilding);
+        planner.drain_as_last_resort(pool);
+    }
+    let Planner { map, disks, pools, .. } = planner;
+    // A cluster that has grown needs more groups. They are made last, and empty, so that new nodes
+    // first take their share of the old data.
+    for pool in pools.into_keys().filter(|_| is_calm) {
+        let mut groups = map.groups.iter().filter(|group| Pool::of(group) == pool).peekable();
+        let width = groups.peek().map_or(1, |group| group.members.len());
+        let is_written = !pool.scheme.is_coded() || pool.scheme == map.scheme();
+        if is_written && groups.all(|group| group.leavers.is_empty()) {
+            add_groups(map, pool, width, &disks, &state_of);
+        }
+    }
+    disks.publish_fullness(map);
+    is_rebuilding
+}
+
+struct Planner<'a, 'b> {
+    map: &'a mut ClusterMap,
+    disks: Disks<'b>,
+    domains: Domains,
+    tiers: Tiers,
+    ids: Vec<NodeId>,
+    states: PerNode<Option<NodeState>>,
+    spinning: PerNode<bool>,
+    presumed_dead: HashSet<NodeId>,
+    /// How many groups each node shares with those that are being replaced. It will be read for them.
+    sources: PerNode<u32>,
+    pools: BTreeMap<Pool, Plan>,
+}
+
+/// One pool's loads, and its moves.
+struct Plan {
+    loads: Loads,
+    /// How many columns are on their way to each node, and to each failure domain.
+    incoming: PerNode<usize>,
+    incoming_by_domain: Vec<usize>,
+    /// How many more moves that can wait may begin, so that about one is under way for each node.
+    allowance: usize,
+}
+
+impl<'a, 'b> Planner<'a, 'b> {
+    fn new(
+        map: &'a mut ClusterMap,
+        disks: Disks<'b>,
+        state_of: impl Fn(NodeId) -> NodeState,
+    ) -> Self {
+        let (domains, tiers) = (Domains::of(map), Tiers::of(map));
+        let ids = Vec::from_iter(map.storage_nodes.iter().map(|node| node.id));
+        let states: PerNode<_> = ids.iter().map(|&id| (id, Some(state_of(id)))).collect();
+        let mut pools = BTreeMap::new();
+        for group in &map.groups {
+            let plan = pools.entry(Pool::of(group)).or_insert_with_key(|&pool| {
+                let mut takers = Vec::from_iter(tiers.nodes(map, pool).map(|node| node.id));
+                takers.retain(|&node| states[node] == Some(NodeState::Fit));
+                Plan {
+                    loads: Loads::by_bytes(map, pool, &disks, &takers),
+                    incoming: PerNode::default(),
+                    incoming_by_domain: vec![0; ids.len()],
+                    allowance: ids.len().max(8),
+                }
+            });
+            let places = BTreeSet::from_iter(&group.leaver_positions);
+            let newcomers = places.into_iter().filter_map(|&it| group.members.get(it as usize));
+            newcomers.for_each(|&node| plan.note_incoming(node, &domains));
+            // A move that waits for a sick member is not under way, and must hold up no other.
+            let works = |&member: &NodeId| {
+                use NodeState::{Draining, Fit, Recovered};
+                matches!(states[member], Some(Fit | Draining | Recovered))
+            };
+            if !group.leavers.is_empty() && group.members.iter().all(works) {
+                plan.allowance = plan.allowance.saturating_sub(1);
+            }
+        }
+        let spinning = map.storage_nodes.iter().map(|node| (node.id, node.spinning)).collect();
+        let presumed_dead = crate::roster::presumed_dead(map);
+        let sources = PerNode::default();
+        Self { map, disks, domains, tiers, ids, states, spinning, presumed_dead, sources, pools }
+    }
+
+    fn state(&self, node: NodeId) -> NodeState {
+        self.states[node].unwrap_or(NodeState::Silent)
+    }
+
+    fn group(&self, number: GroupId) -> &Group {
+        &self.map.groups[number.index()]
+    }
+
+    fn groups_of(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
+        self.pools.values().flat_map(move |plan| plan.loads.groups_of(node)).copied()
+    }
+
+    /// When half the nodes seem gone, the trouble is more likely with the network or the keeper.
+    fn hears_most(&self) -> bool {
+        let heard = self.ids.iter().filter(|&&node| self.state(node).answers()).count();
+        2 * heard > self.ids.len() - self.presumed_dead.len()
+    }
+
+    /// Gives a node that was taken for dead its place back in each group of which it still has half,
+    /// whether or not the move has ended. It then needs only what it missed.
+    fn take_back_returned(&mut self) {
+        let flagged = self.map.storage_nodes.iter().filter(|node| node.taken_for_dead);
+        let mut returned = BTreeSet::from_iter(flagged.map(|node| node.id));
+        returned.retain(|&node| self.state(node) == NodeState::Fit);
+        if returned.is_empty() {
+            return;
+        }
+        let leavers = self.map.groups_by_id().flat_map(|(number, it)| it.leavers_of(number));
+        let mut holders = BTreeSet::from_iter(leavers.filter(|it| returned.contains(&it.node)));
+        holders.extend(returned.iter().flat_map(|&node| self.disks.holdings(node)));
+        for holder @ Holder { node, column } in holders {
+            let Some(group) = self.map.groups.get(column.group.index()) else { continue };
+            let (bytes, held) =
+                (self.disks.column_bytes(column.group), self.disks.held(group, holder));
+            if 2 * held < bytes || !self.disks.has_room_for_repair(node, bytes.saturating_sub(held))
+            {
+                continue;
+            }
+            // Among copies it may stand in for any member. Its own successor is best, if that is known.
+            let mut left = group.leavers.iter().zip(&group.leaver_positions);
+            let place = left.find(|(leaver, _)| **leaver == node).map(|(_, place)| *place as usize);
+            let successor = place.and_then(|place| group.members.get(place));
+            let loads = &self.pools[&Pool::of(group)].loads;
+            let displaced = group
+                .members_of(column.group)
+                .filter(|it| it.column == column && !returned.contains(&it.node))
+                .filter(|it| self.may_succeed(group, it.node, node))
+                .max_by_key(|it| (Some(&it.node) == successor, loads.as_giver(it.node)));
+            if let Some(displaced) = displaced {
+                self.replace(column.group, displaced.node, node);
+            }
+        }
+    }
+
+    /// Replaces these members, whether or not their groups are moving, where a fit node has the room.
+    fn relieve(&mut self, stalls: &[Stall]) {
+        for &Stall { group, member } in stalls {
+            if self.map.groups.get(group.index()).is_some_and(|it| it.members.contains(&member))
+                && let Some(newcomer) = self.successor(group, member)
+                && self.state(newcomer) == NodeState::Fit
+            {
+                self.replace(group, member, newcomer);
+            }
+        }
+    }
+
+    /// Replaces the members that are dead or broken. The largest columns go first, while there is most
+    /// choice of room.
+    fn replace_useless(&mut self) {
+        let mut places = Vec::new();
+        for node in self.ids.clone() {
+            let state = self.state(node);
+            if matches!(state, NodeState::Dead | NodeState::Broken | NodeState::Away) {
+                self.note_sources(node);
+                let due =
+                    self.groups_of(node).filter(|&it| self.must_replace(self.group(it), state));
+                places.extend(due.map(|it| (Reverse(self.disks.column_bytes(it)), it, node)));
+            }
+        }
+        places.sort_unstable();
+        for (_, group, useless) in places {
+            if let Some(newcomer) = self.successor(group, useless) {
+                self.replace(group, useless, newcomer);
+            }
+        }
+    }
+
+    fn note_sources(&mut self, node: NodeId) {
+        for plan in self.pools.values() {
+            plan.loads.count_partners(&self.map.groups, node, &mut self.sources);
+        }
+    }
+
+    fn must_replace(&self, group: &Group, useless: NodeState) -> bool {
+        match group.members.iter().filter(|&&member| self.state(member).answers()).count() {
+            // With nothing to copy from it waits for its members, unless they are all to go anyway.
+            0 => group.members.iter().all(|member| self.presumed_dead.contains(member)),
+            heard => useless != NodeState::Away || heard <= group.scheme().data(),
+        }
+    }
+
+    /// Has many nodes rebuild what an emptied one would take long over alone.
+    fn share_out_refills(&mut self) {
+        for node in Vec::from_iter(self.ids.iter().copied().filter(|&it| self.disks.is_emptied(it)))
+        {
+            self.note_sources(node);
+            for number in Vec::from_iter(self.groups_of(node)) {
+                let (group, bytes) = (self.group(number), self.disks.column_bytes(number));
+                let own = group.members_of(number).find(|member| member.node == node);
+                let same = group.holders_of(number).filter(|it| {
+                    Some(it.column) == own.map(|own| own.column)
+                        && (it.node == node || group.leavers.contains(&it.node))
+                });
+                if 2 * same.map(|it| self.disks.held(group, it)).max().unwrap_or(0) < bytes
+                    && let Some(helper) = self.successor(number, node)
+                    && self.state(helper) == NodeState::Fit
+                    && 2 * (self.disks.bare_bytes(helper) + bytes)
+                        < self.disks.bare_bytes(node) + bytes
+                {
+                    self.replace(number, node, helper);
+                }
+            }
+        }
+    }
+
+    /// Replaces members that share a failure domain, as they may after the roster has changed a node's
+    /// domain. A group that has all three in one domain takes two moves, one after the other.
+    fn separate(&mut self, pool: Pool) {
+        for number in (0..self.map.groups.len() as u32).map(GroupId) {
+            let group = self.group(number);
+            let rank = |node| {
+                let is_going = matches!(self.state(node), NodeState::Draining | NodeState::Dead);
+                (is_going, self.pools[&pool].loads.as_giver(node))
+            };
+            if Pool::of(group) == pool
+                && group.leavers.is_empty()
+                && let Some(from) = self.domains.crowded(group).max_by_key(|&node| rank(node))
+                && self.pools[&pool].allowance > 0
+                && let Some(to) =
+                    self.lightest(number, from).or_else(|| self.successor(number, from))
+            {
+                self.replace(number, from, to);
+            }
+        }
+    }
+
+    /// Takes groups from the nodes that are to lose them, and then, unless repair has better uses for
+    /// the disks, from the heaviest. A move costs a look at one node's groups, not at all of them.
+    fn even_out(&mut self, pool: Pool, is_rebuilding: bool) {
+        let level = |this: &Self, node| match this.state(node) {
+            NodeState::Draining | NodeState::Recovered => Level::HIGHEST,
+            _ if !this.tiers.suits(pool, this.spinning[node]) => Level::HIGHEST,
+            _ => this.pools[&pool].loads.as_giver(node),
+        };
+        let mut heaviest = BinaryHeap::from_iter(self.ids.iter().map(|&it| (level(self, it), it)));
+        while self.pools[&pool].allowance > 0
+            && let Some((highest, from)) = heaviest.pop()
+        {
+            let (loads, must_go) = (&self.pools[&pool].loads, highest == Level::HIGHEST);
+            let helps = |to, bytes| must_go || !is_rebuilding && loads.evens_out(from, to, bytes);
+            if !loads.takers().next().is_some_and(|lightest| helps(lightest, 0)) {
+                return;
+            }
+            if let Some((number, to)) = self.best_move(pool, from, helps) {
+                self.replace(number, from, to);
+                heaviest.push((level(self, from), from));
+            }
+        }
+    }
+
+    /// The lightest node that can take any group of `from`, and the group that suits it best. There is
+    /// none for now if that node is busy: a heavier one would only have to pass the group on.
+    fn best_move(
+        &self,
+        pool: Pool,
+        from: NodeId,
+        helps: impl Fn(NodeId, u64) -> bool,
+    ) -> Option<(GroupId, NodeId)> {
+        let Plan { loads, incoming, .. } = &self.pools[&pool];
+        let mut movable = loads.groups_of(from).to_vec();
+        movable.retain(|&number| self.is_at_rest(self.group(number)));
+        let (mut ruled_out, mut busy_at) = (Vec::new(), None);
+        for to in loads.takers().take_while(|&to| helps(to, 0) && !movable.is_empty()) {
+            if ruled_out.len() == TARGETS_TRIED || busy_at.is_some_and(|it| loads.as_giver(to) > it)
+            {
+                break;
+            } else if to == from || ruled_out.contains(&self.domains.get(to)) {
+                continue;
+            }
+            let mut fitting = movable.clone();
+            fitting.retain(|&number| self.may_succeed(self.group(number), from, to));
+            if fitting.is_empty() && self.domains.limit(pool.scheme) == 1 {
+                ruled_out.push(self.domains.get(to));
+            }
+            let bytes = |number| self.disks.column_bytes(number);
+            fitting.retain(|&it| helps(to, bytes(it)) && self.disks.has_room(to, bytes(it)));
+            if fitting.is_empty() {
+                continue;
+            } else if incoming[to] >= MOST_INCOMING {
+                busy_at.get_or_insert(loads.as_taker(to));
+                continue;
+            }
+            let mut partners = PerNode::default();
+            loads.count_partners(&self.map.groups, to, &mut partners);
+            let shared =
+                |number| self.group(number).members.iter().map(|&it| partners[it]).sum::<u32>();
+            return fitting.into_iter().min_by_key(|&number| shared(number)).map(|it| (it, to));
+        }
+        None
+    }
+
+    /// Takes groups from draining nodes where no fit node of their class has room to spare.
+    fn drain_as_last_resort(&mut self, pool: Pool) {
+        let mut draining = self.ids.clone();
+        draining.retain(|&node| self.state(node) == NodeState::Draining);
+        for from in draining {
+            for number in self.pools[&pool].loads.groups_of(from).to_vec() {
+                if self.pools[&pool].allowance > 0
+                    && self.is_at_rest(self.group(number))
+                    && self.lightest(number, from).is_none()
+                    && let Some(to) = self.successor(number, from)
+                {
+                    self.replace(number, from, to);
+                }
+            }
+        }
+    }
+
+    fn is_at_rest(&self, group: &Group) -> bool {
+        group.leavers.is_empty() && group.members.iter().all(|&it| self.state(it).answers())
+    }
+
+    fn may_succeed(&self, group: &Group, member: NodeId, node: NodeId) -> bool {
+        let others = group.members.iter().filter(|&&other| other != member);
+        node != member && self.domains.has_room(group.scheme(), others, node)
+    }
+
+    /// The lightest fit node of the group's class that can take the place of `member`.
+    fn lightest(&self, number: GroupId, member: NodeId) -> Option<NodeId> {
+        let (group, bytes) = (self.group(number), self.disks.column_bytes(number));
+        let mut takers = self.pools[&Pool::of(group)].loads.takers();
+        takers.find(|&it| self.may_succeed(group, member, it) && self.disks.has_room(it, bytes))
+    }
+
+    /// The node that can soonest take the place of `member`: the one with the fewest columns on their
+    /// way to it, for its size, then one that is no source, and then with the fewest on their way to its
+    /// failure domain. If no fit node of the group's class has room, another will do.
+    fn successor(&self, number: GroupId, member: NodeId) -> Option<NodeId> {
+        let (group, bytes) = (self.group(number), self.disks.column_bytes(number));
+        let (pool, mut best) = (Pool::of(group), None);
+        let Plan { loads, incoming, incoming_by_domain, .. } = &self.pools[&pool];
+        for &node in &self.ids {
+            let Some(health) = SUCCESSORS.iter().position(|&it| it == self.state(node)) else {
+                continue;
+            };
+            let rank = (
+                (health, !self.tiers.suits(pool, self.spinning[node])),
+                loads.count_level(node, incoming[node]),
+                self.sources[node] > 0,
+                self.domains.get(node).map(|domain| incoming_by_domain[domain]),
+                loads.as_taker(node),
+            );
+            if best.is_none_or(|(best, _)| rank < best)
+                && self.may_succeed(group, member, node)
+                && self.disks.has_room_for_repair(node, bytes)
+            {
+                best = Some((rank, node));
+            }
+        }
+        best.map(|(_, node)| node)
+    }
+
+    fn replace(&mut self, number: GroupId, leaver: NodeId, newcomer: NodeId) {
+        let group = &mut self.map.topology.groups[number.index()];
+        let found = group.members_of(number).enumerate().find(|(_, it)| it.node == leaver);
+        let (Some((place, holder)), Some(plan)) = (found, self.pools.get_mut(&Pool::of(group)))
+        else {
+            return;
+        };
+        assert!(
+            !group.members.contains(&newcomer),
+            "node {newcomer} would count twice in a quorum"
+        );
+        let bytes = self.disks.column_bytes(number);
+        self.disks.hand_over(group, holder, newcomer);
+        plan.loads.leave(leaver, number, bytes);
+        plan.loads.join(newcomer, number, bytes);
+        plan.note_incoming(newcomer, &self.domains);
+        plan.allowance = plan.allowance.saturating_sub(usize::from(group.leavers.is_empty()));
+
+        // A newcomer that left another position of a coded group is still the leaver of that one.
+        let is_same = |it: Holder| it == Holder { node: newcomer, ..holder };
+        let places = group.leaver_positions.iter().copied().chain(std::iter::repeat(0));
+        let earlier = group.leavers_of(number).zip(places).filter(|(it, _)| !is_same(*it));
+        let earlier = earlier.map(|(it, place)| (it.node, place));
+        (group.leavers, group.leaver_positions) = earlier.chain([(leaver, place as u32)]).unzip();
+        group.members[place] = newcomer;
+        group.epoch = group.epoch.next();
+    }
+}
+
+impl Plan {
+    fn note_incoming(&mut self, node: NodeId, domains: &Domains) {
+        self.incoming[node] += 1;
+        domains.get(node).into_iter().for_each(|domain| self.incoming_by_domain[domain] += 1);
+    }
+}
