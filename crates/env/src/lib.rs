@@ -7,4 +7,5 @@
 
 pub mod net;
 pub mod runtime;
+pub mod scheduling;
 pub mod simulated;

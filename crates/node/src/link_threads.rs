@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use keelhaul_env::runtime::start_thread;
+use keelhaul_env::scheduling::give_way;
 use keelhaul_mux::task::EVENT_INTERVAL;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -19,6 +20,8 @@ pub type LinkThread = Arc<Handle>;
 pub struct LinkThreads {
     name: &'static str,
     most: usize,
+    /// What each thread does first.
+    prepare: fn(),
     started: Mutex<Vec<LinkThread>>,
     stop: Shutdown,
 }
@@ -27,14 +30,24 @@ impl LinkThreads {
     /// Up to as many as the caller's runtime has. They end, with all their tasks, at `stop`.
     pub fn new(name: &'static str, stop: Shutdown) -> Self {
         let most = Handle::current().metrics().num_workers();
-        Self { name, most, started: Mutex::default(), stop }
+        Self { name, most, prepare: || (), started: Mutex::default(), stop }
+    }
+
+    /// The same, for threads that are to [give way](give_way) to all others.
+    pub fn for_bulk(name: &'static str, stop: Shutdown) -> Self {
+        Self { prepare: give_way, ..Self::new(name, stop) }
     }
 
     /// The thread with the fewest links. `None` if no thread can be started.
     pub fn assign(&self) -> Option<LinkThread> {
         let mut started = self.started.lock();
         if started.len() < self.most && started.iter().all(|thread| Arc::strong_count(thread) > 1) {
-            match start_thread(self.name, EVENT_INTERVAL, self.stop.clone().cancelled_owned()) {
+            let (prepare, stop) = (self.prepare, self.stop.clone());
+            let life = async move {
+                prepare();
+                stop.cancelled().await;
+            };
+            match start_thread(self.name, EVENT_INTERVAL, life) {
                 Ok(handle) => started.push(Arc::new(handle)),
                 Err(error) => tracing::warn!(%error, "cannot start a thread"),
             }

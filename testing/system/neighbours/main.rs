@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod cores;
 mod full;
 mod memory;
 mod parked;

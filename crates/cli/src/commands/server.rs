@@ -117,5 +117,6 @@ fn run(
     threads: Option<usize>,
     serve: impl AsyncFnOnce(Shutdown) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    keelhaul_env::scheduling::go_first();
     runtime::block_on(threads, async { serve(shutdown_on_signal()?).await })
 }

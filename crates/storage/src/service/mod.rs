@@ -100,7 +100,7 @@ impl StorageService {
     ) -> Self {
         Self {
             small_threads: LinkThreads::new("small", stop.clone()),
-            bulk_threads: LinkThreads::new("bulk", stop.clone()),
+            bulk_threads: LinkThreads::for_bulk("bulk", stop.clone()),
             metrics: node.register(|registry| Metrics::register(registry, &store)),
             store,
             incarnation: rand::random(),

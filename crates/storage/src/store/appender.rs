@@ -74,7 +74,10 @@ impl Appender {
             synced: watch::Sender::default(),
         });
         let writer = Writer::new(Arc::clone(&appender));
-        let thread = thread::Builder::new().name("heap-write".into()).spawn(|| writer.run())?;
+        let thread = thread::Builder::new().name("heap-write".into()).spawn(|| {
+            keelhaul_env::scheduling::give_way();
+            writer.run();
+        })?;
         Ok((appender, thread))
     }
 
