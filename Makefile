@@ -14,7 +14,7 @@ export CGO_ENABLED := 0
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going --output-sync=recurse
 CORES := $(shell nproc)
 
-.PHONY: advisories bench build checker crates debug demo dist sim sim-shard sim-proof sim-mutants soak known-bugs licences format setup clean
+.PHONY: advisories bench build checker crates debug demo dist sim sim-shard sim-proof sim-mutants soak known-bugs licences format setup tuned clean
 .PHONY: ci-programs ci-tools fuzz fuzz-go fuzz-programs lint run-known-bugs
 .PHONY: other-test-programs python-test-programs rust-test-programs
 .PHONY: test test-dist test-packages test-programs test-python test-rustls test-s3 test-units
@@ -22,6 +22,12 @@ CORES := $(shell nproc)
 ## Leaves target/release/keelhaul. It needs no Go.
 build: setup
 	$(CARGO) build --locked --release --package keelhaul
+	scripts/check-no-defects $(TARGET)/release/keelhaul
+
+## The same, with full LTO and profile-guided optimisation. It builds twice, and runs a cluster between.
+tuned: setup
+	scripts/setup llvm-tools
+	scripts/build-tuned $(TARGET)
 	scripts/check-no-defects $(TARGET)/release/keelhaul
 
 ## The same in target/debug, with debug assertions. The end-to-end tests run these.
@@ -34,7 +40,7 @@ checker:
 	scripts/build-checker $(TARGET)/release
 
 ## Leaves a tarball, a Debian package and a Python wheel in dist/. See docs/guide/install.md.
-dist: build
+dist: tuned
 	scripts/setup debian
 	sdk/python/install $(TARGET) release
 	scripts/dist $(TARGET)/release/keelhaul $(TARGET)/python-release/wheel/*.whl dist

@@ -37,5 +37,15 @@ fn main() {
             exit::code(&error)
         }
     };
+    #[cfg(training)]
+    write_profile();
     keelhaul_node::process::exit(code)
+}
+
+// `make tuned` needs a profile, which is otherwise written by an exit handler.
+#[cfg(training)]
+#[expect(unsafe_code, reason = "LLVM's runtime has only a C interface")]
+unsafe extern "C" {
+    #[link_name = "__llvm_profile_write_file"]
+    safe fn write_profile() -> std::ffi::c_int;
 }
