@@ -14,6 +14,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, FetchFailure, Holding};
 use keelhaul_model::column::Holder;
@@ -31,6 +32,8 @@ use crate::{Error, Keeper};
 /// A fetch must fit in a request, and not keep other groups' fetches waiting for long.
 const MAX_FETCH_ENCODED: usize = 7 << 10;
 const MAX_FETCH_BYTES: u64 = 16 << 20;
+/// For one member. The second keeps the sources busy while the first waits for its last sync.
+const PARALLEL_FETCHES: usize = 2;
 
 pub(super) struct GroupRepair {
     pub(super) keeper: Arc<Keeper>,
@@ -162,7 +165,7 @@ impl GroupRepair {
 
     async fn fill(&self, member: Holder, short: &[Copies]) -> Filled {
         let mut filled = Filled::Whole;
-        let mut batch = Batch::default();
+        let (mut batches, mut batch) = (Vec::new(), Batch::default());
         for copies in short.iter().filter(|copies| !copies.is_intact_on(member)) {
             let Some(model) = copies.model() else {
                 tracing::error!(chunk = ?copies.key, "no copy of a chunk can be trusted");
@@ -179,14 +182,19 @@ impl GroupRepair {
                 continue;
             }
             if !batch.has_room_for(model) {
-                filled = filled.max(self.fetch(member, std::mem::take(&mut batch)).await);
-                if filled == Filled::Stalled {
-                    return filled;
-                }
+                batches.push(std::mem::take(&mut batch));
             }
             batch.add(member, model, copies);
         }
-        filled.max(self.fetch(member, batch).await)
+        batches.push(batch);
+        let fetches = Vec::from_iter(batches.into_iter().map(|batch| self.fetch(member, batch)));
+        let mut fetches = futures::stream::iter(fetches).buffer_unordered(PARALLEL_FETCHES);
+        while filled != Filled::Stalled
+            && let Some(outcome) = fetches.next().await
+        {
+            filled = filled.max(outcome);
+        }
+        filled
     }
 
     async fn fetch(&self, member: Holder, batch: Batch) -> Filled {

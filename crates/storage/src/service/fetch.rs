@@ -70,10 +70,12 @@ impl StorageService {
         let fetch_one = async |holding: Holding| {
             let chunk = holding.chunk;
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
-            let _permit = self.fetches.acquire(CONTEXT, step).await;
+            let permit = self.fetches.acquire(CONTEXT, step).await;
             let copying = async {
                 match chunk.and_then(CodedChunk::new) {
-                    Some(coded) => self.rebuild(coded, holding, &fetch, &sources, limits).await,
+                    Some(coded) => {
+                        self.rebuild(coded, holding, &fetch, &sources, limits, permit).await
+                    }
                     None => self.copy(chunk, holding.owner, fetch.epoch, &sources, limits).await,
                 }
             };

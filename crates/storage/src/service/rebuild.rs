@@ -10,6 +10,7 @@ use keelhaul_model::chunk::{Chunk, Fetch, Holding, Piece};
 use keelhaul_model::defect::Defect;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
+use keelhaul_queue::Permit;
 
 use super::StorageService;
 use super::fetch::{CONTEXT, STEP_OVERHEAD_BYTES, Source, Unfinished};
@@ -37,6 +38,7 @@ impl StorageService {
         fetch: &Fetch,
         sources: &[Source],
         limits: FetchLimits,
+        permit: Permit,
     ) -> Result<(), Error> {
         let (geometry, index) = (coded.geometry(), index_at(&coded, fetch.position)?);
         let label = |checksum, row_sums| {
@@ -68,6 +70,8 @@ impl StorageService {
             self.store.append(draft, unsummed.position, next, blocks, CONTEXT).await?;
             next += count;
         }
+        // A spinning disk gathers seals for a while, and the next pieces are to be among them.
+        let _permit = Some(permit).filter(|_| !self.store.is_spinning());
         self.store.seal(draft, &label(sum.0, row_sums)?, fetch.epoch, CONTEXT).await?;
         self.metrics.fetched_bytes.inc_by(unsummed.size.into());
         Ok(())

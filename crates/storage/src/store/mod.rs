@@ -271,6 +271,10 @@ impl Store {
         self.core.small_traffic.is_present()
     }
 
+    pub(crate) fn is_spinning(&self) -> bool {
+        self.core.is_spinning()
+    }
+
     pub(crate) fn metrics(&self) -> &Metrics {
         &self.core.metrics
     }

@@ -23,6 +23,10 @@ const WORTH_SKIPPING_BYTES: usize = 2048;
 /// cell and not one for every few blocks.
 const AHEAD_BLOCKS: u32 = 32;
 
+/// How far it reads on among the records for repair, which goes through a column in the order of its
+/// writing. With 125 columns, that covers about the next dozen chunks.
+const AHEAD_RECORD_BYTES: u64 = 512 << 10;
+
 /// Memory for one block.
 pub(crate) trait Buffer: Send + 'static {
     fn bytes(&mut self) -> &mut [u8; BLOCK_SIZE];
@@ -110,6 +114,10 @@ impl Core {
         let file = self.files.reader(sealed.file(), reach)?;
         let offset = u64::from(sealed.offset);
 
+        if reach == Reach::Once {
+            self.load_records_from(sealed);
+        }
+
         // The head, and the table up to the rows that are needed. A gap may be left unread.
         let ahead = if reach == Reach::Device && self.is_spinning() { AHEAD_BLOCKS } else { 0 };
         let span = record::rows_span(sealed, numbers.start..block_count(size).min(end + ahead));
@@ -158,6 +166,21 @@ impl Core {
             chunk::matches(position, number, bytes, checksum).then_some(filled).ok_or_else(mismatch)
         };
         buffers.iter_mut().zip(numbers).zip(rows).map(verify).collect()
+    }
+
+    /// Brings a large chunk's record, and those that follow it, into a spinning disk's page cache. Whether
+    /// they are sound is for their own reads to find.
+    pub(super) fn load_records_from(&self, sealed: &Sealed) {
+        let (offset, head_length) = (u64::from(sealed.offset), sealed.head_length.into());
+        if self.is_spinning()
+            && !sealed.is_small()
+            && let Ok(file) = self.files.reader(sealed.file(), Reach::Device)
+            && file.read_vec(offset, head_length, Reach::Cache).is_err()
+            && let Ok(size) = file.size()
+        {
+            let length = size.saturating_sub(offset).min(AHEAD_RECORD_BYTES);
+            let _ = file.read_vec(offset, length as usize, Reach::Device);
+        }
     }
 
     /// The first `length` bytes of a chunk's record, unchecked.

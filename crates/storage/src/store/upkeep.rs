@@ -200,6 +200,7 @@ impl Core {
         loop {
             let page = self.index.read().page(column, after, limit + 1);
             for sealed in page.iter().take(limit) {
+                self.load_records_from(sealed);
                 holdings.extend(self.holding(column, sealed)?);
                 after = Some(sealed.key);
             }
