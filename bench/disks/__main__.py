@@ -67,6 +67,27 @@ rate = 1.25
 """
 
 
+SEGMENTS = """
+[[keys]]
+name = "segments"
+count = {count}
+prefill = true
+popularity = "uniform"
+size = {{ lognormal = {{ median = "900KB", sigma = 0.8, min = "100KB", max = "6MB" }} }}
+
+[[class]]
+name = "get"
+keys = "segments"
+op = "get"
+streams = 8
+rate = {rate:.3f}
+"""
+
+
+def downloads(keys: int, bytes_a_second: float) -> str:
+    return SEGMENTS.format(count=keys, rate=bytes_a_second / MEAN_UPLOAD_BYTES / 8)
+
+
 def uploads(bytes_a_second: float) -> str:
     return UPLOADS.format(rate=bytes_a_second / MEAN_UPLOAD_BYTES / 8)
 
@@ -181,14 +202,19 @@ def rebuild(options: argparse.Namespace) -> None:
     for machine in machines[: 4 * options.ssd]:
         machine.append('settings = { throttle = { operations = 1000000, rate = "0B/s" } }')
     with start(options.keelhaul, machines, ["keeper.dead_after=5s", *options.set]) as site:
-        site.bench(uploads(400e6) + SMALL, 30)
+        site.bench(uploads(1e6) + downloads(10_000, 1e6) + SMALL, 1)
         site.control("down")
-        throttle = ["--set=storage.throttle.operations=120", "--set=storage.throttle.cache=4MiB"]
+        throttle = ["--set=storage.throttle.operations=120", "--set=storage.throttle.cache=64MiB"]
         site.control("up", "--detach", *throttle)
         site.await_settled()
-        workload = uploads(options.written_mb * 1e6 * 12 / 1.5) + SMALL
+
+        # Each stage draws from another number of keys, or it would find the last one's in the caches.
+        counts = iter(range(9000, 0, -700))
 
         def observe(stage: str) -> None:
+            # The farm reads 11 bytes of a disk for each 8 that it writes.
+            written = options.written_mb * 1e6 * 12
+            workload = uploads(written / 1.5) + downloads(next(counts), written * 11 / 8) + SMALL
             live = {name: it for name, it in site.processes().items() if it["pid"]}
             large = [it for name, it in live.items() if name.endswith("disk-0")]
             samples = []

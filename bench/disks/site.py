@@ -77,7 +77,7 @@ class Site:
         file.write_text(workload)
         report.unlink(missing_ok=True)
         command = [str(self.keelhaul), "bench", str(file), self.config, f"--json={report}", *flags]
-        command += [f"--duration={int(seconds * 1000)}ms"]
+        command += [f"--duration={int(seconds * 1000)}ms", "--bucket=disks"]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if not report.exists():
             raise Failed(done.stderr)

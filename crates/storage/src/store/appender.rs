@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::BlockPosition;
+use keelhaul_model::{BLOCK_SIZE, Priority};
 use keelhaul_queue::{FairQueue, Permit, RequestContext};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
@@ -36,7 +36,7 @@ const SYNC_AFTER_BYTES: u64 = 4 << 20;
 /// So many waiting runs go in one write, unless small requests would have to wait behind it.
 const MAX_JOINED_RUNS: usize = 4;
 
-/// A write and its seals cost a spinning disk six seeks. So beside reads, it is given them no more
+/// A write and its seals cost a spinning disk six seeks. So beside reads or repair, it is given them no more
 /// often than this, unless the buffer is filling. Longer leaves more seeks for reads, and delays seals.
 const SPINNING_ROUND: Duration = Duration::from_millis(300);
 
@@ -61,6 +61,8 @@ struct State {
     permits: VecDeque<(HeapSlot, Permit)>,
     /// A seal is waiting for the slots below this.
     wanted: HeapSlot,
+    /// Repair has appended since the writer last looked.
+    has_repair: bool,
     closed: bool,
 }
 
@@ -99,7 +101,7 @@ impl Appender {
         let reserved = open.reserve(draft, context.tenant, position, count as usize);
         reserved.inspect_err(|_| space.release(bytes))?;
 
-        let first = self.buffer(blocks, permit)?;
+        let first = self.buffer(blocks, permit, context.priority)?;
         let slots = (0..count).map(|index| HeapSlot(first.0 + u64::from(index)));
         let in_heap = slots.clone().enumerate().map(|(index, slot)| {
             let (bytes, checksum) = blocks.block(index);
@@ -110,11 +112,17 @@ impl Appender {
     }
 
     /// Copies blocks into consecutive slots, and returns the first.
-    fn buffer(&self, blocks: &impl Blocks, permit: Permit) -> Result<HeapSlot, Error> {
+    fn buffer(
+        &self,
+        blocks: &impl Blocks,
+        permit: Permit,
+        priority: Priority,
+    ) -> Result<HeapSlot, Error> {
         let state = &mut *self.state.lock();
         if state.closed {
             return Err(Error::Closed);
         }
+        state.has_repair |= priority == Priority::Background;
         let was_idle = state.full.is_empty();
         let first = self.allocate(state, blocks.count() as u32);
         state.permits.push_back((HeapSlot(first.0 + blocks.count() as u64), permit));
@@ -275,7 +283,8 @@ impl Writer {
                 self.sync();
             }
             let earlier_misses = std::mem::replace(&mut misses, core.metrics.cache_misses.get());
-            if core.is_spinning() && misses > earlier_misses {
+            let has_repair = || std::mem::take(&mut appender.state.lock().has_repair);
+            if core.is_spinning() && (has_repair() || misses > earlier_misses) {
                 appender.linger(started + SPINNING_ROUND);
             }
         }
