@@ -40,8 +40,8 @@ pub struct Config {
     pub data_dir: ConfigPath,
     /// The shard's members, this one included: one, three or five.
     pub members: Vec<MemberConfig>,
-    /// How long a leader may be silent before another is elected. Raise it if a sync can take that
-    /// long. Default: 500 ms.
+    /// The longest that a leader may be silent before another is elected. Raise it if a sync can
+    /// take that long. Default: 500 ms.
     #[serde(default = "millis::<500>")]
     pub election_timeout: Time,
     /// How often the shard's logical clock advances. Each step costs every member a sync, and every

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keelhaul_catalog::Error;
 use keelhaul_catalog::transport::{AttemptContext, Fault, Query};
-use keelhaul_lab::one_minute::eventually_some;
+use keelhaul_lab::one_minute::{eventually, eventually_some};
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
@@ -85,6 +85,22 @@ async fn a_leader_that_is_asked_to_stop_hands_over() {
     assert!(others.iter().flatten().any(|status| status.term > before.term), "{others:?}");
     let leader = shard.wait_until_healthy().await;
     assert_eq!(shard.status(leader).await.unwrap().term, before.term.next());
+}
+
+/// Its silence alone would take the others over twenty minutes to notice.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_port_refuses_is_replaced_with_no_timeout() {
+    let mut shard = Shard::start(3, "").await;
+    for index in [1, 2] {
+        shard.kill(&[index]);
+        let mut command = shard.members[index].command();
+        command.arg("--set=election_timeout=1h");
+        shard.members[index].start_as(command);
+        shard.wait_until_healthy().await;
+    }
+    shard.kill(&[shard.wait_until_healthy().await]);
+    let client = shard.client();
+    eventually("the others serve", async || get(&client, "k").await.is_ok()).await;
 }
 
 /// Passes connections on to the last of `targets` that takes them. While `is_slow`, what is sent to

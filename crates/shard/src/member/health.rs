@@ -152,6 +152,13 @@ impl Health {
         better.map(|(_, id)| id)
     }
 
+    /// The most lateness that another member reports, and the longest round trip.
+    pub(super) fn delays(&self) -> (Duration, Duration) {
+        let late_us = self.peers.values().map(|peer| peer.pong.late_us).max();
+        let round_trip = self.peers.values().map(|peer| peer.round_trip).max();
+        (Duration::from_micros(late_us.unwrap_or(0)), round_trip.unwrap_or_default())
+    }
+
     pub(super) fn has_heard(&self, id: MemberId) -> bool {
         self.peers.contains_key(&id)
     }

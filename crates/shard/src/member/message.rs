@@ -87,6 +87,9 @@ pub struct Pong {
     /// The index of the last entry that the sender has applied.
     #[prost(uint64, tag = "6")]
     pub applied: u64,
+    /// The most by which the sender has lately been held up, or its leader's messages have.
+    #[prost(uint64, tag = "7")]
+    pub late_us: u64,
 }
 
 impl Message {

@@ -112,7 +112,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         self.count_quiet_ticks(now);
         let (consensus, actions) = (&mut self.consensus, &mut self.actions);
         match message {
-            Message::Raft(message) => consensus.on_raft_message(from, *message, actions),
+            Message::Raft(message) => consensus.on_raft_message(from, *message, now, actions),
             Message::RejoinRequest(request) => consensus.on_rejoin_request(from, request),
             Message::RejoinReply(reply) => consensus.on_rejoin_reply(from, reply, actions),
             Message::Ping(Ping { sent_us }) => {
@@ -122,11 +122,22 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                 let (sync_us, is_full) = (micros(sync_time), self.usage.is_full);
                 let (own_us, applied) =
                     (self.health.own_us(now), self.store.applied().position.index);
-                let pong = Pong { sent_us, sync_us, commit_us, is_full, own_us, applied };
+                let late_us = micros(self.consensus.suspicion.lateness());
+                let pong = Pong { sent_us, sync_us, commit_us, is_full, own_us, applied, late_us };
                 self.actions.push(Action::Send(from, Message::Pong(pong)));
             }
-            Message::Pong(pong) => self.health.receive(from, pong, now),
+            Message::Pong(pong) => {
+                self.health.receive(from, pong, now);
+                consensus.suspicion.peers = self.health.delays();
+            }
         }
+    }
+
+    /// Another member's port has refused a connection, so its process has probably ended. The driver must
+    /// report each refusal, since that member's last messages may come after the first.
+    pub fn refused_by(&mut self, id: MemberId, now: Instant) {
+        self.count_quiet_ticks(now);
+        self.consensus.on_refusal(id);
     }
 
     /// A client wants commands run. Every call gets one [`Action::Answer`].
@@ -294,7 +305,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         &self.store
     }
 
-    /// How long followers wait for a silent leader.
+    /// The longest that followers wait for a silent leader.
     pub fn election_timeout(&self) -> Duration {
         self.settings.election_timeout
     }
@@ -315,6 +326,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         while self.next_tick <= now && self.quiet_ticks() > 0 {
             self.tick(self.next_tick);
         }
+        self.consensus.was_held_up(now.saturating_duration_since(self.next_tick));
         self.next_tick = self.next_tick.max(now);
     }
 

@@ -26,7 +26,7 @@ pub struct Settings {
     /// Decides which member stands for election first, so that shards which share machines get
     /// different leaders.
     pub shard: ShardId,
-    /// How long a follower goes on trusting a leader that it does not hear from.
+    /// The longest that a follower goes on trusting a leader that it does not hear from.
     pub election_timeout: Duration,
     /// How often the shard's logical clock advances.
     pub clock_period: Duration,
@@ -43,6 +43,11 @@ impl Settings {
     /// How many members are a majority.
     pub fn majority(&self) -> usize {
         self.size / 2 + 1
+    }
+
+    /// Of members with equal logs, the one with the lowest rank stands first.
+    pub(super) fn rank(&self, id: MemberId) -> usize {
+        (id.0 as usize + self.shard.0 as usize) % self.size
     }
 
     /// The other members.

@@ -105,6 +105,7 @@ impl<E: Engine> Driver<E> {
     fn handle(&mut self, event: Event<E>, now: Instant) -> Result<(), DiskError> {
         match event {
             Event::Message(from, message) => self.member.receive(from, message, now),
+            Event::Refused(by) => self.member.refused_by(by, now),
             Event::Call(call) => self.member.submit(call),
             Event::Written(number) => self.member.written(number, now),
             Event::Measured(usage) => self.member.measured(usage),
@@ -154,6 +155,7 @@ impl<E: Engine> Driver<E> {
             return;
         }
         self.run.subscribers.dismiss_all();
+        self.run.leader_changed.notify_waiters();
         if status.waiting.is_none() {
             self.run.creation.has_caught_up();
         }

@@ -6,10 +6,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request};
-use keelhaul_mux::{Connection, Credit, Open, ServerStream};
+use keelhaul_mux::{Connection, Credit, Loss, Open, ServerStream};
 use keelhaul_node::Role;
 use parking_lot::Mutex;
 use prost::Message as _;
@@ -24,6 +25,9 @@ use crate::engine::{Engine, Marks};
 use crate::member::{DiskError, MemberId, Message, Settings};
 use crate::timers::RETRY_AFTER;
 
+/// A link that has ended is dialled again after this long, since a refusal then shows that its member
+/// is dead. The pause doubles from there.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
 /// Messages for a member beyond this many are dropped, as the network might drop them.
 const OUTBOX_MESSAGES: usize = 256;
 /// A write takes a block of credit however short it is, so this is renewed after every 16 writes.
@@ -150,12 +154,13 @@ impl<E: Engine> Run<E> {
         mut outbox: mpsc::Receiver<Message>,
     ) {
         let Some(peer) = self.peers.get(id) else { return };
-        let mut complaint = String::new();
+        let (mut complaint, mut pause) = (String::new(), RETRY_AFTER);
         loop {
-            let member = self.member(id);
+            let (member, mut linked_at) = (self.member(id), None);
             let link = async {
                 let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
+                linked_at = Some(Instant::now());
                 let tally = || self.tallies.to_send(id);
                 send_messages(&connection, &mut outbox, &self.creation, tally).await
             };
@@ -165,13 +170,19 @@ impl<E: Engine> Run<E> {
             };
             *peer.connection.lock() = None;
             let Some(error) = ended else { continue };
+            if matches!(&error, keelhaul_mux::Error::Unsent(Loss::Io(it)) if it.kind() == io::ErrorKind::ConnectionRefused)
+            {
+                self.tell(Event::Refused(id)).await;
+            }
+            let has_lasted = linked_at.is_some_and(|at| at.elapsed() >= RETRY_AFTER);
+            pause = if has_lasted { FIRST_PAUSE } else { RETRY_AFTER.min(2 * pause) };
             let why = protocol::explain(&error);
             if why != complaint {
                 tracing::warn!(member = member.name, error = why, "no link to a member");
                 complaint = why;
             }
             // A member that starts dials us, which ends the wait.
-            let _ = tokio::time::timeout(RETRY_AFTER, peer.has_dialled_us.notified()).await;
+            let _ = tokio::time::timeout(pause, peer.has_dialled_us.notified()).await;
             // Raft sends again whatever still matters.
             while outbox.try_recv().is_ok() {}
         }

@@ -12,6 +12,7 @@ use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol::{
     self, Found, Operation, Proof, Query, Read, Request, Response,
 };
+use keelhaul_model::Term;
 use keelhaul_model::note::{HISTORY_KEY, Mark, Order};
 use keelhaul_mux::{Admitted, Charge, Code, Hello, ServerStream, Service};
 use keelhaul_node::{LinkThreads, Peer, Role};
@@ -22,6 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::{Caller, Event, Run, blocking};
 use crate::engine::{Database, Engine, ReadError, Tier};
 use crate::member::{Call, CallError, MemberId, Prefetched, Status, Waiting};
+use crate::timers::RETRY_AFTER;
 
 /// The most threads that read the disk for one batch of queries. More shorten the wait for a cold
 /// store, and each costs a wake-up.
@@ -88,7 +90,14 @@ impl<E: Engine> Service for Run<E> {
         let Ok(mut request) = protocol::receive::<Request>(opening, &stream).await else { return };
         let _room = self.make_room(&mut request);
         let result = match (&request.operation, &session.caller) {
-            (None, _) => Ok(self.response(&self.status.read())),
+            (None, _) => {
+                if let Some(term) = request.until_led_in.map(Term) {
+                    let longest =
+                        Duration::from_millis(request.time_left_ms.into()).min(RETRY_AFTER);
+                    _ = Box::pin(tokio::time::timeout(longest, self.until_led_in(term))).await;
+                }
+                Ok(self.response(&self.status.read()))
+            }
             (Some(Operation::Link(())), Caller::Member(id, member, _)) => {
                 return self.receive_messages(*id, member, stream).await;
             }
@@ -178,6 +187,17 @@ impl<E: Engine> Run<E> {
             wall_ms: keelhaul_model::now_ms(),
         };
         Response { status, ..Response::default() }
+    }
+
+    /// Waits until this member knows a leader of `term`, or of a later one.
+    async fn until_led_in(&self, term: Term) {
+        loop {
+            let (changed, status) = (self.leader_changed.notified(), *self.status.read());
+            if status.leader.is_some() && status.term >= term {
+                return;
+            }
+            changed.await;
+        }
     }
 
     fn verdict(&self, is_yes: bool) -> Response {

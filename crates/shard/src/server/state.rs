@@ -11,7 +11,7 @@ use keelhaul_mux::Charge;
 use keelhaul_node::{LinkThread, LinkThreads, Node};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::creation::Creation;
 use super::metrics::Metrics;
@@ -32,6 +32,8 @@ pub(super) type Member<E> = member::Member<<E as Engine>::Database, <E as Engine
 /// Something that the driver must pass on to its member.
 pub(super) enum Event<E: Engine> {
     Message(MemberId, Message),
+    /// This member's port has refused a connection.
+    Refused(MemberId),
     Call(member::Call<Reply>),
     /// The log writes up to this number are on the disk.
     Written(u64),
@@ -78,6 +80,8 @@ pub(super) struct Run<E: Engine> {
     pub(super) store: RwLock<E::Database>,
     /// The member's, as of the driver's last step.
     pub(super) status: RwLock<Status>,
+    /// Wakes its waiters when the term or the leader in that has changed.
+    pub(super) leader_changed: Notify,
     pub(super) inbox: mpsc::Sender<Event<E>>,
     pub(super) peers: Peers,
     pub(super) creation: Creation,
@@ -123,6 +127,7 @@ impl<E: Engine> Run<E> {
             server,
             folder,
             log,
+            leader_changed: Notify::new(),
             inbox,
             peers,
             reads: Reads::default(),

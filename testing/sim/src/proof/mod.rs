@@ -44,7 +44,8 @@ pub struct Report {
 }
 
 /// What any long run must have seen.
-pub const EVENTS: [&str; 9] = [
+pub const EVENTS: [&str; 10] = [
+    "a warm leader passed a silent node over",
     "a history forked",
     "a shard stopped",
     "a shard on old disks served",

@@ -39,6 +39,7 @@ pub(super) enum Input {
     Heard(u64, Heard),
     Order(Order),
     Override,
+    Refused(MemberId),
 }
 
 /// All that decides what a process has in its memory.
@@ -131,6 +132,7 @@ impl Process {
             }
             Input::Heard(link, heard) => self.member.witnessed(link, heard, now),
             Input::Order(order) => self.member.order(order, now),
+            Input::Refused(by) => self.member.refused_by(by, now),
             Input::Override => self.member.proceed_without_proof(),
         }
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keelhaul_model::note::{KeptNote, Phase, Standing, Witness, WitnessList};
+use keelhaul_shard::member::MemberId;
 
 use super::process::{Input, Past, Process};
 use super::world::{ELECTION_TIMEOUT, NODES, World};
@@ -16,6 +17,8 @@ const ROUNDS: usize = 4;
 /// It outlasts every wait of a leader's that has a limit.
 const SILENCE: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A few round trips and syncs, and half of what a cold leader gives the last witnesses.
+const WARM_OPENING: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disaster {
@@ -49,6 +52,9 @@ impl World {
         self.start_all_but(&Nodes::new());
         self.require_service("at first")?;
         for _ in 0..ROUNDS {
+            if self.members.len() > 1 && !self.has_unheard_marks && self.rng.chance(0.2) {
+                self.fail_over()?;
+            }
             if self.members.len() > 1 && self.rng.chance(0.05) {
                 return self.fork();
             } else if !self.round()? {
@@ -56,6 +62,30 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// The leader is killed beside a silent storage node, which must not hold up its warm successor.
+    fn fail_over(&mut self) -> Verdict {
+        self.run_for(ELECTION_TIMEOUT)?;
+        let (dead, listed) = (self.leader().map_or(0, |it| it.0), self.listed());
+        let silent = Nodes::from_iter(self.rng.choice(listed));
+        self.note(format_args!("FAILOVER from m{}; silent: {silent:?}", dead + 1));
+        self.crash(dead);
+        for seat in (0..self.members.len()).filter(|seat| *seat != dead) {
+            self.members[seat].frozen = silent.clone();
+            self.tell(Duration::ZERO, seat, Some(Input::Refused(MemberId(dead as u64 + 1))));
+        }
+        self.run_until(PATIENCE, |it| it.leader().is_some())?;
+        let is_open = |it: &Self| it.leader().is_some_and(|it| it.1.phase() == Phase::Open);
+        if !self.run_until(WARM_OPENING, is_open)? {
+            return Err((Check::Recovery, format!("a warm leader waits: {:?}", self.leader())));
+        }
+        self.events.insert("a warm leader passed a silent node over");
+        self.wait(&[0, 200])?;
+        self.members.iter_mut().for_each(|member| member.frozen.clear());
+        self.release();
+        self.start_all_but(&Nodes::new());
+        self.require_service("after a failover")
     }
 
     /// The shard begins a reign that no storage node hears of, and writes much in it. A copy from before

@@ -51,6 +51,8 @@ counts! {
     OneStaysDown: "recoveries of five members with one down for good",
     LostTail: "recoveries after a witness lost the uncommitted end of its log",
     SlowLeader: "hand-overs by a slow leader",
+    Failover: "dead leaders replaced in time",
+    FalseAlarms: "series of false alarms with no election",
     Override: "waits ended by an operator",
 }
 

@@ -47,6 +47,10 @@ impl Elections {
         self.voters[seat].witnesses.insert(from);
     }
 
+    pub(super) fn candidates_in(&self, term: Term) -> usize {
+        self.candidates.keys().filter(|it| it.0 == term).count()
+    }
+
     pub(super) fn latest_leader(&self) -> Option<Seat> {
         self.leaders.last_key_value().map(|(_, (seat, _))| *seat)
     }

@@ -25,6 +25,8 @@ pub(super) enum Fault {
     BrokenLinks,
     /// Only one kind of message is affected.
     Filter,
+    /// A member's port refuses connections, though it lives.
+    Refusals,
     SlowDisk,
     FullDisks,
     /// An operator, or a member that is stopping, asks for a hand-over.
@@ -43,6 +45,7 @@ impl Fault {
         Self::Partition,
         Self::BrokenLinks,
         Self::Filter,
+        Self::Refusals,
         Self::SlowDisk,
         Self::FullDisks,
         Self::HandOver,
@@ -91,6 +94,7 @@ impl World {
                 let kind = Some(self.rng.pick(&Kind::ALL));
                 self.obstruct(Obstacle { kind, ..obstacle }, |from, to| bit(from) || bit(5 + to));
             }
+            Fault::Refusals => self.refuse_connections(seat),
             Fault::SlowDisk => self.members[seat].slow_disk = (until, delay * 2),
             Fault::FullDisks => {
                 let struck = self.members.iter_mut().enumerate().filter(|(seat, _)| bit(*seat));
@@ -148,7 +152,7 @@ impl World {
     }
 
     /// Stops the driver. Its disk goes on, and readers still see the status that it last published.
-    fn pause(&mut self, seat: Seat, until: Duration) {
+    pub(super) fn pause(&mut self, seat: Seat, until: Duration) {
         if let Some(process) = &mut self.members[seat].process {
             process.paused_until = until;
             self.counts.note(Count::Pause);
@@ -159,6 +163,9 @@ impl World {
     /// Crashes a member, and starts it again later.
     pub(super) fn bounce(&mut self, seat: Seat) {
         self.crash(seat);
+        if self.rng.bool() {
+            self.refuse_connections(seat);
+        }
         let down = self.fault_time() / self.rng.pick(&[1, 2, 20]);
         self.schedule(down, Event::Start(seat));
     }

@@ -57,6 +57,8 @@ pub(super) struct Process {
 /// Something for a member.
 pub(super) enum Input {
     Message(MemberId, Message),
+    /// This member's port has refused a connection.
+    Refused(Seat),
     Call(Call<CallId>),
     Written(u64),
     Measured(DiskUsage),
@@ -70,6 +72,7 @@ pub(super) enum ProcessEvent {
     /// A sync of so many writes ends.
     Synced(usize),
     Measure,
+    Refused(Seat),
     /// A request for a copy reaches another member.
     CopyAsked {
         source: Seat,
@@ -122,6 +125,7 @@ impl World {
     pub(super) fn start(&mut self, seat: Seat) -> Verdict {
         let (run, disk) = (self.rng.u64(..), self.members[seat].disk.clone());
         let clock_rate = self.rng.pick(&[1.0, 1.0, 1.0, 1.0, 0.99, 0.9, 0.5]);
+        let clock_rate = if self.has_true_clocks { 1.0 } else { clock_rate };
         let Disk { log, store } = disk.borrow().clone();
         trace!(
             self,
@@ -221,6 +225,7 @@ impl World {
             ProcessEvent::Crash if self.is_faulty => self.bounce(seat),
             ProcessEvent::Step | ProcessEvent::Crash => {}
             ProcessEvent::Synced(writes) => self.end_sync(seat, writes),
+            ProcessEvent::Refused(by) => self.tell(seat, Input::Refused(by)),
             ProcessEvent::Measure => self.measure(seat),
             ProcessEvent::CopyAsked { source, at_least } => self.copy(source, seat, at_least),
             ProcessEvent::CopyEnded(copy) => self.tell(seat, Input::Copied(copy)),
@@ -300,6 +305,7 @@ impl World {
         let process = self.process(seat);
         match input {
             Input::Message(from, message) => process.member.receive(from, message, now),
+            Input::Refused(by) => process.member.refused_by(MemberId(by as u64 + 1), now),
             Input::Call(call) => process.member.submit(call),
             Input::Written(number) => process.member.written(number, now),
             Input::Measured(usage) => process.member.measured(usage),

@@ -32,6 +32,7 @@ mod clients;
 mod counts;
 pub(crate) mod disk;
 mod elections;
+mod failover;
 mod faults;
 mod member;
 mod network;
@@ -105,6 +106,10 @@ pub enum Check {
     Recovery,
     /// A slow leader hands over.
     HandOver,
+    /// A leader that is killed or paused is replaced in a fraction of the election timeout.
+    Failover,
+    /// A leader that most members can hear keeps its term, though it stalls for ever longer.
+    NeedlessElection,
     /// A member with too few sound witnesses waits for an operator.
     WaitsForOperator,
     /// A member with an empty disk, or behind all its witnesses, catches up before it votes.

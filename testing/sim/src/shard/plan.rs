@@ -71,6 +71,10 @@ pub(super) enum Ending {
     LostTail,
     /// The leader's disk or links become slow.
     SlowLeader,
+    /// The leader is killed or paused.
+    DeadLeader,
+    /// Members stall, or their links become slow, or one is wrongly told that the leader is dead.
+    FalseAlarms,
     /// Most members lose their disks.
     LostMajority,
     /// So many members die for good that one which starts again has too few witnesses.
@@ -145,10 +149,12 @@ impl Plan {
         faults.truncate(rng.usize(2..=faults.len()));
         let endings =
             [Ending::LostTail, Ending::SlowLeader, Ending::LostMajority, Ending::TooFewWitnesses];
-        let ending = match rng.usize(..10) {
+        let ending = match rng.usize(..12) {
             _ if size == 1 || bad_disks != BadDisks::Promised => Ending::Calm,
             index @ 0..4 => endings[index],
             4..8 if size == 5 => Ending::OneStaysDown,
+            10 => Ending::DeadLeader,
+            11 => Ending::FalseAlarms,
             _ => Ending::Calm,
         };
         Self {

@@ -40,6 +40,8 @@ impl World {
             Ending::OneStaysDown => self.one_stays_down(),
             Ending::LostTail => self.lost_tail(),
             Ending::SlowLeader => self.slow_leader(),
+            Ending::DeadLeader => self.dead_leader(),
+            Ending::FalseAlarms => self.false_alarms(),
             Ending::LostMajority => self.lost_majority(),
             Ending::TooFewWitnesses => self.too_few_witnesses(),
         }?;
@@ -73,7 +75,7 @@ impl World {
     }
 
     /// Recovers, lets the last late message arrive, and returns the leader.
-    fn settle(&mut self) -> Verdict<Seat> {
+    pub(super) fn settle(&mut self) -> Verdict<Seat> {
         self.require_recovery()?;
         self.run_for(self.plan.timeout * 8)?;
         self.require_recovery()?;

@@ -35,6 +35,8 @@ pub(super) struct World {
     pub(super) conditions: Conditions,
     /// Random faults are still being injected.
     pub(super) is_faulty: bool,
+    /// Members that start from now on get clocks that run at the true rate.
+    pub(super) has_true_clocks: bool,
     /// The true time since the history began.
     pub(super) now: Duration,
     /// Members' monotonic clocks count from here. Only differences between their readings matter.
@@ -65,6 +67,7 @@ impl World {
             rng,
             conditions: plan.conditions,
             is_faulty: true,
+            has_true_clocks: false,
             now: Duration::ZERO,
             epoch: Instant::now(),
             events: BTreeMap::new(),

@@ -44,6 +44,8 @@ pub(super) struct Member {
     /// Why it could not be dialled, if that was so at the last attempt.
     dial_failure: Mutex<Option<String>>,
     is_probing: AtomicBool,
+    /// Another probe has been asked for since the last one began.
+    is_probe_due: AtomicBool,
 }
 
 /// Where requests go.
@@ -84,6 +86,7 @@ impl Members {
             status: Mutex::default(),
             dial_failure: Mutex::default(),
             is_probing: AtomicBool::default(),
+            is_probe_due: AtomicBool::default(),
         };
         let (all, hello) = (
             addresses.iter().map(member).collect(),
@@ -124,7 +127,7 @@ impl Members {
         let time_left = deadline.saturating_duration_since(Instant::now());
         let time_left_ms = u32::try_from(time_left.as_millis()).unwrap_or(u32::MAX);
         let (relay, shown) = (route.is_relay, self.memory.show());
-        Request { time_left_ms, relay, operation: None, shown, proof: proof.into() }
+        Request { time_left_ms, relay, shown, proof: proof.into(), ..Request::default() }
     }
 
     /// Returns when requests go to another member than `route`'s.
@@ -149,17 +152,23 @@ impl Members {
         work: impl Future<Output = Result<T, Fault>>,
     ) -> Result<T, Fault> {
         let watch = async {
-            sleep(SUSPECT_AFTER).await;
+            let suspect_at = Instant::now() + SUSPECT_AFTER;
+            sleep(POLL).await;
+            // A follower that takes over still waits for the leader to which it passed the work.
+            let has_moved = |now: &Option<Route>| {
+                now.is_some_and(|it| {
+                    it.term > route.term && (it.member != route.member || route.is_relay)
+                })
+            };
+            let mut routes = self.route.subscribe();
             loop {
-                self.probe_all();
-                sleep(POLL).await;
-                // A follower that takes over still waits for the leader to which it passed the work.
-                let has_moved = |now: Route| {
-                    now.term > route.term && (now.member != route.member || route.is_relay)
-                };
-                if self.route.borrow().is_some_and(has_moved) {
+                let is_suspect = Instant::now() >= suspect_at;
+                if is_suspect {
+                    self.probe_all();
+                }
+                if timeout(POLL, routes.wait_for(has_moved)).await.is_ok() {
                     return "the leader changed";
-                } else if !self.all[route.member].is_reachable() {
+                } else if is_suspect && !self.all[route.member].is_reachable() {
                     return "the member does not answer";
                 }
             }
@@ -190,6 +199,10 @@ impl Members {
 
     /// A member's status, through a new connection if need be.
     pub(super) async fn probe(&self, index: usize) -> Result<Status, Fault> {
+        self.probe_with(index, Request::default()).await
+    }
+
+    async fn probe_with(&self, index: usize, request: Request) -> Result<Status, Fault> {
         let member = &self.all[index];
         let mut probe = std::pin::pin!(async {
             if member.connection().is_none() {
@@ -203,7 +216,7 @@ impl Members {
                 })?;
                 *member.connection.lock() = Some(connection);
             }
-            self.send(index, &Request::default()).await.map(|response| response.status)
+            self.send(index, &request).await.map(|response| response.status)
         });
         if let Ok(result) = timeout(SILENT_AFTER, &mut probe).await {
             return result;
@@ -215,15 +228,26 @@ impl Members {
 
     pub(super) fn probe_all(self: &Arc<Self>) {
         for (index, member) in self.all.iter().enumerate() {
+            member.is_probe_due.store(true, Ordering::Relaxed);
             if !member.is_probing.swap(true, Ordering::Relaxed) {
-                let members = self.clone();
-                tokio::spawn(async move {
-                    let _ = members.probe(index).await;
-                    sleep(POLL).await;
-                    members.all[index].is_probing.store(false, Ordering::Relaxed);
-                });
+                tokio::spawn(self.clone().keep_probing(index));
             }
         }
+    }
+
+    /// The pause between two probes is spent at the member, which ends it with news of a new leader.
+    async fn keep_probing(self: Arc<Self>, index: usize) {
+        let member = &self.all[index];
+        while member.is_probe_due.swap(false, Ordering::Relaxed) {
+            let next = |it: &Status| if it.leader == 0 { it.term } else { it.term.next() };
+            let until_led_in = member.status.lock().as_ref().map(|it| next(it).0);
+            let (time_left_ms, pause) = (POLL.as_millis() as u32, sleep(POLL));
+            _ = self
+                .probe_with(index, Request { until_led_in, time_left_ms, ..Request::default() })
+                .await;
+            pause.await;
+        }
+        member.is_probing.store(false, Ordering::Relaxed);
     }
 
     fn learn(&self, index: usize, status: Option<&Status>) {

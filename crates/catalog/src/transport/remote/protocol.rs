@@ -68,6 +68,10 @@ pub struct Request {
     /// What the leader must have done before it answers.
     #[prost(enumeration = "Proof", tag = "15")]
     pub proof: i32,
+    /// With no operation: the member answers when it knows a leader of this term or a later one, or
+    /// else when the time is up.
+    #[prost(uint64, optional, tag = "30")]
+    pub until_led_in: Option<u64>,
 }
 
 /// A mark, as a caller remembers it.

@@ -4,8 +4,10 @@
 //! early. Raft tolerates each of those at any moment.
 
 mod node;
+mod suspicion;
 
-use std::time::Instant;
+use std::cmp::Reverse;
+use std::time::{Duration, Instant};
 
 use keelhaul_model::Term;
 use keelhaul_model::defect::Defect;
@@ -13,6 +15,7 @@ use raft::eraftpb::{self, Entry, MessageType};
 
 pub(super) use self::node::ELECTION_TICKS;
 use self::node::Raft;
+use self::suspicion::Suspicion;
 use super::log::Log;
 use super::rejoin::Rejoin;
 use super::{Action, DiskError, LogPosition, LogReader, MemberId, Message, Settings, Waiting};
@@ -20,12 +23,22 @@ use super::{RejoinReply, RejoinRequest};
 
 pub(super) struct Consensus<L: LogReader> {
     pub(super) raft: Raft<L>,
-    id: MemberId,
-    peers: Vec<MemberId>,
+    pub(super) suspicion: Suspicion,
+    settings: Settings,
+    contest: Option<Contest>,
     /// Until this member has caught up.
     rejoin: Option<Rejoin>,
     /// If its disk is known to be current: for how many more ticks it waits for witnesses.
     patience: Option<usize>,
+}
+
+/// Followers that suspect their leader all stand at once. So that they do not split the vote, each
+/// supports only the best candidate that it has heard of. That one may be unable to win, so the rule
+/// lapses before Raft's own timeout.
+struct Contest {
+    /// The end of that candidate's log, and its rank.
+    best: (LogPosition, Reverse<usize>),
+    ticks_left: usize,
 }
 
 impl<L: LogReader> Consensus<L> {
@@ -37,7 +50,8 @@ impl<L: LogReader> Consensus<L> {
             log.mark_intact();
         }
         let raft = Raft::new(settings, log, applied);
-        Self { raft, id: settings.id, peers: settings.peers().collect(), rejoin, patience: None }
+        let (suspicion, settings) = (Suspicion::new(settings), settings.clone());
+        Self { raft, suspicion, settings, contest: None, rejoin, patience: None }
     }
 
     /// The current term, or none while this member may have voted in a later one than it knows of.
@@ -65,6 +79,52 @@ impl<L: LogReader> Consensus<L> {
         if self.has_rejoin_term() {
             self.raft.tick();
         }
+        self.suspicion.tick();
+        self.contest.take_if(|contest| {
+            contest.ticks_left -= 1;
+            contest.ticks_left == 0
+        });
+        if self.raft.silent_ticks() >= Some(self.suspicion.ticks()) {
+            self.suspect();
+        }
+    }
+
+    /// This member has been woken so much later than it asked. One that is catching up always is.
+    pub(super) fn was_held_up(&mut self, by: Duration) {
+        if self.rejoin.is_none() {
+            self.suspicion.was_late(by);
+        }
+    }
+
+    pub(super) fn on_refusal(&mut self, by: MemberId) {
+        if self.raft.leader() == Some(by) {
+            self.suspect();
+        }
+    }
+
+    fn suspect(&mut self) {
+        if self.rejoin.is_none() {
+            let best = (self.raft.last(), Reverse(self.settings.rank(self.settings.id)));
+            self.contest = Some(Contest { best, ticks_left: ELECTION_TICKS / 2 });
+            self.raft.campaign();
+        }
+    }
+
+    /// Whether a request for a pre-vote gets past the [`Contest`].
+    fn admits_rival(&mut self, from: MemberId, request: &eraftpb::Message) -> bool {
+        let is_next = Term(request.term) == self.raft.term().next();
+        let Some(contest) = self.contest.as_mut().filter(|_| is_next) else { return true };
+        let log = LogPosition { term: Term(request.log_term), index: request.index };
+        let rival = (log, Reverse(self.settings.rank(from)));
+        contest.best = contest.best.max(rival);
+        let is_best = rival == contest.best;
+        match (self.raft.seeks_pre_votes(), is_best) {
+            (true, true) => self.raft.withdraw(),
+            // The rival has ignored this member's request if it still trusted the leader then.
+            (true, false) => self.raft.campaign(),
+            (false, _) => {}
+        }
+        is_best
     }
 
     /// How many of the next ticks would only be counted, if no message came.
@@ -75,8 +135,8 @@ impl<L: LogReader> Consensus<L> {
     /// Sends the request of a member that is rejoining.
     pub(super) fn ask_peers<C>(&mut self, actions: &mut Vec<Action<C>>) {
         if let Some(request) = self.rejoin.as_mut().map(Rejoin::next_request) {
-            let send = |peer: &MemberId| Action::Send(*peer, Message::RejoinRequest(request));
-            actions.extend(self.peers.iter().map(send));
+            let send = |peer| Action::Send(peer, Message::RejoinRequest(request));
+            actions.extend(self.settings.peers().map(send));
         }
     }
 
@@ -120,9 +180,10 @@ impl<L: LogReader> Consensus<L> {
         &mut self,
         from: MemberId,
         message: eraftpb::Message,
+        now: Instant,
         actions: &mut Vec<Action<C>>,
     ) {
-        let is_addressed = message.from == from.0 && message.to == self.id.0;
+        let is_addressed = message.from == from.0 && message.to == self.settings.id.0;
         let is_admitted =
             self.rejoin.as_ref().is_none_or(|it| it.admits(&message, self.raft.last()));
         // A message with no term is a proposal, which only the leader itself may make.
@@ -133,6 +194,7 @@ impl<L: LogReader> Consensus<L> {
         // Rejoining relies on no member entering a term before a majority has reached the one
         // before. So a pre-vote is granted only from that term, and counts only for its own.
         match message.msg_type {
+            MessageType::MsgRequestPreVote if !self.admits_rival(from, &message) => return,
             MessageType::MsgRequestPreVote => self.raft.raise_term(Term(message.term - 1)),
             MessageType::MsgRequestPreVoteResponse
                 if !message.reject && Term(message.term) != self.raft.term().next() =>
@@ -151,6 +213,9 @@ impl<L: LogReader> Consensus<L> {
             _ => {}
         }
         self.raft.step(message);
+        if self.raft.leader() == Some(from) && self.rejoin.is_none() {
+            self.suspicion.hear(from, now);
+        }
     }
 
     /// Hands out the writes and the messages that are due, and returns entries to apply.

@@ -17,7 +17,7 @@ use crate::member::{
 
 /// The election timeout, and the time between heartbeats, in calls of [`Raft::tick`].
 pub(crate) const ELECTION_TICKS: usize = 20;
-const HEARTBEAT_TICKS: usize = 4;
+pub(super) const HEARTBEAT_TICKS: usize = 2;
 /// Each member waits this much longer than the one before it to stand for election. That avoids
 /// split votes as random timeouts do, and keeps a member deterministic.
 const STAGGER_TICKS: usize = 2;
@@ -52,8 +52,7 @@ pub(crate) struct Raft<L: LogReader> {
 
 impl<L: LogReader> Raft<L> {
     pub(super) fn new(settings: &Settings, log: Log<L>, applied: u64) -> Self {
-        let rank = (settings.id.0 as usize + settings.shard.0 as usize) % settings.size;
-        let timeout = ELECTION_TICKS + STAGGER_TICKS * (rank + 1);
+        let timeout = ELECTION_TICKS + STAGGER_TICKS * (settings.rank(settings.id) + 1);
         let config = raft::Config {
             id: settings.id.0,
             applied,
@@ -107,9 +106,29 @@ impl<L: LogReader> Raft<L> {
             0
         } else if self.is_leader() {
             until_timeout.min((HEARTBEAT_TICKS - 1).saturating_sub(raft.heartbeat_elapsed()))
+        } else if self.leader().is_some() {
+            // It must be awake for the rest of a silence, or it would blame the leader for its own pause.
+            (HEARTBEAT_TICKS + 1).saturating_sub(raft.election_elapsed)
         } else {
             until_timeout
         }
+    }
+
+    /// For how many ticks the leader has been silent, if this member follows one.
+    pub(super) fn silent_ticks(&self) -> Option<usize> {
+        self.leader().filter(|_| !self.is_leader()).map(|_| self.node.raft.election_elapsed)
+    }
+
+    pub(super) fn seeks_pre_votes(&self) -> bool {
+        self.node.raft.state == StateRole::PreCandidate
+    }
+
+    /// Stops seeking them. It stands again when it would have anyway.
+    pub(super) fn withdraw(&mut self) {
+        let raft = &mut self.node.raft;
+        let elapsed = raft.election_elapsed;
+        raft.become_follower(raft.term, raft::INVALID_ID);
+        raft.election_elapsed = elapsed;
     }
 
     pub(super) fn step(&mut self, message: eraftpb::Message) {
@@ -144,7 +163,7 @@ impl<L: LogReader> Raft<L> {
         }
     }
 
-    fn campaign(&mut self) {
+    pub(super) fn campaign(&mut self) {
         // raft-rs returns no error for this kind of message.
         let _ = self.node.campaign();
     }

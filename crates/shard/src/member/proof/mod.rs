@@ -275,9 +275,9 @@ impl Prover {
 
     /// When [`Self::advance`] or [`Self::next_entry`] has something to do, if nothing happens before.
     pub(super) fn next_wake(&self, may_propose: bool, now: Instant) -> Option<Instant> {
-        match self.phase {
+        match &self.phase {
             Phase::Open { .. } | Phase::Stopped if may_propose && self.needs_entry() => Some(now),
-            Phase::Asking(_) => Some(now + opening::STRAGGLERS / 4),
+            Phase::Asking(inquiry) => Some(inquiry.next_wake(now)),
             _ => self.links.next_wake(now),
         }
     }

@@ -16,14 +16,19 @@ use crate::member::{Action, DiskError, Heard};
 /// restored, and lengthens each election while two domains are down.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a leader waits for the last witnesses. They matter only if another has lost its note, and
-/// one that is paused adds this much to each election.
-pub(super) const STRAGGLERS: Duration = Duration::from_millis(100);
+/// one that is paused adds this much to each cold opening.
+const STRAGGLERS: Duration = Duration::from_millis(100);
+/// A warm leader has Raft's proof too. It gives them so many times as long as the others have taken,
+/// and at least a tenth of the above.
+const TIMES_THE_OTHERS: u32 = 3;
 /// Calls wait for an opening for this long. After that they are told why it has not ended.
 const USUAL_OPENING: Duration = Duration::from_millis(500);
 const MAX_DOUBTS: usize = 8;
 
 pub(super) struct Inquiry {
     began: Instant,
+    /// When a witness last answered.
+    answered: Instant,
     /// This leader has been open before.
     is_repeat: bool,
     /// The writes of the last reign that the witnesses have brought.
@@ -34,7 +39,24 @@ pub(super) struct Inquiry {
 
 impl Inquiry {
     pub(super) fn new(now: Instant) -> Self {
-        Self { began: now, is_repeat: false, tails: Vec::new(), without: BTreeSet::new() }
+        Self {
+            began: now,
+            answered: now,
+            is_repeat: false,
+            tails: Vec::new(),
+            without: BTreeSet::new(),
+        }
+    }
+
+    /// Until when the last witnesses are waited for.
+    fn stragglers_until(&self, is_warm: bool) -> Instant {
+        let measured = TIMES_THE_OTHERS * (self.answered - self.began);
+        self.began + if is_warm { measured.clamp(STRAGGLERS / 10, STRAGGLERS) } else { STRAGGLERS }
+    }
+
+    pub(super) fn next_wake(&self, now: Instant) -> Instant {
+        let soonest = Some(self.stragglers_until(true)).filter(|it| *it > now);
+        soonest.unwrap_or(now + STRAGGLERS / 4)
     }
 }
 
@@ -67,6 +89,9 @@ impl Prover {
         let node = node.to_owned();
         match heard {
             Heard::Asked(reply) => {
+                if let Phase::Asking(inquiry) = &mut self.phase {
+                    inquiry.answered = now;
+                }
                 let Some(Note { mark: Some(mark), mut tail, .. }) = reply.note else { return };
                 tail.retain(|write| self.signer.has_signed(mark.reign_id, write));
                 if self.check(mark, &format!("storage node {node}"), now, actions) {
@@ -145,12 +170,13 @@ impl Prover {
     }
 
     pub(super) fn may_begin(&self, is_warm: bool, now: Instant) -> bool {
-        let Phase::Asking(Inquiry { began, is_repeat, .. }) = self.phase else { return false };
+        let Phase::Asking(inquiry) = &self.phase else { return false };
+        let Inquiry { began, is_repeat, .. } = *inquiry;
         let all = |holds: fn(&Link) -> bool| {
             self.lists().flat_map(|list| &list.nodes).all(|node| self.links.is(node, holds))
         };
         let is_proven = self.lists().all(|list| list.is_enough(|node| self.is_heard(node)))
-            && (all(|link| link.was_tried) || now >= began + STRAGGLERS);
+            && (all(|link| link.was_tried) || now >= inquiry.stragglers_until(is_warm));
         let is_out_of_patience = all(|link| link.had_note.is_some()) || now >= began + PATIENCE;
         self.applied.position.index == self.end
             && (is_proven || (is_warm || is_repeat) && is_out_of_patience)
