@@ -12,6 +12,7 @@ import sys
 from pathlib import Path
 
 from . import catalog, coding, drills, faults, floor, sizes, tables, thumbnails
+from .failover import FAULTS, elections, longest_waits
 from .figures import number, one_line, values
 from .plans import PLANS, ROOT, plan_for
 from .processes import Failed, run
@@ -113,6 +114,23 @@ def endure(options: argparse.Namespace, rig: Rig) -> int:
     return int(is_bad)
 
 
+def failover(options: argparse.Namespace, rig: Rig) -> int:
+    """Kills, pauses or restarts a node many times, and gives the longest small waits."""
+    is_bad = False
+    for fault in options.only:
+        figures = longest_waits(rig, options.workload, fault, options.trials, options.beside_paused)
+        print(faults.line(fault, figures), flush=True)
+        is_bad |= figures["errors"] + figures["wrong"] > 0
+    return int(is_bad)
+
+
+def steadiness(options: argparse.Namespace, rig: Rig) -> int:
+    """Overloads a cluster for a long time, and fails if its catalog has an election."""
+    figures = elections(rig, round(60 * options.minutes))
+    print(faults.line("steadiness", figures))
+    return int(figures["elections"] + figures["wrong"] > 0)
+
+
 def drill(options: argparse.Namespace, rig: Rig) -> int:
     """8 GB through pipes, a reconnect storm, a long or slow link, too much work, and so on."""
     figures = drills.DRILLS[options.name](rig)
@@ -205,6 +223,12 @@ def parser() -> argparse.ArgumentParser:
     command(relay)
     command(drill).add_argument("name", choices=drills.DRILLS)
     command(endure).add_argument("--only", nargs="+", choices=faults.SCENARIOS)
+    repeated = command(failover)
+    repeated.add_argument("--only", nargs="+", choices=["none", *FAULTS], default=["none", *FAULTS])
+    repeated.add_argument("--trials", type=int, default=20)
+    repeated.add_argument("--workload", default="failover", choices=["failover", "farm-peak"])
+    repeated.add_argument("--beside-paused", action="store_true", help="a paused storage node")
+    command(steadiness).add_argument("--minutes", type=float, default=30)
     command(alone)
     tools = list(thumbnails.TOOLS)
     command(copy).add_argument("--tools", nargs="+", choices=tools, default=tools)

@@ -77,21 +77,33 @@ class Site:
             "wrong": sum(row["wrong"] for row in rows.values()),
         }
 
-    def go(self, fault: contextlib.AbstractContextManager) -> dict[str, float]:
+    @contextlib.contextmanager
+    def go_traffic(self, *flags: str) -> Iterator[subprocess.Popen]:
         """$KEELHAUL_GO_TRAFFIC names another build of the program, for comparing commits."""
         if not (program := os.environ.get("KEELHAUL_GO_TRAFFIC")):
             program = self.folder / "traffic"
             run("go", "build", "-C", ROOT / "sdk/go", "-o", program, "./internal/traffic")
-        command = pinned([program], self.rig.client_cores)
+        command = pinned([program, *flags], self.rig.client_cores)
         environment = os.environ | {"KEELHAUL_CONFIG": self.config}
         with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as client:
             client.stdout.readline()
-            time.sleep(FAULT_AT_S)
-            with fault:
-                output = client.stdout.read()
+            try:
+                yield client
+            finally:
+                client.kill()
+
+    @staticmethod
+    def go_report(client: subprocess.Popen) -> dict:
+        output, _ = client.communicate()
         if client.returncode:
             raise Failed("the Go program failed")
-        report = json.loads(output)
+        return json.loads(output)
+
+    def go(self, fault: contextlib.AbstractContextManager) -> dict[str, float]:
+        with self.go_traffic() as client:
+            time.sleep(FAULT_AT_S)
+            with fault:
+                report = self.go_report(client)
         figures = {}
         for op in ("get", "put"):
             waits = report["waits_ms"][f"small-{op}"]

@@ -205,3 +205,22 @@ func TestARetryThatHadToGoBackToAGatewayLeavesItWhenItCan(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// No gateway can be ejected so soon. A busy machine may spoil many tries, so one is enough.
+func TestP6aASmallOperationLeavesAPausedGatewayBeforeThatIsEjected(t *testing.T) {
+	for deadline, hasLeft := time.Now().Add(time.Minute), false; !hasLeft; {
+		if time.Now().After(deadline) {
+			t.Fatal("no operation has left early")
+		}
+		t.Run("try", func(t *testing.T) {
+			s := newStore(t, func(c *keelhaul.Config) { c.Connections = 2 })
+			s.put("a", nil)
+			s.workUntil("both gateways are used", spread)
+			cluster.Pause(t, s.gateway())
+			began := time.Now()
+			must(s.Stat(t.Context(), s.bucket, "a", nil))
+			took := time.Since(began) // one that took less went to the other gateway at once
+			hasLeft = took > 100*time.Millisecond && took < 240*time.Millisecond
+		})
+	}
+}

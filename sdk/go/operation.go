@@ -138,7 +138,7 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, 
 	}
 	if opening.Small {
 		o.load = conn.load
-		o.load.Begin(o.opened)
+		o.client.pool.beginSmall(conn, o.opened)
 	}
 	return conn, nil
 }
@@ -245,8 +245,11 @@ func (o *operation) recover(err error) error {
 		o.lacking = o.gateway
 	}
 	// Work that loses its connection is not extra load, and the pool paces the redial.
-	isPaid := (lost && o.failures == 0) || o.client.retries.trySpend()
-	pause := backoff(o.failures, err)
+	isMoving := lost && o.failures == 0
+	isPaid, pause := isMoving || o.client.retries.trySpend(), backoff(o.failures, err)
+	if isMoving {
+		pause = 0
+	}
 	o.failures, o.wasRetried = o.failures+1, true
 	for {
 		if !isPaid {

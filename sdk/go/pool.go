@@ -78,7 +78,8 @@ type pool struct {
 	close       context.CancelFunc
 	stripe      stripeSize
 	monitoring  sync.Once
-	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
+	smallBegan  chan struct{} // wakes watchForStalls
+	clockOffset atomic.Int64  // the gateways' clock less ours, in milliseconds (O-2)
 
 	mu          sync.Mutex
 	gateways    []*gateway
@@ -93,7 +94,7 @@ type pool struct {
 }
 
 func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
-	p := &pool{config: config, roots: roots, memory: memory, unassigned: !config.NoDiscovery, dialled: make(chan struct{})}
+	p := &pool{config: config, roots: roots, memory: memory, unassigned: !config.NoDiscovery, dialled: make(chan struct{}), smallBegan: make(chan struct{}, 1)}
 	p.life, p.close = context.WithCancel(context.Background())
 	p.learn(config.Gateways)
 	return p
@@ -379,7 +380,10 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		}
 	}
 	p.open, p.returnAt = append(p.open, added), now.Add(settleTime+rand.N(settleTime))
-	p.monitoring.Do(func() { go p.monitor() })
+	p.monitoring.Do(func() {
+		go p.monitor()
+		go p.watchForStalls()
+	})
 	go p.supervise(added)
 }
 

@@ -32,9 +32,8 @@ struct Trace {
 }
 
 impl Exchange {
-    pub(crate) fn new(stream: ClientStream, link: &Link, is_small: bool) -> Self {
-        let (gateway, outstanding) = (link.gateway.clone(), is_small.then(|| link.begin_small()));
-        Self { stream, gateway, ended_write: false, outstanding, trace: None }
+    pub(crate) fn new(stream: ClientStream, link: &Link, outstanding: Option<Outstanding>) -> Self {
+        Self { stream, gateway: link.gateway.clone(), ended_write: false, outstanding, trace: None }
     }
 
     /// A download's head has come. How long the rest takes is up to its reader.

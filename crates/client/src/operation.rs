@@ -185,7 +185,8 @@ impl Operation {
         }
         self.place = stream.place();
         let key = self.key_for(&link, started);
-        let mut exchange = Exchange::new(stream, &link, opening.is_small);
+        let outstanding = opening.is_small.then(|| self.client.pool().begin_small(&link));
+        let mut exchange = Exchange::new(stream, &link, outstanding);
         if let Some(observer) = self.client.observer.clone() {
             exchange.trace(observer, &link, self.id, key.clone(), started);
         }

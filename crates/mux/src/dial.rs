@@ -195,6 +195,16 @@ impl Connection {
         self.shared().with(|state| state.liveness.silence(Instant::now()))
     }
 
+    /// How long it is since the server was last heard.
+    pub fn unheard_for(&self) -> Duration {
+        self.shared().with(|state| state.liveness.heard_at.elapsed())
+    }
+
+    /// Pings the server at once, unless a ping is unanswered.
+    pub fn ping(&self) {
+        self.shared().with(|state| state.ping_at_once());
+    }
+
     /// How long the link itself may keep the server from being heard, by its recent round trips.
     pub fn slack(&self) -> Duration {
         self.shared().with(|state| state.liveness.slack())

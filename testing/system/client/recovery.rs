@@ -144,6 +144,25 @@ async fn p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again() {
     farm.assert_holds("thumb", b"second").await;
 }
 
+/// No gateway can be ejected so soon. A busy machine may spoil many tries, so one is enough.
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_a_a_small_operation_leaves_a_paused_gateway_before_that_is_ejected() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let leaves_early = async || {
+        let (client, log) = connect(&farm.cluster, |it| (it.discover, it.connections) = (false, 2));
+        client.ready().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let victim = log.gateway_at(0);
+        farm.cluster.pause(&victim);
+        client.on_connection(0).head(BUCKET, "thumb", None).await.unwrap();
+        farm.cluster.resume(&victim);
+        let first = log.take_attempts().remove(0);
+        *first.gateway == victim && first.ended - first.started < Duration::from_millis(240)
+    };
+    eventually("an operation has left early", leaves_early).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn p2_b_e_only_a_write_whose_end_mark_left_is_unknown() {
     let farm = Farm::single().await;

@@ -7,7 +7,7 @@ use keelhaul_mux::{ClientStream, Connection, Health, Open};
 use tokio::time::Instant;
 
 use super::gateways::Address;
-use super::load::{Load, Outstanding};
+use super::load::Load;
 use crate::Key;
 
 /// How long a ping goes unanswered, with nothing else heard and beyond the link's own slack, before we
@@ -80,11 +80,6 @@ impl Link {
             true => self.connection.open_small(open).await,
             false => self.connection.open(open).await,
         }
-    }
-
-    /// Counts a small operation in the connection's load.
-    pub(crate) fn begin_small(&self) -> Outstanding {
-        self.load.begin(Instant::now())
     }
 
     /// A key that is dated by what the gateway's clock shows at `now`, or a little less.

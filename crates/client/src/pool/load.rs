@@ -51,6 +51,10 @@ impl Load {
         Outstanding { load: self.clone(), start }
     }
 
+    pub(super) fn outstanding(&self) -> u32 {
+        self.state.lock().outstanding
+    }
+
     /// The cost of one more request. The age of those that are outstanding counts as a latency too,
     /// so a gateway that has stopped answering is noticed before any request has ended.
     pub(super) fn cost(&self, now: Instant) -> Duration {

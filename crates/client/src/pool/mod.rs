@@ -12,6 +12,7 @@ mod link;
 mod load;
 mod monitor;
 mod route;
+mod stalls;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -47,6 +48,8 @@ pub(crate) struct Pool {
     observer: Option<Arc<dyn Observer>>,
     /// Wakes waiters when a subchannel gets a connection or fails to, or a connection's status changes.
     changed: Notify,
+    /// Wakes the task that looks for stalls.
+    small_began: Notify,
     /// Set when the subchannels have been assigned their gateways.
     assigned: SetOnce<()>,
     started_at: Instant,
@@ -96,6 +99,7 @@ impl Pool {
             directory: Directory::new(config, budget)?,
             observer,
             changed: Notify::new(),
+            small_began: Notify::new(),
             assigned: SetOnce::new(),
             started_at: Instant::now(),
             early_until: OnceLock::new(),
@@ -108,6 +112,7 @@ impl Pool {
             tasks.spawn(connector::keep_connected(pool.clone(), subchannel));
         }
         tasks.spawn(monitor::run(pool.clone()));
+        tasks.spawn(stalls::run(pool.clone()));
         tasks.spawn(detour::run(pool.clone()));
         Ok(pool)
     }
@@ -130,6 +135,18 @@ impl Pool {
     fn links(&self) -> impl Iterator<Item = Arc<Link>> {
         let first = rand::random_range(..self.size());
         (first..self.size()).chain(0..first).filter_map(|subchannel| self.link(subchannel))
+    }
+
+    /// Those, and the others that have streams.
+    fn all_links(&self) -> Vec<Arc<Link>> {
+        let retiring = self.subchannels.iter().flat_map(|it| it.retiring.lock().clone());
+        self.links().chain(retiring).chain(self.detour.link()).collect()
+    }
+
+    /// Counts a small operation in the load of its connection.
+    pub(crate) fn begin_small(&self, link: &Link) -> Outstanding {
+        self.small_began.notify_one();
+        link.load.begin(Instant::now())
     }
 
     pub(crate) fn abort_all(&self) {

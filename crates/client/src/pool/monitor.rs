@@ -46,9 +46,7 @@ pub(super) async fn run(pool: Arc<Pool>) {
     loop {
         sleep(POLL_PERIOD).await;
         let now = Instant::now();
-        let retiring =
-            pool.subchannels.iter().flat_map(|subchannel| subchannel.retiring.lock().clone());
-        let links: Vec<_> = pool.links().chain(retiring).chain(pool.detour.link()).collect();
+        let links = pool.all_links();
         let best = links.iter().filter_map(|link| link.connection.best_round_trip()).min();
         let best = best.unwrap_or_default();
         slow_since = since(judge_gateways(&links, best, now), &slow_since, now);

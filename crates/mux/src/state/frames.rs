@@ -134,6 +134,13 @@ impl State {
         self.wakers.wake_driver();
     }
 
+    pub(crate) fn ping_at_once(&mut self) {
+        if !self.wire.is_pinging() {
+            self.ping(Instant::now());
+            self.wakers.wake_driver();
+        }
+    }
+
     /// Whether the peer gets more than the routine pings.
     fn is_watched(&self) -> bool {
         self.wire.open_streams() > 0 || self.liveness.is_probed

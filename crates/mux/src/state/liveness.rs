@@ -32,7 +32,7 @@ pub(crate) struct Liveness {
     pub(super) ping_after: Duration,
     ping_every: Duration,
     dead_after: Duration,
-    heard_at: Instant,
+    pub(crate) heard_at: Instant,
     pub(super) pinged_at: Instant,
     /// The next ping is due as if streams were open.
     pub(super) is_probed: bool,

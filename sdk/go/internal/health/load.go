@@ -43,6 +43,13 @@ func (l *Load) End(start, now time.Time) {
 	l.Record(now.Sub(start), now)
 }
 
+// Outstanding is the number of requests that have begun and not ended.
+func (l *Load) Outstanding() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.outstanding
+}
+
 // Cost is that of one more request. The age of those that are outstanding counts as a latency too,
 // so a gateway that has stopped answering is noticed before any request has ended.
 func (l *Load) Cost(now time.Time) time.Duration {

@@ -182,6 +182,35 @@ func (c *Conn) Lag(best, within time.Duration) (lag time.Duration, known bool) {
 	return max(c.roundTrip, time.Since(c.pingedAt), best) - best, !c.pongedAt.IsZero()
 }
 
+// Quiet says for how long a gateway has said nothing.
+type Quiet struct {
+	Unheard time.Duration
+	Silence time.Duration // the part of that in which a ping has been unanswered
+	Slack   time.Duration // how much the link itself may explain
+}
+
+// Quiet describes the gateway as it is now.
+func (c *Conn) Quiet() Quiet {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	quiet := Quiet{Unheard: time.Since(c.flow.heardAt), Slack: c.flow.slack()}
+	if !c.pingedAt.IsZero() && !c.pongedAt.IsZero() { // before the first pong, the link may explain anything
+		quiet.Silence = min(quiet.Unheard, time.Since(c.pingedAt))
+	}
+	return quiet
+}
+
+// Ping pings the gateway at once, unless a ping is unanswered.
+func (c *Conn) Ping() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.isPinging() {
+		c.timePing()
+	}
+}
+
+func (c *Conn) isPinging() bool { return c.pingDue || c.pingAnswered < c.pingSent }
+
 // Probe asks for one more ping as soon as a busy connection would have it, even if this one is idle.
 func (c *Conn) Probe() {
 	c.mu.Lock()
@@ -278,7 +307,7 @@ func (c *Conn) watch() {
 		c.mu.Lock()
 		c.quietTicks++
 		switch {
-		case c.pingDue || c.pingAnswered < c.pingSent:
+		case c.isPinging():
 			if c.silentTicks++; c.isSilentFor(deadTicks) {
 				c.fail(errSilent, codeTimedOut)
 			}

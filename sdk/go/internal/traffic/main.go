@@ -1,5 +1,5 @@
 // Traffic puts the Go client under the load of bench/workloads/slow-link.toml, for `python3 -m bench.compare drill
-// slow-link`. It prints a line when the load starts, and at the end how long small operations waited
+// slow-link` and `failover`. It prints a line when the load starts, and at the end how long small operations waited
 // from their intended starts.
 package main
 
@@ -13,6 +13,7 @@ import (
 	"log"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ var classes = []class{
 type report struct {
 	mu            sync.Mutex
 	WaitsMs       map[string][]int64 `json:"waits_ms"`
+	WorstMs       map[int64]int64    `json:"worst_ms"` // of the small operations that were due in each Unix second
 	Errors, Wrong int
 }
 
@@ -60,7 +62,7 @@ func main() {
 
 	fmt.Println("started")
 	var running sync.WaitGroup
-	result, start := &report{WaitsMs: map[string][]int64{}}, time.Now()
+	result, start := &report{WaitsMs: map[string][]int64{}, WorstMs: map[int64]int64{}}, time.Now()
 	for range clients {
 		client := open()
 		for _, c := range classes {
@@ -99,7 +101,11 @@ func (c class) run(ctx context.Context, client *keelhaul.Client, body []byte, in
 	}
 	result.mu.Lock()
 	defer result.mu.Unlock()
-	result.WaitsMs[c.name] = append(result.WaitsMs[c.name], time.Since(intended).Milliseconds())
+	waitMs := time.Since(intended).Milliseconds()
+	result.WaitsMs[c.name] = append(result.WaitsMs[c.name], waitMs)
+	if strings.HasPrefix(c.name, "small") {
+		result.WorstMs[intended.Unix()] = max(result.WorstMs[intended.Unix()], waitMs)
+	}
 	if err != nil {
 		result.Errors++
 	} else if !bytes.Equal(got, body) {

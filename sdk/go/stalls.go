@@ -1,0 +1,61 @@
+package keelhaul
+
+import (
+	"slices"
+	"time"
+)
+
+// Small operations leave a gateway that has stopped long before the monitor would move them. The policy
+// and its numbers are those of crates/client/src/pool/stalls.rs, which says what each trades.
+const (
+	stallCheckEvery = 25 * time.Millisecond
+	timesTheSlack   = 4
+)
+
+// beginSmall counts a small operation in the load of its connection.
+func (p *pool) beginSmall(c *connection, at time.Time) {
+	c.load.Begin(at)
+	select {
+	case p.smallBegan <- struct{}{}:
+	default:
+	}
+}
+
+// watchForStalls sleeps unless a small operation is outstanding.
+func (p *pool) watchForStalls() {
+	for waitFor(p.life, p.smallBegan) {
+		for asleepAt := time.Now(); waitFor(p.life, time.After(stallCheckEvery)); asleepAt = time.Now() {
+			// After a pause of this process, answers may be waiting unread.
+			if time.Since(asleepAt) < 2*stallCheckEvery && !p.checkForStalls() {
+				break
+			}
+		}
+	}
+}
+
+func (p *pool) checkForStalls() (anyOutstanding bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	busy := func(c *connection) bool { return c.load.Outstanding() > 0 }
+	anyLate := slices.ContainsFunc(p.open, func(c *connection) bool {
+		quiet := c.Quiet()
+		return busy(c) && quiet.Silence > quiet.Slack
+	})
+	for _, c := range p.open {
+		quiet := c.Quiet()
+		// The others are pinged to show that the trouble is not at this end.
+		if (anyLate || busy(c)) && quiet.Unheard >= stallCheckEvery+quiet.Slack {
+			c.Ping()
+		}
+		answers := func(other *connection) bool {
+			return other.gateway != c.gateway && other.status == good && other.State().Usable && other.Quiet().Unheard < quiet.Silence/2
+		}
+		if slack := timesTheSlack * quiet.Slack; quiet.Silence > slack && slices.ContainsFunc(p.open, answers) {
+			c.load.Record(quiet.Silence, time.Now())
+			if quiet.Silence >= pollPeriod+slack {
+				c.GiveUp(false)
+			}
+		}
+	}
+	return slices.ContainsFunc(p.open, busy)
+}
