@@ -36,6 +36,20 @@ so each later dial would have hung until a second one was made, after 1.5 to 3 s
 has failed comes last until it has answered again, and is tried only by a connection that is working
 elsewhere meanwhile.
 
+## More than 64 gateways
+
+Among 100 gateways the busiest had 2.1 times the mean. We found two causes by reading.
+
+- A welcome named only 64. A client took those that a later welcome named for new, and moved connections to
+  them. A welcome now names as many as fit, which is about 400.
+- A client that is configured with every gateway asked any of them, and each gateway counts by itself. With 72,
+  each deals out under half a round, from a random place. Clients now ask one of the same four, so no
+  gateway is assigned over four connections more than another.
+
+One assigner would be exact, but would delay every new client by half a second if it hung. Starting each
+gateway's count at its own place needs no change in clients, but we reckoned that it leaves 1.18 times the mean.
+The Go client kept its first connection wherever it had asked, and now closes it unless it is assigned there.
+
 ## When every connection is lost at once
 
 In `storm.toml`, 99% of 2,400 connections were back in 0.58 s, and in 1.48 s when one gateway was

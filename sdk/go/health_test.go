@@ -224,3 +224,16 @@ func TestP6aASmallOperationLeavesAPausedGatewayBeforeThatIsEjected(t *testing.T)
 		})
 	}
 }
+
+func TestO2AClientLeavesNoConnectionAtTheGatewayThatAssignedItElsewhere(t *testing.T) {
+	s, used := newStore(t), map[string]int{}
+	s.put("a", nil)
+	for range 4 {
+		one := s.with(oneConnection, func(c *keelhaul.Config) { c.Gateways = c.Gateways[:1] })
+		must(one.Stat(t.Context(), s.bucket, "a", nil))
+		used[one.Addresses()[0]]++
+	}
+	if len(used) != 2 {
+		t.Errorf("the connections lead to %v", used)
+	}
+}

@@ -33,6 +33,8 @@ const (
 	// A connection is replaced after one to two of these, since only a welcome tells of new gateways.
 	connectionLife = 5 * time.Minute
 	maxGateways    = 1024
+	// assigners is how many gateways are asked for assignments, as in crates/client/src/pool/gateways.rs.
+	assigners = 4
 	// While the pool makes its first connections, each takes only so many streams. A burst that all went
 	// to the first would have one connection's rate, which on a lossy link is far less than the link's.
 	earlyStreams = 2
@@ -304,6 +306,14 @@ func (p *pool) grow(avoid *gateway) {
 		return
 	}
 	excess[avoid] += 2 * p.config.Connections
+	if p.unassigned {
+		byAddress := slices.SortedFunc(slices.Values(p.gateways), func(a, b *gateway) int { return cmp.Compare(a.address, b.address) })
+		for part := range slices.Chunk(byAddress, (len(byAddress)+assigners-1)/assigners) {
+			if part[0].failures == 0 {
+				excess[part[0]]--
+			}
+		}
+	}
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	chosen := slices.MinFunc(candidates, func(a, b *gateway) int { return cmp.Or(excess[a]-excess[b], a.failures-b.failures) })
 	chosen.dialSince = now
@@ -356,6 +366,10 @@ func (p *pool) dial(g *gateway, hello []byte) {
 	}
 	if p.unassigned {
 		p.assign(welcome.Gateways)
+		if g.assigned == 0 && slices.Contains(welcome.Gateways, g.address) {
+			conn.Close() // or else each client would leave a connection at one of the few assigners
+			return
+		}
 	}
 	now := time.Now()
 	if len(p.open) == 0 { // a gateway is dialled once at a time, so some may need a second round

@@ -26,9 +26,9 @@ use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
 use crate::{admin, context, copy, get, multipart, names, put, settings, validate, wait};
 
-/// How many other gateways a WELCOME names, and how many bytes of it they may take.
-const MAX_WELCOME_GATEWAYS: usize = 64;
-const MAX_WELCOME_BYTES: usize = 4096;
+/// How much of a WELCOME the gateways' addresses may take, which is enough for about 400. A client takes
+/// any that it is told of later for new ones, and moves connections to them.
+const MAX_WELCOME_BYTES: usize = keelhaul_mux::MAX_MESSAGE - 1024;
 
 /// For each connection that asks. With this many, a put that waits for a disk holds up no get.
 const RESERVED_SLOTS: u32 = 4;
@@ -172,10 +172,10 @@ impl Gateway {
             self.next_gateway.fetch_add(session.wanted_gateways.into(), Ordering::Relaxed);
         let first = next_gateway.checked_rem(map.gateways.len() as u64).unwrap_or(0);
         let (before, after) = map.gateways.split_at(first as usize);
-        let gateways = (after.iter().chain(before).take(MAX_WELCOME_GATEWAYS))
+        let gateways = (after.iter().chain(before))
             .map(|gateway| gateway.address.clone())
             .take_while(|address| {
-                bytes += address.len();
+                bytes += prost::encoding::string::encoded_len(1, address);
                 bytes <= MAX_WELCOME_BYTES
             })
             .collect();

@@ -94,6 +94,8 @@ impl Connector<'_> {
             while timeout(ANSWER_TIME, assigned.wait()).await.is_err()
                 && directory.gateways.lock().count() == 1
             {}
+        } else if directory.discover {
+            directory.gateways.lock().turn_to_assigner();
         }
         let link = self.connect(None).await;
         if !directory.discover || self.index > 0 {

@@ -1,6 +1,6 @@
 //! Which gateways there are, and which one each subchannel should dial. No I/O.
 //!
-//! Each subchannel is *assigned* a gateway. The first gateway that the client meets assigns them
+//! Each subchannel is *assigned* a gateway. One of a few *assigners* deals them out
 //! round-robin, so the connections of all clients together spread evenly. A subchannel whose gateway
 //! is down stays elsewhere and keeps trying to return, which is how a gateway gets its share back
 //! (P6.c) without anything ever moving for another reason.
@@ -17,6 +17,10 @@ use crate::timing::MEMBERSHIP_AGE;
 
 /// More than any cluster has. It bounds what a gateway can make us remember.
 const MAX_GATEWAYS: usize = 2048;
+
+/// How many gateways are asked for assignments. Each counts by itself, so with more the busiest gateway
+/// may have so many more connections than the idlest. With fewer, one that hangs delays more new clients.
+const ASSIGNERS: usize = 4;
 
 /// Each return to a gateway that has not mended delays some requests by about half a second.
 const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(64);
@@ -76,6 +80,14 @@ impl Gateways {
         }
         let is_first = !std::mem::replace(&mut self.has_learned, true);
         self.assign(&added, is_first);
+    }
+
+    /// Has the first subchannel begin at an assigner. Clients that know the same gateways take the same
+    /// ones for those.
+    pub(super) fn turn_to_assigner(&mut self) {
+        let assigners = self.known.iter().step_by(self.known.len().div_ceil(ASSIGNERS).max(1));
+        self.subchannels[0].assigned =
+            assigners.choose(&mut rand::rng()).map(|it| it.address.clone());
     }
 
     /// How many assignments `subchannel` should ask a gateway for. One subchannel asks for all, once.
@@ -252,6 +264,27 @@ mod tests {
     fn connections_spread_over_gateways_that_were_only_learned_of() {
         let dialled = dial_all(&mut farm(40));
         assert_eq!(count_each(&dialled).into_values().collect::<Vec<_>>(), [60; 40]);
+    }
+
+    #[test]
+    fn connections_spread_evenly_over_many_gateways_that_each_count_by_themselves() {
+        let all = cluster(72);
+        let mut counters = BTreeMap::new();
+        let client = |_| {
+            let mut gateways = Gateways::new(4, rand::random_range(..72));
+            gateways.configure(all.clone());
+            gateways.turn_to_assigner();
+            let asked = gateways.choose(0, &[]).unwrap();
+            let next = counters.entry(asked.clone()).or_insert_with(|| rand::random_range(0..72));
+            let mut list = all.clone();
+            list.rotate_left(*next % 72);
+            *next += 4;
+            gateways.learn(&asked, list.clone());
+            gateways.take_assignments(&list);
+            gateways
+        };
+        let dialled = dial_all(&mut Vec::from_iter((0..600).map(client)));
+        assert!(count_each(&dialled).values().all(|count| (29..=37).contains(count)));
     }
 
     #[test]
