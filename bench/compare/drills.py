@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from . import sizes, usage
+from .failover import resume
 from .feeds import feed, waiting
 from .figures import MIB
 from .health import lost_machine, noisy, slow_link
@@ -138,6 +139,7 @@ def far(rig: Rig) -> dict[str, float]:
 DRILLS = {
     "master": master,
     "stampede": stampede,
+    "resume": resume,
     "far": far,
     "overload": overload,
     "greedy": greedy,

@@ -128,26 +128,31 @@ def both(rust: dict[str, float], go: dict[str, float]) -> dict[str, float]:
     return named | {"wrong": rust["wrong"] + go["wrong"]}
 
 
-def slow_link(rig: Rig) -> dict[str, float]:
-    """One of four gateways gets a slow and lossy link to its clients. This takes root."""
+def make_link(bytes_s: int, queue_bytes: int) -> None:
+    """Makes the link that `throttled` ports share. This takes root."""
     # In a network namespace of this process's own, so that no rule outlives it.
     if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
         raise Failed("cannot make a network namespace")
     run(*"ip link set lo up mtu 9000".split())
     run(*"tc qdisc add dev lo root handle 1: htb direct_qlen 100000".split())
-    run(*f"tc class add dev lo parent 1: classid 1:1 htb rate {LINK_BYTES_S}bps".split())
-    run(*f"tc qdisc add dev lo parent 1:1 bfifo limit {LINK_QUEUE_BYTES}".split())
+    run(*f"tc class add dev lo parent 1: classid 1:1 htb rate {bytes_s}bps".split())
+    run(*f"tc qdisc add dev lo parent 1:1 bfifo limit {queue_bytes}".split())
+
+
+def slow_link(rig: Rig) -> dict[str, float]:
+    """One of four gateways gets a slow and lossy link to its clients."""
+    make_link(LINK_BYTES_S, LINK_QUEUE_BYTES)
     with site(rig, "slow-link", gateways=4) as it:
         port = it.having("gateway")[0]["address"].split(":")[1]
         return both(it.rust(throttled(port), FAULT_AT_S), it.go(throttled(port)))
 
 
 @contextlib.contextmanager
-def throttled(port: str) -> Iterator[None]:
+def throttled(port: str, loss_percent: int = LINK_LOSS_PERCENT) -> Iterator[None]:
     rules = """add table ip slow
         add chain ip slow leaving { type filter hook output priority 0; }
         add chain ip slow arriving { type filter hook input priority 0; }\n"""
-    loss = f"numgen random mod 100 < {LINK_LOSS_PERCENT} drop"
+    loss = f"numgen random mod 100 < {loss_percent} drop"
     for packets in (f"tcp sport {port}", f"tcp dport {port}"):
         rules += f"add rule ip slow leaving {packets} meta priority set 1:1\n"
         rules += f"add rule ip slow arriving {packets} {loss}\n"

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Times expiry and collection on a local cluster, and prints the figures as JSON.
 
-    beside   Objects that are due, spread evenly among young ones. They are empty.
-    churn    Objects of one chunk, from when they fall due until storage has none.
-    upgrade  The census of a catalog with no counts, and then the fill of a new rule's index.
+beside   Objects that are due, spread evenly among young ones. They are empty.
+churn    Objects of one chunk, from when they fall due until storage has none.
+upgrade  The census of a catalog with no counts, and then the fill of a new rule's index.
 """
 
 import argparse

@@ -226,6 +226,7 @@ func (o *operation) recover(err error) error {
 		o.clock.Forgive()
 	}
 	o.clock.EndAttempt()
+	isTransfer := o.stream != nil && !o.stream.IsSmall() && o.clock.WaitsUntil.IsZero()
 	o.hangUp(code.refused() || code.failed())
 	if err = interpret(err); o.bind(err) {
 		return nil
@@ -241,7 +242,8 @@ func (o *operation) recover(err error) error {
 	if o.failures == 0 {
 		o.lacking = nil
 	}
-	if code == ErrUnavailable || code == codeOutcomeUnknown {
+	lacks := code == ErrUnavailable || code == codeOutcomeUnknown
+	if lacks {
 		o.lacking = o.gateway
 	}
 	// Work that loses its connection is not extra load, and the pool paces the redial.
@@ -261,10 +263,17 @@ func (o *operation) recover(err error) error {
 		// Only a retry that would add to an overload waits until it can be paid for. After any
 		// other fault, one part's outage would hold up the retries that need other parts.
 		if isPaid || code != ErrBusy || o.client.retries.trySpend() {
-			return nil
+			break
 		}
 		pause = 0
 	}
+	if isTransfer && (lost || lacks) {
+		o.client.pool.turns.take(o.ctx, o.client.pool.life, o.clock.Limit())
+	}
+	if o.ctx.Err() != nil {
+		return o.fail(o.ctx.Err())
+	}
+	return nil
 }
 
 // wasInterrupted reports whether the present attempt is a transfer that still had bytes to move.

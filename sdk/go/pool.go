@@ -80,6 +80,7 @@ type pool struct {
 	close       context.CancelFunc
 	stripe      stripeSize
 	monitoring  sync.Once
+	turns       turns
 	smallBegan  chan struct{} // wakes watchForStalls
 	clockOffset atomic.Int64  // the gateways' clock less ours, in milliseconds (O-2)
 
@@ -98,6 +99,7 @@ type pool struct {
 func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
 	p := &pool{config: config, roots: roots, memory: memory, unassigned: !config.NoDiscovery, dialled: make(chan struct{}), smallBegan: make(chan struct{}, 1)}
 	p.life, p.close = context.WithCancel(context.Background())
+	p.turns = make(turns, turnBurst)
 	p.learn(config.Gateways)
 	return p
 }
@@ -397,6 +399,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 	p.monitoring.Do(func() {
 		go p.monitor()
 		go p.watchForStalls()
+		go p.turns.giveOut(p.life, p.delay)
 	})
 	go p.supervise(added)
 }

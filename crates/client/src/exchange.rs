@@ -18,6 +18,8 @@ use crate::{Attempt, AttemptOutcome, Key, Observer};
 pub(crate) struct Exchange {
     pub(crate) stream: ClientStream,
     pub(crate) gateway: Arc<str>,
+    /// As far as is known.
+    pub(crate) is_small: bool,
     /// This is a write, and all that it needs to take effect has been handed to the connection.
     ended_write: bool,
     /// Set while this counts as a small operation that waits for its answer.
@@ -33,12 +35,19 @@ struct Trace {
 
 impl Exchange {
     pub(crate) fn new(stream: ClientStream, link: &Link, outstanding: Option<Outstanding>) -> Self {
-        Self { stream, gateway: link.gateway.clone(), ended_write: false, outstanding, trace: None }
+        Self {
+            stream,
+            gateway: link.gateway.clone(),
+            is_small: outstanding.is_some(),
+            ended_write: false,
+            outstanding,
+            trace: None,
+        }
     }
 
     /// A download's head has come. How long the rest takes is up to its reader.
     pub(crate) fn begin_body(&mut self, is_small: bool) {
-        self.outstanding = None;
+        (self.outstanding, self.is_small) = (None, is_small);
         if !is_small {
             self.stream.set_repeatable(Repeatable::Download);
         }

@@ -318,6 +318,7 @@ impl Operation {
         } else if is_lost && let Some(at) = self.place.moved_at() {
             self.retry.was_queued(at);
         }
+        let is_transfer = !exchange.is_small && self.retry.waits_until.is_none();
         self.end_attempt(exchange, &fault);
         if let (Effect::Write(key), Fault::Answered(error)) = (&mut self.effect, &fault)
             && let Some(generation) = error.generation.filter(|_| key.needs_binding())
@@ -346,7 +347,12 @@ impl Operation {
         // A lost connection is replaced by the pool, which knows better where to go.
         self.avoid = (!is_lost).then_some(gateway);
         let waited = self.retry.wait(fault, &self.client.shared.retry_budget).await;
-        waited.map_err(|fault| self.give_up(fault))
+        waited.map_err(|fault| self.give_up(fault))?;
+        if is_transfer && (is_lost || lacks) {
+            // Boxed, so that the many streams that never fail do not carry room for it.
+            Box::pin(self.client.pool().turns.take(self.retry.limit())).await;
+        }
+        Ok(())
     }
 
     /// Ends a failed attempt, for a caller that has its own reason to make another.

@@ -58,14 +58,22 @@ impl Load {
     /// The cost of one more request. The age of those that are outstanding counts as a latency too,
     /// so a gateway that has stopped answering is noticed before any request has ended.
     pub(super) fn cost(&self, now: Instant) -> Duration {
-        let (now, state) = (now - self.epoch, self.state.lock());
-        let mean_start = state.starts.checked_div(state.outstanding).unwrap_or(now);
-        let mean_age = now.saturating_sub(mean_start).min(LONGEST);
-        state.peak(now).max(mean_age) * (state.outstanding + 1)
+        let state = self.state.lock();
+        state.latency(now - self.epoch) * (state.outstanding + 1)
+    }
+
+    /// The same, if that request were alone.
+    pub(super) fn latency(&self, now: Instant) -> Duration {
+        self.state.lock().latency(now - self.epoch)
     }
 }
 
 impl State {
+    fn latency(&self, now: Duration) -> Duration {
+        let mean_start = self.starts.checked_div(self.outstanding).unwrap_or(now);
+        self.peak(now).max(now.saturating_sub(mean_start).min(LONGEST))
+    }
+
     fn peak(&self, now: Duration) -> Duration {
         let half_lives = now.saturating_sub(self.peak_at).div_duration_f64(HALF_LIFE);
         self.peak.mul_f64((-half_lives).exp2())

@@ -11,6 +11,7 @@ mod gateways;
 mod link;
 mod load;
 mod monitor;
+mod pacing;
 mod route;
 mod stalls;
 
@@ -32,6 +33,7 @@ use self::detour::Detour;
 use self::dial::Directory;
 pub(crate) use self::link::Link;
 pub(crate) use self::load::Outstanding;
+use self::pacing::Turns;
 use self::route::Candidate;
 pub(crate) use self::route::Route;
 use crate::stripe::StripeSize;
@@ -44,6 +46,7 @@ const EARLY_STREAMS: usize = 2;
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
     detour: Detour,
+    pub(crate) turns: Turns,
     directory: Directory,
     observer: Option<Arc<dyn Observer>>,
     /// Wakes waiters when a subchannel gets a connection or fails to, or a connection's status changes.
@@ -96,6 +99,7 @@ impl Pool {
         let pool = Arc::new(Self {
             subchannels: (0..config.connections).map(|_| Subchannel::default()).collect(),
             detour: Detour::default(),
+            turns: Turns::new(),
             directory: Directory::new(config, budget)?,
             observer,
             changed: Notify::new(),
@@ -113,6 +117,7 @@ impl Pool {
         }
         tasks.spawn(monitor::run(pool.clone()));
         tasks.spawn(stalls::run(pool.clone()));
+        tasks.spawn(pacing::run(pool.clone()));
         tasks.spawn(detour::run(pool.clone()));
         Ok(pool)
     }

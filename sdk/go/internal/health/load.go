@@ -55,11 +55,22 @@ func (l *Load) Outstanding() int {
 func (l *Load) Cost(now time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.latency(now) * time.Duration(l.outstanding+1)
+}
+
+// Latency is the same, if that request were alone.
+func (l *Load) Latency(now time.Time) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.latency(now)
+}
+
+func (l *Load) latency(now time.Time) time.Duration {
 	latency, n := l.faded(now), time.Duration(l.outstanding)
 	if n > 0 {
 		latency = max(latency, min(now.Sub(l.epoch)-l.starts/n, Longest))
 	}
-	return latency * (n + 1)
+	return latency
 }
 
 func (l *Load) count(change int, start time.Time) {

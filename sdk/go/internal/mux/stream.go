@@ -233,6 +233,13 @@ func (s *Stream) Sent() (open, end bool) {
 	return s.id != 0, s.endSent
 }
 
+// IsSmall reports whether the stream is small, as far as is known.
+func (s *Stream) IsSmall() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.small
+}
+
 // TurnedOutLarge says that the stream is not small after all. It reports whether the stream is in a
 // reserved slot, and so should be closed.
 func (s *Stream) TurnedOutLarge() (reserved bool) {
