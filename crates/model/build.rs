@@ -7,9 +7,9 @@ use protox::prost_reflect::prost_types::{
 
 /// The integer fields that have a type of their own in Rust. `src/proto.rs` encodes them.
 const TYPED_FIELDS: &[(&str, &[&str])] = &[
-    ("NodeId", &["StorageNode.id", "Topology.last_storage_id"]),
+    ("NodeId", &["StorageNode.id", "Topology.last_storage_id", "FormerMember.node"]),
     ("NodeIds", &["Group.members", "Group.leavers", "Fetch.sources"]),
-    ("GroupId", &["Chunk.group", "GroupEpoch.group"]),
+    ("GroupId", &["Chunk.group", "GroupEpoch.group", "FormerMember.group"]),
     (
         "ColumnId",
         &[

@@ -38,6 +38,8 @@ pub(crate) struct Checkpoints<'a> {
     /// The longest durable prefix, when it should next be recorded, and whether it has yet to be.
     latest: Option<Box<(Checkpoint, Instant, Option<Naming>)>>,
     recording: Option<BoxFuture<'a, (Recorded, Option<Naming>)>>,
+    /// A node may answer a seal and lose its disk before the other nodes have answered.
+    sealing: Option<Naming>,
     /// The client cannot let go of its bytes until a checkpoint covers this many.
     wanted: u64,
     /// The catalog has been asked whether this write is already decided.
@@ -65,6 +67,7 @@ impl<'a> Checkpoints<'a> {
             write,
             latest,
             recording,
+            sealing: None,
             wanted: 0,
             looked_up: false,
             reserve_at,
@@ -91,10 +94,14 @@ impl<'a> Checkpoints<'a> {
         if saved.sum.size > known && saved.sum.size.is_multiple_of(self.alignment) {
             let layout = saved.layout.clone();
             let checkpoint = Checkpoint { sum: saved.sum, salt: position.salt, layout };
-            let earlier = self.latest.take().and_then(|latest| latest.2);
+            let earlier = self.latest.take().and_then(|latest| latest.2).or(self.sealing.take());
             let naming = earlier.unwrap_or_else(|| self.call.gateway.unnamed.begin());
             self.latest = Some(Box::new((checkpoint, Instant::now(), Some(naming))));
         }
+        let sealing = self.sealing.take();
+        self.sealing = writer
+            .is_sealing()
+            .then(|| sealing.unwrap_or_else(|| self.call.gateway.unnamed.begin()));
         // The upload may have to go on through another gateway, and would else send all this again.
         if !self.has_drained && position.offset > 0 && self.call.gateway.shutdown.is_cancelled() {
             (self.has_drained, self.wanted) = (true, self.wanted.max(position.offset));

@@ -20,7 +20,7 @@ struct Generations {
     earlier: Vec<(u64, Weak<()>)>,
 }
 
-/// Held from about a seal until the catalog has answered. No client may be able to prolong that.
+/// Held from before a seal until the catalog has answered. No client may be able to prolong that.
 #[must_use]
 pub(crate) struct Naming {
     _generation: Arc<()>,

@@ -31,6 +31,7 @@ mod metrics;
 mod own_status;
 mod per_node;
 mod placement;
+mod quorums;
 mod reclaim;
 mod report;
 mod rivals;

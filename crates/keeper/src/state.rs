@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, watch};
 
 use crate::metrics::Metrics;
 use crate::storage_admin::StorageAdmin;
-use crate::{Config, Error, invariants, own_status, reclaim, stalls};
+use crate::{Config, Error, invariants, own_status, quorums, reclaim, stalls};
 
 /// What the jobs and the report work with.
 pub(crate) struct Keeper {
@@ -53,6 +53,7 @@ impl Keeper {
             let current = self.map();
             let mut next = ClusterMap::clone(&current);
             edit(&mut next)?;
+            quorums::follow(&current, &mut next);
             if next == *current {
                 return Ok(());
             }

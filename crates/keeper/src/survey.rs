@@ -1,6 +1,7 @@
 //! Every storage node's status, asked for at one moment.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -9,8 +10,8 @@ use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::column::{Column, Holder};
 use keelhaul_model::{Epoch, Error, GroupId, NodeId};
 
-use crate::roster;
 use crate::storage_admin::StorageAdmin;
+use crate::{quorums, roster};
 
 pub(crate) struct Survey {
     pub(crate) map: Arc<ClusterMap>,
@@ -62,16 +63,23 @@ impl Survey {
             })
     }
 
-    /// What has happened since the last complete audit began that could have lost chunks, or found them.
+    /// What has happened since the last audit that could have lost chunks, or found them.
     ///
-    /// A disk can be wiped or swapped for an older copy only while its node is stopped, so every
-    /// start counts. A node that was removed may have taken the last copy of a chunk with it.
+    /// A disk can be wiped or swapped for an older copy only while its node is stopped, and a node that
+    /// was removed may have taken the last copy of a chunk with it. So each start and each removal
+    /// counts, unless the node's groups are all [intact](quorums).
     pub(crate) fn unaudited_events(&self, map: &ClusterMap) -> Vec<String> {
-        let audited = &map.keeper.audited_incarnations;
-        let started = self.started_since_audit(map);
+        let exposed = LazyCell::new(|| {
+            let steady = self.steady(map);
+            let groups =
+                map.groups_by_id().filter(|(id, _)| !quorums::is_intact(map, *id, &steady));
+            let occupants = groups.flat_map(|(id, _)| quorums::occupants(map, id));
+            (!steady.is_empty()).then(|| HashSet::<_>::from_iter(occupants.map(|it| it.node)))
+        });
+        let counts = |node| exposed.as_ref().is_none_or(|exposed| exposed.contains(&node));
+        let started = self.started_since_audit(map).filter(|node| counts(node.id));
         let mut events: Vec<_> = started.map(|node| format!("{} has started", node.name)).collect();
-        let remaining = map.storage_nodes.iter().filter(|node| audited.contains_key(&node.id.0));
-        if remaining.count() < audited.len() {
+        if Self::removed_since_audit(map).any(counts) {
             events.push("a storage node was removed".to_owned());
         }
         if map.keeper.unreachable_chunks > 0 && self.statuses.values().all(Result::is_ok) {
@@ -83,6 +91,13 @@ impl Survey {
             waiting.extend(roster::awaiting_audit(map));
             let sick = map.storage_nodes.iter().filter(|it| it.down || it.broken);
             let sick = sick.filter(|it| waiting.contains(&it.id));
+            // The group audit lets a dead node go, once its moves have ended. Two silent leavers hold one up.
+            let silent = |group: &Group| {
+                group.leavers.iter().filter(|it| self.status(**it).is_none()).count()
+            };
+            let is_held_up =
+                |node| map.groups.iter().any(|it| it.leavers.contains(&node) && silent(it) > 1);
+            let sick = sick.filter(|it| !it.down || counts(it.id) || is_held_up(it.id));
             events.extend(sick.map(|it| format!("{} failed while it drained", it.name)));
         }
         if map.keeper.restored.is_some_and(|restored| !restored.audited) {
@@ -99,6 +114,53 @@ impl Survey {
             let audited = map.keeper.audited_incarnations.get(&node.id.0);
             self.status(node.id).is_some_and(|it| audited != Some(&it.incarnation))
         })
+    }
+
+    pub(crate) fn removed_since_audit(map: &ClusterMap) -> impl Iterator<Item = NodeId> {
+        let listed = HashSet::<_>::from_iter(map.storage_nodes.iter().map(|node| node.id));
+        let audited = map.keeper.audited_incarnations.keys().copied().map(NodeId);
+        audited.filter(move |node| !listed.contains(node))
+    }
+
+    /// Whether what `map` records of [`quorums`] may be believed. A node that refuses an epoch shows that
+    /// the map has gone back, and so may have forgotten members.
+    pub(crate) fn trusts(&self, map: &ClusterMap) -> bool {
+        !quorums::are_broken(map) && self.refused_epochs(map).is_empty()
+    }
+
+    /// The nodes that answer as the processes which the [`quorums`] rest on.
+    pub(crate) fn steady(&self, map: &ClusterMap) -> HashSet<NodeId> {
+        let is_trusted = self.trusts(map);
+        let recorded = map.keeper.quorum_incarnations.iter().filter(|&(&node, &recorded)| {
+            is_trusted && self.status(NodeId(node)).is_some_and(|it| it.incarnation == recorded)
+        });
+        recorded.map(|(&node, _)| NodeId(node)).collect()
+    }
+
+    /// The nodes that answer as other processes, each with its incarnation.
+    pub(crate) fn unsteady(&self, map: &ClusterMap) -> impl Iterator<Item = (NodeId, u64)> {
+        map.storage_nodes.iter().filter_map(|StorageNode { id, .. }| {
+            let now = self.status(*id)?.incarnation;
+            (map.keeper.quorum_incarnations.get(&id.0) != Some(&now)).then_some((*id, now))
+        })
+    }
+
+    /// What the record of [`quorums`] must be told before placement acts on this survey: that the map has
+    /// gone back, and which nodes are new. Several of those may be about to join one group. In turn, the
+    /// record tells which dead nodes may go.
+    pub(crate) fn update_quorums(&self, map: &mut ClusterMap) {
+        if !self.trusts(map) {
+            quorums::forget(map);
+        }
+        let known = &map.keeper.quorum_incarnations;
+        let seated = LazyCell::new(|| quorums::seated(map));
+        let new = self.unsteady(map).filter(|(node, _)| {
+            !(known.is_empty() || known.contains_key(&node.0) || seated.contains(node))
+        });
+        for (node, incarnation) in Vec::from_iter(new) {
+            quorums::record(map, node, incarnation);
+        }
+        quorums::release_dead(map);
     }
 
     /// The groups for which some node refuses the epoch that `map` gives, each with the earliest

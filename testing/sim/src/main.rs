@@ -23,8 +23,8 @@ enum Command {
     /// Runs one history of a cluster. Its last line is a report in JSON.
     History {
         seed: u64,
-        #[arg(long)]
-        only_rollbacks: bool,
+        #[command(flatten)]
+        focus: cluster::Focus,
         /// Prints what is logged at this level or above.
         #[arg(long, value_name = "LEVEL")]
         trace: Option<tracing::Level>,
@@ -36,9 +36,7 @@ fn main() -> ExitCode {
         Command::Cluster(arguments) => runner::cluster::run(&arguments),
         Command::Shard(arguments) => runner::shard::run(&arguments),
         Command::Proof(arguments) => runner::proof::run(&arguments),
-        Command::History { seed, only_rollbacks, trace } => {
-            cluster::run(seed, only_rollbacks, trace)
-        }
+        Command::History { seed, focus, trace } => cluster::run(seed, focus, trace),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

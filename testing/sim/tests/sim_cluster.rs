@@ -76,3 +76,14 @@ fn a_lost_record_is_caught() {
     let lost = report["counts"]["a record was lost"].as_u64().expect("some objects were saved");
     assert_eq!(report["violation"][0], "NoLoss", "{lost} saved objects are gone");
 }
+
+#[test]
+fn p1_h_restarts_in_turn_cost_no_pass_and_hasty_ones_hide_no_loss() {
+    let run = |seed: u64| {
+        let arguments = ["history", &seed.to_string(), "--only-restarts"];
+        report(&Command::new(PROGRAM).args(arguments).output().expect("the simulator"))
+    };
+    for_each_seed(0..2, 2, run, |seed, report| {
+        assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
+    });
+}

@@ -12,3 +12,4 @@ mod mistakes;
 mod placement;
 mod repair;
 mod report;
+mod restarts;

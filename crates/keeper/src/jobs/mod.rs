@@ -43,6 +43,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, witnesses::Witnesses(observations.clone())),
         run(keeper, place::Placement::new(observations.clone())),
         run(keeper, audit::Audit::new(observations.clone())),
+        run(keeper, audit::GroupAudit::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),

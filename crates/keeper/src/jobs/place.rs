@@ -71,6 +71,7 @@ impl Placement {
         if config.roster.check(map).is_ok() {
             config.roster.enrol(map);
         }
+        seen.survey.update_quorums(map);
         // The swap succeeds only on the latest map. So these epochs come from maps that the catalog
         // has gone back from, and no order that was given under one of those may count any more.
         for (number, epoch) in seen.survey.refused_epochs(map) {

@@ -31,7 +31,7 @@ use crate::placement::{self, NodeState};
 use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport};
 use crate::survey::{GroupSurvey, Survey};
 use crate::timers::ROUND;
-use crate::{Keeper, gateways, roster};
+use crate::{Keeper, gateways, quorums, roster};
 
 /// How long reports wait for an audit. In a small cluster that is enough for a keeper to take the
 /// lead, and for two passes. Longer only delays the news that a large cluster's audit is under way.
@@ -230,8 +230,14 @@ fn awaited_audit(survey: &Survey) -> Option<String> {
         return Some(format!("{first}{others}, and the audit of the disks has yet to end"));
     }
     let names = survey.map.keeper.unaudited_gateways.join(", ");
-    (!names.is_empty())
-        .then(|| format!("uploads that were under way at {names} have yet to be audited"))
+    if !names.is_empty() {
+        return Some(format!("uploads that were under way at {names} have yet to be audited"));
+    }
+    // Nothing is lost, but the next start would cost a pass.
+    let (first, _) =
+        survey.unsteady(&survey.map).next().filter(|_| !quorums::are_broken(&survey.map))?;
+    let StorageNode { name, .. } = survey.map.storage_nodes.iter().find(|node| node.id == first)?;
+    Some(format!("{name} has started, and the audit of its groups has yet to end"))
 }
 
 /// Whether the leader is about to move or add groups.

@@ -6,6 +6,7 @@
 //! - `network` and `disk` are what those run on.
 //! - `scenario` is the course of a history, up to its `ending`. It calls on `faults` and on the `operator`.
 //! - `rollback` is its last part but one, in which the catalog loses disks.
+//! - `restarts` is a history of its own, which tries the audit's rules.
 //! - `verdict` lists the checks, and `trace` shows what happened.
 //!
 //! A real process runs one history, since nothing that a killed node held is ever freed.
@@ -21,6 +22,7 @@ mod machine;
 mod network;
 mod operator;
 mod plan;
+mod restarts;
 mod rollback;
 mod scenario;
 mod servers;
@@ -37,8 +39,27 @@ pub(crate) use self::verdict::{Check, FAULT, Report};
 use self::world::World;
 use crate::kernel::{self, Pid};
 
+/// What a history is limited to, so that it has more of that in the same time.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+#[group(multiple = false)]
+pub(crate) struct Focus {
+    /// Leaves out the rounds of other faults, and has six rollbacks of the catalog in each history.
+    #[arg(long)]
+    only_rollbacks: bool,
+    /// Has only restarts of storage nodes, in turn and in haste, on wiped and old disks.
+    #[arg(long)]
+    only_restarts: bool,
+}
+
+impl Focus {
+    pub(crate) fn flag(self) -> Option<&'static str> {
+        let rollbacks = self.only_rollbacks.then_some("--only-rollbacks");
+        rollbacks.or(self.only_restarts.then_some("--only-restarts"))
+    }
+}
+
 /// Runs the history that `seed` stands for, prints its [`Report`], and ends the process.
-pub(crate) fn run(seed: u64, only_rollbacks: bool, trace: Option<tracing::Level>) -> ! {
+pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
     let folder = tempfile::tempdir().expect("a temporary folder").keep();
     let folder = verdict::TEMPORARY_FOLDER.get_or_init(|| folder).clone();
     let credentials = Box::new(Credentials::generate(folder));
@@ -52,7 +73,7 @@ pub(crate) fn run(seed: u64, only_rollbacks: bool, trace: Option<tracing::Level>
 
     let plan = Plan::draw(seed);
     // A thread begins with 1 KiB at most.
-    let plan = Box::new(if only_rollbacks { plan.only_rollbacks() } else { plan });
+    let plan = Box::new(plan.with(focus));
     network::install(plan.network);
     let scheduling_delay = plan.scheduling_delay;
     let direct = move || {
@@ -68,10 +89,14 @@ pub(crate) fn run(seed: u64, only_rollbacks: bool, trace: Option<tracing::Level>
 }
 
 /// The counts that any long run must have.
-pub(crate) fn expected_counts() -> impl Iterator<Item = String> {
+pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
+    if focus.only_restarts {
+        return restarts::EVENTS.map(String::from).into();
+    }
     let faults = Kind::PASSING.into_iter().chain(Kind::DESTRUCTIVE).map(Kind::counted_as);
     let events = faults
         .chain(Change::ALL.map(Change::counted_as))
         .chain(Neighbour::ALL.map(Neighbour::counted_as));
-    events.chain(trace::MILESTONES.into_iter().chain(rollback::EVENTS).map(String::from))
+    let all = events.chain(trace::MILESTONES.into_iter().chain(rollback::EVENTS).map(String::from));
+    all.filter(|it| !focus.only_rollbacks || it.starts_with("rollback")).collect()
 }

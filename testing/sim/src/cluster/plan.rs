@@ -6,6 +6,7 @@ use fastrand::Rng;
 use keelhaul_mux::tls::RecordLayer;
 use keelhaul_storage::Tuning;
 
+use super::Focus;
 use super::ending::Hindrance;
 use super::faults::Kind;
 use super::load::Neighbour;
@@ -28,6 +29,7 @@ pub(super) struct Plan {
     pub(super) has_mixed_sizes: bool,
     /// Whether all storage nodes but the first three have spinning disks.
     pub(super) has_classes: bool,
+    pub(super) focus: Focus,
 }
 
 #[derive(Debug)]
@@ -149,11 +151,26 @@ impl Plan {
             rollbacks: dice.pick(&[0, 1, 2, 3]),
             has_mixed_sizes: dice.0.bool(),
             has_classes: dice.0.f64() < 0.2,
+            focus: Focus::default(),
         }
     }
 
+    pub(super) fn with(mut self, focus: Focus) -> Self {
+        self.focus = focus;
+        if focus.only_restarts {
+            // A gateway that has a choice avoids a node that lags, so only three nodes save chunks short.
+            let nodes = self.size.storage_nodes;
+            self.size.storage_nodes = if nodes < 7 { 3 } else { nodes };
+            self.size.gateways = 2;
+            self.settings.audit_rate = 1;
+            self.settings.max_chunk_age = Duration::from_millis(50);
+            self.settings.abandon_after = Duration::from_secs(20);
+        }
+        if focus.only_rollbacks { self.only_rollbacks() } else { self }
+    }
+
     /// Leaves out the rounds and all else that takes long, for more rollbacks in the same time.
-    pub(super) fn only_rollbacks(self) -> Self {
+    fn only_rollbacks(self) -> Self {
         let faults = Faults { rounds: 0, neighbour: None, repeats_parts: false, ..self.faults };
         Self { faults, bad_link: None, rollbacks: 6, ..self }
     }

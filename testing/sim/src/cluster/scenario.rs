@@ -16,9 +16,9 @@ use super::load::{self, Application, Phase};
 use super::machine::Machine;
 use super::network::{Link, network};
 use super::operator::{self, Change, Operator, PATIENCE};
-use super::rollback;
 use super::verdict::{Check, count, require};
 use super::world::World;
+use super::{restarts, rollback};
 use crate::kernel;
 
 /// How soon the service manager starts a process that has ended.
@@ -35,10 +35,17 @@ pub(super) async fn play(world: &World) {
             sleep(RESTART_WITHIN).await;
         }
     };
+    let history = async {
+        let operator = Operator::new(world);
+        match world.plan.focus.only_restarts {
+            true => restarts::play(world, &operator).await,
+            false => Scenario { world, operator }.play().await,
+        }
+    };
     tokio::select! {
         biased;
         () = supervise => {}
-        () = async { Scenario { world, operator: Operator::new(world) }.play().await } => {}
+        () = history => {}
     }
 }
 

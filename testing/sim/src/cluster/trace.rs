@@ -12,9 +12,13 @@ use crate::kernel::{self, Pid};
 /// What a keeper logs of each lost chunk.
 pub(super) const LOSS: &str = "no copy is left of part of an object";
 
+/// And of each pass over the catalog that an event has called for.
+pub(super) const URGENT_PASS: &str = "auditing the disks at once";
+
 /// Log messages that show a history to have reached something rare, and so are counted.
-pub(crate) const MILESTONES: [&str; 8] = [
+pub(crate) const MILESTONES: [&str; 9] = [
     LOSS,
+    URGENT_PASS,
     "a chunk is damaged",
     "a key range is moving",
     "a storage node is down",

@@ -53,6 +53,8 @@ pub(crate) enum Check {
     Recovery,
     /// Once every object is deleted, every chunk goes, and the disks get their space back.
     Garbage,
+    /// Machines that restart, join or leave in turn cost no pass over the catalog.
+    Cost,
 }
 
 /// The last line that a history's process prints, as JSON.
@@ -73,7 +75,11 @@ pub(super) fn count(what: impl Into<String>) {
 }
 
 pub(super) fn has_counted(what: &str) -> bool {
-    COUNTS.lock().expect("counting cannot panic").contains_key(what)
+    counted(what) > 0
+}
+
+pub(super) fn counted(what: &str) -> u64 {
+    COUNTS.lock().expect("counting cannot panic").get(what).copied().unwrap_or(0)
 }
 
 /// Prints the report, and ends the real process.

@@ -20,14 +20,13 @@ pub(crate) struct Arguments {
     /// Begins no more histories once one has failed.
     #[arg(long)]
     fail_fast: bool,
-    /// Leaves out the rounds of other faults, and has six rollbacks of the catalog in each history.
-    #[arg(long)]
-    only_rollbacks: bool,
+    #[command(flatten)]
+    focus: cluster::Focus,
 }
 
-pub(crate) fn run(Arguments { seeds, level, fail_fast, only_rollbacks }: &Arguments) -> bool {
+pub(crate) fn run(Arguments { seeds, level, fail_fast, focus }: &Arguments) -> bool {
     let program = std::env::current_exe().expect("its own path");
-    let focus = only_rollbacks.then_some("--only-rollbacks");
+    let (expected, focus) = (cluster::expected_counts(*focus).into_iter(), focus.flag());
     let trace = (seeds.seeds == 1).then_some(*level);
     let (mut counts, mut simulated_ms) = (BTreeMap::<_, u64>::new(), 0);
     let mut failures = Failures::new();
@@ -52,8 +51,6 @@ pub(crate) fn run(Arguments { seeds, level, fail_fast, only_rollbacks }: &Argume
     let faults: u64 =
         counts.iter().filter(|(what, _)| what.starts_with(FAULT)).map(|it| it.1).sum();
     println!("{faults} faults, in {:.1} simulated hours", simulated_ms as f64 / 3.6e6);
-    let expected =
-        cluster::expected_counts().filter(|it| focus.is_none() || it.starts_with("rollback"));
     let missing = Vec::from_iter(expected.filter(|it| !counts.contains_key(it)));
     let defect = std::env::var("KEELHAUL_DEFECT").map(|name| format!("KEELHAUL_DEFECT={name} "));
     let defect = defect.unwrap_or_default();

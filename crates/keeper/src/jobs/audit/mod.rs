@@ -5,16 +5,20 @@
 //!
 //! One pass follows another, at `audit_rate`. A pass is *urgent*, and much faster, if something
 //! [may have lost chunks](Survey::unaudited_events) or some are known to be lost or unreachable. A complete pass
-//! records in the cluster map what it found, and which process each storage node was when it began.
+//! records in the cluster map what it found, and after an event, which process each storage node was when it began.
 //! The health report compares that record with the nodes as they are now. So no keeper has to
 //! witness an event, and a record that a former leader writes late vouches for nothing newer.
 //!
 //! A chunk that was lost before any record named it would escape. So such a pass first waits for the
 //! gateways' commits. It records the gateways that it could not wait for, and another follows for those.
 //! The writes that it cannot know of are [fenced](keelhaul_catalog::Catalog::raise_audit_fence).
+//!
+//! Most starts [cannot have lost anything](crate::quorums), and need only the [`GroupAudit`].
 
 mod findings;
+mod groups;
 mod pass;
+mod recount;
 mod search;
 
 use std::collections::BTreeMap;
@@ -25,6 +29,7 @@ use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::groups::GroupAudit;
 use self::pass::Pass;
 use super::watch::Observations;
 use super::{Job, pause_point};
@@ -70,7 +75,10 @@ impl Job for Audit {
         }
         pause_point("AuditBegun").await;
 
-        let (started, incarnations) = (Instant::now(), incarnations(&map, &seen.survey));
+        // Any other pass has not waited for the writes of earlier processes, so it vouches for none.
+        let incarnations =
+            if events.is_empty() { BTreeMap::new() } else { incarnations(&map, &seen.survey) };
+        let started = Instant::now();
         let pass = Pass::new(keeper, follows_event, incarnations.clone(), unaudited_gateways);
         let is_first = std::mem::take(&mut self.is_new);
         if is_first {
@@ -81,7 +89,13 @@ impl Job for Audit {
             () = self.supervise(keeper, &pass, is_first) => return Ok(Duration::ZERO),
         }
         let record = |next: &mut ClusterMap| {
-            next.keeper.audited_incarnations.clone_from(&incarnations);
+            if pass.vouches() {
+                let removed = Vec::from_iter(Survey::removed_since_audit(&map));
+                removed
+                    .iter()
+                    .for_each(|node| _ = next.keeper.audited_incarnations.remove(&node.0));
+                next.keeper.audited_incarnations.extend(&incarnations);
+            }
             next.keeper.unaudited_gateways.clone_from(&pass.unaudited_gateways);
             next.keeper.audit_place = None;
             // The rest takes a pass that began under `map`.
@@ -150,7 +164,9 @@ impl Audit {
             let is_due = saved.elapsed() >= (started.elapsed() / 8).max(REST_ROUNDS * ROUND);
             let has_moved_on = !pass.hurries();
             if (is_due || owes_save && has_moved_on)
-                && let Some(place) = pass.place().filter(|it| it.encoded_len() <= MAX_PLACE_BYTES)
+                && let Some(place) = pass.place()
+                && place.remaining.iter().map(Message::encoded_len).sum::<usize>()
+                    <= MAX_PLACE_BYTES
             {
                 let save = keeper.edit_map(|map| {
                     map.keeper.audit_place = Some(place.clone());
@@ -161,6 +177,14 @@ impl Audit {
                 }
                 saved = Instant::now();
                 owes_save &= !has_moved_on;
+            }
+            // A node was only silent, and the group audit has done the work since.
+            if pass.vouches()
+                && pass.findings.is_empty()
+                && seen.survey.steady(&map).len() == map.storage_nodes.len()
+                && seen.survey.unaudited_events(&map).is_empty()
+            {
+                return;
             }
             if !pass.follows_event
                 && (!seen.survey.unaudited_events(&map).is_empty()

@@ -121,6 +121,11 @@ impl<'a> Pass<'a> {
         self.hurries.store(true, Ordering::Relaxed);
     }
 
+    /// Whether it is to record which processes it has audited.
+    pub(super) fn vouches(&self) -> bool {
+        !self.incarnations.is_empty()
+    }
+
     pub(super) fn hurries(&self) -> bool {
         self.hurries.load(Ordering::Relaxed)
     }

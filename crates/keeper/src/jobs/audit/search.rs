@@ -14,7 +14,7 @@ use keelhaul_model::column::{Column, Holder};
 
 use crate::storage_admin::{CHUNKS_PER_FIND, StorageAdmin};
 use crate::survey::{GroupSurvey, Survey, holds_nothing, ids};
-use crate::{Error, Keeper, roster};
+use crate::{Error, Keeper, quorums, roster};
 
 /// More ends an audit sooner, and takes more of the storage nodes' CPU at once.
 const PARALLEL_FINDS: usize = 32;
@@ -68,13 +68,27 @@ async fn ask_everywhere(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presenc
     // The members come last. A chunk leaves the others only when they have it, so one that moves
     // while they are asked is not missed.
     let unasked = &roster::retired(&survey.map) | &roster::presumed_dead(&survey.map);
-    let members_last = |it: GroupSurvey| {
+    let members_last = |it: &GroupSurvey| {
         let holders = it.strays.iter().chain(&it.leavers).chain(&it.members);
         ids(holders.filter(|(holder, _)| !unasked.contains(&holder.node)))
     };
-    let holders: Vec<_> = survey.group_surveys().into_iter().map(members_last).collect();
-    let holders = |it: &Chunk| holders.get(it.group.index()).cloned().unwrap_or_default();
+    let groups = survey.group_surveys();
+    let holders = |it: &Chunk| groups.get(it.group.index()).map(members_last).unwrap_or_default();
     let mut presences = ask_in_turn(&keeper.storage, chunks, holders).await;
+
+    // An old disk may have the last copy, and no group's record would show that it must not be lost.
+    let has_unknown_holder = |group: &GroupSurvey| {
+        let occupants = quorums::occupants(&survey.map, group.number);
+        group.strays.iter().any(|(stray, _)| quorums::seat_of(&occupants, *stray).is_none())
+    };
+    let found = chunks.iter().zip(&presences).filter(|(_, it)| **it == Presence::Held);
+    if found.filter_map(|(chunk, _)| groups.get(chunk.group.index())).any(has_unknown_holder) {
+        let forget = keeper.edit_map(|map| {
+            quorums::forget(map);
+            Ok(())
+        });
+        forget.await?;
+    }
 
     let (unfound, map) = (meaning_of_absence(&survey), keeper.catalog.refresh_map().await?);
     for (chunk, presence) in chunks.iter().zip(&mut presences) {

@@ -70,6 +70,10 @@ impl Body {
         }
     }
 
+    pub(super) fn stalling_at_its_end(bytes: &'static [u8]) -> Self {
+        Self { declares_size: false, stalls: vec![bytes.len(); 6], ..Self::plain(bytes) }
+    }
+
     /// One that may stall or fail, and may be a pipe.
     pub(super) fn draw(bytes: &'static [u8]) -> Self {
         let count = kernel::pick(&[0, 0, 1, 3]) * usize::from(bytes.len() > BLOCK_SIZE);

@@ -5,9 +5,11 @@
 //! - `feeds` follows the changes to its own names, and waits for them.
 //! - `front` has scripts that go through an S3 front.
 //! - `facts` takes the place of all these while shards go back in time.
+//! - `at_risk` does so in a history of restarts.
 //! - `neighbours` are rude on purpose.
 //! - `body` makes and checks the bytes.
 
+mod at_risk;
 mod body;
 mod calls;
 mod facts;
@@ -32,6 +34,7 @@ use keelhaul_client::{
 use keelhaul_node::Shutdown;
 use tokio::task::JoinSet;
 
+pub(super) use self::at_risk::{AtRisk, Upload};
 use self::body::{Body, content};
 use self::calls::Worker;
 pub(super) use self::facts::{Excuse, Facts, client_at};
