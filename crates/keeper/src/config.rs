@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use keelhaul_model::units::{Rate, Time};
+use keelhaul_model::units::{Rate, Size, Time};
 use keelhaul_node::CatalogConfig;
 use serde::Deserialize;
 
@@ -64,6 +64,10 @@ pub struct Config {
     /// Default: 2,000.
     #[serde(default = "audit_rate")]
     pub audit_rate: NonZeroU32,
+    /// The most that the sweep for orphans uses. It reads the catalog once for each 470,000 chunks
+    /// per MB of this. Default and most: half of `node.memory`.
+    #[serde(default)]
+    pub sweep_memory: Option<Size>,
 }
 
 fn seconds<const COUNT: u64>() -> Time {

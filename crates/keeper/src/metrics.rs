@@ -22,6 +22,7 @@ pub(crate) struct Metrics {
     pub(crate) unreachable_chunks: Gauge,
     pub(crate) old_records: Gauge,
     pub(crate) usage: UsageMetrics,
+    pub(crate) sweep_windows_left: Gauge,
     pub(crate) passes: ByJob,
     pub(crate) failures: ByJob,
     pub(crate) last_pass_seconds: ByJob<Gauge<f64, AtomicU64>>,
@@ -30,6 +31,8 @@ pub(crate) struct Metrics {
     pub(crate) repaired_chunks: Counter,
     pub(crate) repaired_bytes: Counter,
     pub(crate) collected_chunks: Counter,
+    pub(crate) sweeps: Counter,
+    pub(crate) suspect_chunks: Counter,
     pub(crate) orphan_chunks: Counter,
     pub(crate) expired_uploads: Counter,
     pub(crate) expired_objects: Counter,
@@ -60,6 +63,8 @@ impl Metrics {
                 ),
                 ("repaired_bytes", "The size of those", &metrics.repaired_bytes),
                 ("collected_chunks", "Chunks deleted for garbage notes", &metrics.collected_chunks),
+                ("sweeps", "Complete passes of the sweep for orphans", &metrics.sweeps),
+                ("suspect_chunks", "Chunks that it left to the collector", &metrics.suspect_chunks),
                 ("orphan_chunks", "Chunks deleted that had no note", &metrics.orphan_chunks),
                 ("expired_uploads", "Unfinished uploads given up on", &metrics.expired_uploads),
                 ("expired_objects", "Objects deleted by expiry rules", &metrics.expired_objects),
@@ -103,7 +108,7 @@ impl Metrics {
         }
     }
 
-    fn gauges(&self) -> [(&str, &str, &Gauge); 7] {
+    fn gauges(&self) -> [(&str, &str, &Gauge); 8] {
         [
             ("leading", "1 if this keeper runs the jobs", &self.leading),
             ("storage_nodes_down", "Storage nodes that do not answer", &self.storage_nodes_down),
@@ -115,6 +120,7 @@ impl Metrics {
                 "Chunks that need a node that is down",
                 &self.unreachable_chunks,
             ),
+            ("sweep_windows_left", "What remains of the sweep's pass", &self.sweep_windows_left),
             ("old_records", "Records that have outlived retry_window by half", &self.old_records),
         ]
     }

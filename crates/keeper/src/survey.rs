@@ -1,7 +1,7 @@
 //! Every storage node's status, asked for at one moment.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -177,8 +177,62 @@ impl Survey {
         refused
     }
 
+    /// For each group, the digest of the node that has most chunks of it.
+    pub(crate) fn fullest(&self) -> Vec<GroupDigest> {
+        let mut fullest = vec![GroupDigest::default(); self.map.groups.len()];
+        for (_, digest) in self.digests() {
+            let so_far = fullest.get_mut(digest.column.group().index());
+            if let Some(so_far) = so_far.filter(|it| it.chunks < digest.chunks) {
+                *so_far = *digest;
+            }
+        }
+        fullest
+    }
+
+    fn digests(&self) -> impl Iterator<Item = (Holder, &GroupDigest)> {
+        self.statuses.iter().flat_map(|(&node, status)| {
+            let digests = status.iter().flat_map(|status| &status.digests);
+            digests.map(move |digest| (Holder { node, column: digest.column.column() }, digest))
+        })
+    }
+
+    /// For each group, whether its members all answer and agree, and no other node has a part in it.
+    pub(crate) fn settled(&self) -> Vec<bool> {
+        let groups = &self.map.groups;
+        let silent = self.map.storage_nodes.iter().filter(|node| self.status(node.id).is_none());
+        let silent = BTreeSet::from_iter(silent.map(|node| node.id));
+        let is_at_rest =
+            |it: &Group| it.leavers.is_empty() && !it.members.iter().any(|it| silent.contains(it));
+        let mut settled = Vec::from_iter(groups.iter().map(is_at_rest));
+        // How many members hold anything, and what the first of them does.
+        let mut held = vec![(0, None); groups.len()];
+        for (holder, digest) in self.digests().filter(|(_, it)| it.chunks + it.damaged_chunks > 0) {
+            let id = holder.column.group;
+            let Some((count, first)) = held.get_mut(id.index()) else { continue };
+            *count += 1;
+            settled[id.index()] &= digest.damaged_chunks == 0
+                && *first.get_or_insert(content(digest)) == content(digest)
+                && groups[id.index()].members_of(id).any(|member| member == holder);
+        }
+        for ((is_settled, group), (count, _)) in settled.iter_mut().zip(groups).zip(held) {
+            *is_settled &= count == 0 || count == group.members.len();
+        }
+        settled
+    }
+
+    /// The groups that are not [settled](Self::settled), in order.
+    pub(crate) fn unsettled_groups(&self) -> Vec<GroupSurvey> {
+        let settled = self.settled();
+        self.groups_where(|id| !settled[id.index()])
+    }
+
     /// One for each group, in order.
     pub(crate) fn group_surveys(&self) -> Vec<GroupSurvey> {
+        self.groups_where(|_| true)
+    }
+
+    /// One for each group that is `wanted`, in order.
+    pub(crate) fn groups_where(&self, wanted: impl Fn(GroupId) -> bool) -> Vec<GroupSurvey> {
         let mut given_up = roster::given_up(&self.map);
         given_up.retain(|node| self.status(*node).is_none());
         let survey_group = |(number, group): (GroupId, &Group)| {
@@ -195,17 +249,18 @@ impl Survey {
                 given_up,
             }
         };
-        let mut group_surveys: Vec<_> = self.map.groups_by_id().map(survey_group).collect();
-        for (&node, status) in &self.statuses {
-            for digest in status.iter().flat_map(|status| &status.digests) {
-                let holder = Holder { node, column: digest.column.column() };
-                if let Some(GroupSurvey { number, group, strays, .. }) =
-                    group_surveys.get_mut(holder.column.group.index())
-                    && digest.chunks + digest.damaged_chunks > 0
-                    && !group.holders_of(*number).any(|listed| listed == holder)
-                {
-                    strays.push((holder, *digest));
-                }
+        let (mut group_surveys, mut places) = (Vec::new(), vec![None; self.map.groups.len()]);
+        for (id, group) in self.map.groups_by_id().filter(|(id, _)| wanted(*id)) {
+            places[id.index()] = Some(group_surveys.len());
+            group_surveys.push(survey_group((id, group)));
+        }
+        for (holder, digest) in self.digests() {
+            if let Some(&Some(place)) = places.get(holder.column.group.index())
+                && let GroupSurvey { number, group, strays, .. } = &mut group_surveys[place]
+                && digest.chunks + digest.damaged_chunks > 0
+                && !group.holders_of(*number).any(|listed| listed == holder)
+            {
+                strays.push((holder, *digest));
             }
         }
         group_surveys
@@ -268,8 +323,11 @@ pub(crate) fn digest_of(status: &NodeStatus, column: Column) -> GroupDigest {
 
 /// Whether these nodes hold the same chunks, none of them damaged.
 pub(crate) fn agree(digests: &[(Holder, GroupDigest)]) -> bool {
-    let content = |digest: &GroupDigest| (digest.chunks, digest.bytes, digest.digest);
     digests.iter().all(|(_, d)| d.damaged_chunks == 0 && content(d) == content(&digests[0].1))
+}
+
+fn content(digest: &GroupDigest) -> (u64, u64, u64) {
+    (digest.chunks, digest.bytes, digest.digest)
 }
 
 pub(crate) fn ids<'a>(digests: impl IntoIterator<Item = &'a (Holder, GroupDigest)>) -> Vec<Holder> {

@@ -13,3 +13,4 @@ mod placement;
 mod repair;
 mod report;
 mod restarts;
+mod sweep;

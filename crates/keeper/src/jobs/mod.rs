@@ -1,7 +1,6 @@
 //! The leader's work, as jobs that each make a pass, rest, and make another.
 
 mod audit;
-mod bloom_filter;
 mod collect;
 mod dates;
 mod describe;
@@ -56,7 +55,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, usage::Quotas),
         run(keeper, collect::TrimFeeds),
         run(keeper, expiry::Expiry::default()),
-        run(keeper, sweep::Sweep),
+        run(keeper, sweep::Sweep::default()),
     );
 }
 
@@ -128,13 +127,6 @@ fn rest_for_waiting(time: Duration, waiting: u64) -> Duration {
 fn time_to_read(rows: u64) -> Duration {
     const ROWS_PER_SECOND: u64 = 20_000;
     Duration::from_secs(rows / ROWS_PER_SECOND)
-}
-
-/// How long to rest after going through every chunk, so that this takes a small share of the
-/// cluster's time however large it is.
-fn rest_after_scan(chunks: u64) -> Duration {
-    const CHUNKS_PER_SECOND: u64 = 2000;
-    Duration::from_secs(chunks / CHUNKS_PER_SECOND)
 }
 
 /// A place in a scan of the catalog, which also knows when the scan has ended.

@@ -161,6 +161,7 @@ fn keeper(
         feed_retention: Time(settings.retry_window),
         repair_rate: Rate(100_000_000),
         audit_rate: settings.audit_rate.try_into().expect("it is not zero"),
+        sweep_memory: None,
     }
 }
 

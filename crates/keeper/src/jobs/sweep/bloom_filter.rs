@@ -4,7 +4,7 @@
 use std::hash::{BuildHasher, Hash, RandomState};
 
 /// More bits take more memory, and let fewer orphans pass for named chunks until the next sweep.
-const BITS_PER_MEMBER: u64 = 16;
+pub(super) const BITS_PER_MEMBER: u64 = 16;
 const BITS_SET: u32 = 6;
 
 pub(super) struct BloomFilter {
@@ -14,9 +14,9 @@ pub(super) struct BloomFilter {
 }
 
 impl BloomFilter {
-    /// With less than the room that `members` need, it errs more often.
-    pub(super) fn new(members: u64, max_bytes: u64) -> Self {
-        let words = (members.saturating_mul(BITS_PER_MEMBER) / 64).min(max_bytes / 8).max(1024);
+    /// With more than so many `members`, it errs more often.
+    pub(super) fn new(members: u64) -> Self {
+        let words = (members.saturating_mul(BITS_PER_MEMBER) / 64).max(16);
         Self { words: vec![0; words as usize], hasher: RandomState::new() }
     }
 
@@ -46,7 +46,7 @@ mod tests {
     #[test]
     fn no_member_is_missed_and_strangers_seldom_pass_twice() {
         let [first, second] = [(); 2].map(|()| {
-            let mut marks = BloomFilter::new(100_000, u64::MAX);
+            let mut marks = BloomFilter::new(100_000);
             (0..100_000).for_each(|member| marks.insert(member));
             marks
         });
