@@ -1,5 +1,6 @@
 //! The keeper's requests to storage nodes.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,16 +9,17 @@ use bytes::Bytes;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Chunk, ChunkId, DropGroup, Extent, Fetch, Fetched, Find, Found, GroupEpoch, Inventory,
-    InventoryPage, Layout, NodeStatus, RaiseMinEpoch, Remove, Request, Status,
+    Chunk, ChunkId, DropGroup, Extent, Fetch, Fetched, Find, Found, GroupDigest, GroupEpoch,
+    Inventory, InventoryPage, Layout, NodeStatus, RaiseMinEpoch, Remove, Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
-use keelhaul_model::{Epoch, Error, ErrorKind, GroupId, NodeId, Priority};
+use keelhaul_model::{Epoch, Error, ErrorKind, GroupId, NodeId, Priority, digest_changes};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
 
+use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -41,7 +43,11 @@ pub(crate) const CHUNKS_PER_FIND: usize = 128;
 pub(crate) struct StorageAdmin {
     client: StorageClient,
     account: Account,
+    kept_digests: Mutex<HashMap<NodeId, KeptDigests>>,
 }
+
+/// Those that the node keeps too, with their number.
+type KeptDigests = (u64, Arc<[GroupDigest]>);
 
 impl StorageAdmin {
     pub(crate) fn new(node: &Node, maps: watch::Receiver<Arc<ClusterMap>>) -> Self {
@@ -50,11 +56,27 @@ impl StorageAdmin {
         let config =
             keelhaul_chunks::Config { link_idle: 2 * REQUEST_TIMEOUT, ..Default::default() };
         let client = StorageClient::new(tls, budget.clone(), maps, config);
-        Self { client, account: budget.account("keeper") }
+        Self { client, account: budget.account("keeper"), kept_digests: Mutex::default() }
     }
 
-    pub(crate) async fn status(&self, node: NodeId, status: Status) -> Result<NodeStatus, Error> {
-        self.ask(node, Operation::Status(status), STATUS_TIMEOUT).await
+    pub(crate) async fn status(&self, node: NodeId, request: Status) -> Result<NodeStatus, Error> {
+        let wants_all = request.digests && request.columns.is_empty();
+        let kept = self.kept_digests.lock().get(&node).filter(|_| wants_all).cloned();
+        let ((known_digests, known), number) = (kept.unwrap_or_default(), request.keep_digests);
+        let request = Operation::Status(Status { known_digests, ..request });
+        let mut status: NodeStatus = self.ask(node, request, STATUS_TIMEOUT).await?;
+        if std::mem::take(&mut status.are_digests_changes) {
+            status.digests = digest_changes::apply(&known, &status.digests);
+        }
+        if number != 0 {
+            self.kept_digests.lock().insert(node, (number, status.digests[..].into()));
+        }
+        Ok(status)
+    }
+
+    /// Frees what is kept for the nodes that are not `listed` any more.
+    pub(crate) fn retain_nodes(&self, listed: impl Fn(NodeId) -> bool) {
+        self.kept_digests.lock().retain(|node, _| listed(*node));
     }
 
     pub(crate) async fn inventory(

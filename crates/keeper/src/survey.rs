@@ -226,11 +226,6 @@ impl Survey {
         self.groups_where(|id| !settled[id.index()])
     }
 
-    /// One for each group, in order.
-    pub(crate) fn group_surveys(&self) -> Vec<GroupSurvey> {
-        self.groups_where(|_| true)
-    }
-
     /// One for each group that is `wanted`, in order.
     pub(crate) fn groups_where(&self, wanted: impl Fn(GroupId) -> bool) -> Vec<GroupSurvey> {
         let mut given_up = roster::given_up(&self.map);
@@ -358,6 +353,77 @@ mod tests {
         assert_eq!(events(&map, &[7, 7, 7]), ["a storage node was removed"]);
     }
 
+    /// Every way in which three members and one other node can be silent, or hold one of four things.
+    #[test]
+    fn p1_h_a_group_is_settled_only_if_its_members_alone_hold_it_and_agree() {
+        let mut map = first_map("c", &roster(4, 4)).unwrap();
+        map.groups = vec![Group { members: [1, 2, 3].map(NodeId).into(), ..Group::default() }];
+        let map = Arc::new(map);
+        for states in 0..5u32.pow(4) {
+            let status = |node: u32| {
+                let held = [(0, 0), (1, 0), (2, 0), (1, 1)]
+                    .get((states / 5u32.pow(node - 1) % 5) as usize);
+                let &(chunks, damaged_chunks) =
+                    held.ok_or(keelhaul_model::ErrorKind::Unavailable)?;
+                let digests =
+                    vec![GroupDigest { chunks, damaged_chunks, ..GroupDigest::default() }];
+                Ok(NodeStatus { digests, ..NodeStatus::default() })
+            };
+            let statuses = (1..=4).map(|node| (NodeId(node), status(node))).collect();
+            let survey = Survey { map: map.clone(), statuses };
+            let GroupSurvey { members, strays, .. } = &survey.groups_where(|_| true)[0];
+            assert_eq!(
+                survey.settled(),
+                [members.len() == 3 && strays.is_empty() && agree(members)]
+            );
+        }
+    }
+
+    #[test]
+    #[ignore = "it measures, and checks little"]
+    fn the_cost_of_a_survey_of_4000_disks() {
+        use keelhaul_model::digest_changes;
+        use prost::Message;
+
+        let mut map = first_map("c", &roster(12, 12)).unwrap();
+        map.storage_nodes =
+            (0..4000).map(|id| StorageNode { id: NodeId(id), ..Default::default() }).collect();
+        let members = |n: u32| (0..9).map(|seat| NodeId((n * 7 + seat * 401) % 4000)).collect();
+        let group =
+            |n| Group { scheme: Scheme::Rs6Plus3.into(), members: members(n), ..Group::default() };
+        map.groups = (0..66_000).map(group).collect();
+        let mut statuses = BTreeMap::<_, NodeStatus>::new();
+        for Holder { node, column } in map.groups_by_id().flat_map(|(id, it)| it.members_of(id)) {
+            let (column, chunks, bytes, newest_ms) = (column.id(), 150_000, 1 << 38, 1 << 41);
+            let digest =
+                GroupDigest { column, chunks, bytes, digest: 1, newest_ms, ..Default::default() };
+            statuses.entry(node).or_default().digests.push(digest);
+        }
+        let time = |what: &str, work: &dyn Fn() -> usize| {
+            let (began, amount) = (std::time::Instant::now(), work());
+            println!("{what}: {amount} in {:.1?}", began.elapsed());
+        };
+        for every in [1, 10] {
+            let changes = |it: &NodeStatus| it.digests.iter().step_by(every).copied().collect();
+            let answer =
+                |it| NodeStatus { digests: changes(it), ..Default::default() }.encode_to_vec();
+            let answers = Vec::from_iter(statuses.values().map(|it| (it, answer(it))));
+            let receive = |(old, answer): &(&NodeStatus, Vec<u8>)| {
+                let sent = NodeStatus::decode(&answer[..]).unwrap().digests;
+                std::hint::black_box(
+                    (every > 1).then(|| digest_changes::apply(&old.digests, &sent)),
+                );
+                answer.len()
+            };
+            time(&format!("bytes of 1 digest in {every}"), &|| answers.iter().map(receive).sum());
+        }
+        let statuses = statuses.into_iter().map(|(node, status)| (node, Ok(status))).collect();
+        let survey = Survey { map: map.into(), statuses };
+        time("all groups", &|| survey.groups_where(|_| true).len());
+        time("unsettled groups", &|| survey.unsettled_groups().len());
+        assert!(survey.unsettled_groups().is_empty());
+    }
+
     /// Whether a move can end that has a leaver for each letter: one that is `h`eard, `s`ilent, or
     /// silent and `g`iven up.
     fn can_finish(scheme: Scheme, leavers: &str) -> bool {
@@ -379,7 +445,7 @@ mod tests {
             let status = (!node.down).then(NodeStatus::default);
             statuses.insert(node.id, status.ok_or(keelhaul_model::ErrorKind::Unavailable.into()));
         }
-        Survey { map: Arc::new(map), statuses }.group_surveys()[0].can_finish_move()
+        Survey { map: Arc::new(map), statuses }.unsettled_groups()[0].can_finish_move()
     }
 
     #[test]

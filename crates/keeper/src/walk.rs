@@ -13,6 +13,10 @@ use parking_lot::Mutex;
 
 use crate::storage_admin::StorageAdmin;
 
+/// Each skip tries so many times as many pages as the last, until it meets a difference.
+const SKIP_FACTOR: u32 = 4;
+const MAX_SKIPPED_PAGES: u32 = 64;
+
 /// A chunk id that can be ordered and hashed. The order is that of inventories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ChunkKey {
@@ -165,6 +169,40 @@ impl<'a> Walk<'a> {
         Ok(Some(stretch))
     }
 
+    /// Passes over the chunks that every holder has, undamaged, without listing them. It stops some way
+    /// before the next that they differ in. Any failure is left for [`next`](Self::next) to meet.
+    pub(crate) async fn skip_alike(&mut self) {
+        let (mut sum_pages, mut has_overshot) = (SKIP_FACTOR, false);
+        while !self.ended && sum_pages > 1 {
+            match self.common_stretch(sum_pages).await {
+                Some(horizon) => (self.after, self.ended) = (horizon, horizon.is_none()),
+                None => (sum_pages, has_overshot) = (sum_pages / SKIP_FACTOR, true),
+            }
+            if !has_overshot {
+                sum_pages = (sum_pages * SKIP_FACTOR).min(MAX_SKIPPED_PAGES);
+            }
+        }
+    }
+
+    /// If all holders have the same in their next pages, the last chunk of those, unless none follows.
+    async fn common_stretch(&self, sum_pages: u32) -> Option<Option<ChunkKey>> {
+        let after = self.after.map(ChunkKey::id);
+        let sums = self.heard().map(async |holder| {
+            let request =
+                Inventory { column: holder.column.id(), after, limit: 0, brief: true, sum_pages };
+            let page = self.storage.inventory(holder.node, request).await.ok()?;
+            let last = page.holdings.last().and_then(|it| it.chunk).filter(|_| page.more);
+            Some((page.sum?, last.as_ref().map(ChunkKey::of)))
+        });
+        let sums = join_all(Vec::from_iter(sums)).await;
+        let (_, horizon) = (*sums.first()?)?;
+        sums.iter().all(|sum| *sum == sums[0]).then_some(horizon)
+    }
+
+    pub(crate) fn heard(&self) -> impl Iterator<Item = Holder> {
+        self.holders.iter().copied().filter(|it| self.unheard.is_none_or(|set| !set.contains(*it)))
+    }
+
     /// What the nodes now hold of `chunks`, which are in order. Those that none has are left out.
     pub(crate) async fn revisit(
         &self,
@@ -192,9 +230,8 @@ impl<'a> Walk<'a> {
         detail: Detail,
     ) -> Result<(Vec<Copies>, Option<ChunkKey>), Error> {
         let (after, brief) = (after.map(ChunkKey::id), detail == Detail::Brief);
-        let is_heard = |holder: &Holder| self.unheard.is_none_or(|it| !it.contains(*holder));
-        let answers = self.holders.iter().copied().filter(is_heard).map(async |holder| {
-            let page = Inventory { column: holder.column.id(), after, limit, brief };
+        let answers = self.heard().map(async |holder| {
+            let page = Inventory { column: holder.column.id(), after, limit, brief, sum_pages: 0 };
             (holder, self.storage.inventory(holder.node, page).await)
         });
         let mut pages = Vec::new();
@@ -260,6 +297,7 @@ pub(crate) mod tests {
         let page = |times: &[u64], more| InventoryPage {
             holdings: times.iter().map(|&time| holding(time, 0, false)).collect(),
             more,
+            sum: None,
         };
         let pages = [page(&[1, 2, 3], true), page(&[1, 3, 4], true), page(&[], false)];
         let (stretch, horizon) = merge((1..).map(copies_on).zip(pages).collect());

@@ -6,6 +6,7 @@ mod cluster_map;
 pub mod column;
 mod dates;
 pub mod defect;
+pub mod digest_changes;
 mod error;
 mod etag;
 mod id;

@@ -79,6 +79,17 @@ impl<C: Borrow<Cluster> + Sync> Harness<C> {
         self.runtime.block_on(futures::stream::iter(0..count).for_each_concurrent(16, put));
     }
 
+    /// The same with objects of one byte, for a test that needs very many.
+    pub fn fill_with_bytes(&self, prefix: &str, count: usize) {
+        let put = async |n: usize| {
+            let name = format!("{prefix}/{n}");
+            let put = self.client.put(BUCKET, &name, random_bytes(0, 1), PutOptions::default());
+            put.await.unwrap_or_else(|error| panic!("put {name}: {error}"));
+            self.record(&name, 0, 1);
+        };
+        self.runtime.block_on(futures::stream::iter(0..count).for_each_concurrent(128, put));
+    }
+
     /// Notes that an object is saved, with the [`random_bytes`] of `seed`.
     pub fn record(&self, name: &str, seed: u64, size: usize) {
         self.saved.lock().expect("no panic").insert(name.to_owned(), (seed, size));

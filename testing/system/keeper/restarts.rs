@@ -51,3 +51,16 @@ fn p1_h_a_node_that_is_added_or_drained_costs_no_pass() {
     cluster.verify();
     assert_eq!(urgent_passes(&cluster), before);
 }
+
+/// Each group has more than a page of chunks, so its comparison tries to pass over the rest.
+#[test]
+fn p1_c_a_few_chunks_that_a_node_has_missed_are_found_behind_many_that_it_has() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    cluster.fill_with_bytes("many", 30_000);
+    cluster.wait_exact();
+    cluster.kill("storage-0");
+    cluster.fill("few", 50);
+    cluster.start_node("storage-0");
+    cluster.wait_healthy();
+    assert!(cluster.is_exact(&cluster.admin_status()));
+}

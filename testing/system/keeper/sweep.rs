@@ -1,9 +1,8 @@
 //! The sweep, with far more chunks than its memory can mark.
 
-use futures::{StreamExt, stream};
 use keelhaul_lab::folders::{copy_disk, put_back};
-use keelhaul_lab::harness::{BUCKET, Harness};
-use keelhaul_lab::{Cluster, random_bytes, wait_until};
+use keelhaul_lab::harness::Harness;
+use keelhaul_lab::{Cluster, wait_until};
 
 /// `SWEEP_SCALE` multiplies the chunks and the memory alike. There is one bit for each chunk.
 #[test]
@@ -12,12 +11,8 @@ fn p2_f_one_pass_finds_99_percent_of_the_orphans_with_a_bit_of_memory_for_each_c
     let (kept, orphans) = (5000 * scale, 3000 * scale);
     let cluster = Harness::start(Cluster::builder().storage(3).set("keeper.grace=1s"));
     let (nodes, keepers) = (cluster.names("storage"), cluster.names("keeper"));
-    let put = async |n: usize| {
-        let name = format!("{}/{n}", if n < kept { "kept" } else { "orphan" });
-        cluster.client.put(BUCKET, &name, random_bytes(0, 1), Default::default()).await.unwrap();
-        cluster.record(&name, 0, 1);
-    };
-    cluster.runtime.block_on(stream::iter(0..kept + orphans).for_each_concurrent(128, put));
+    cluster.fill_with_bytes("kept", kept);
+    cluster.fill_with_bytes("orphan", orphans);
     cluster.wait_exact();
     let disks = Vec::from_iter(nodes.iter().map(|node| copy_disk(&cluster, node)));
     cluster.delete("orphan");

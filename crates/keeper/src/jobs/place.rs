@@ -162,9 +162,10 @@ impl Placement {
 
 impl Troubles {
     async fn find(keeper: &Keeper, survey: &Survey) -> Self {
-        let groups = if keeper.stalls.is_empty() { Vec::new() } else { survey.group_surveys() };
+        let groups = if keeper.stalls.is_empty() { Vec::new() } else { survey.unsettled_groups() };
+        let find = |id| groups.get(groups.binary_search_by_key(&id, |it| it.number).ok()?);
         let still_lacks = |group: GroupId, node| {
-            groups.get(group.index()).is_some_and(|it| {
+            find(group).is_some_and(|it| {
                 let own = it.members.iter().find(|(member, _)| member.node == node);
                 own.is_some_and(|own| it.holders().any(|other| !agree(&[*own, *other])))
             })

@@ -58,7 +58,7 @@ impl Repair {
         if self.settled == Some(seen.edition) {
             return;
         }
-        self.waiting = seen.survey.group_surveys().into_iter().filter(needs_work).collect();
+        self.waiting = seen.survey.unsettled_groups().into_iter().filter(needs_work).collect();
         let returning = seen.survey.map.storage_nodes.iter().filter(|node| node.taken_for_dead);
         self.returning = Arc::new(returning.map(|node| node.id).collect());
         self.settled = self.waiting.is_empty().then_some(seen.edition);

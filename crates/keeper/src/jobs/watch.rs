@@ -67,9 +67,11 @@ impl Job for Watch {
             digests: true,
             skip_from_ms: now_ms.saturating_sub(UNSETTLED_MS),
             skip_to_ms: now_ms + UNSETTLED_MS,
+            keep_digests: rand::random(),
             ..Status::default()
         };
         let survey = Survey::take(&keeper.storage, keeper.map(), &settled).await;
+        keeper.storage.retain_nodes(|node| survey.statuses.contains_key(&node));
         // If the keeper itself was paused, it was not listening, so a round adds this much at most.
         let step = self.last_round.elapsed().min(2 * ROUND);
         self.last_round = Instant::now();

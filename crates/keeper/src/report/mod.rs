@@ -20,7 +20,7 @@ use futures::future::join_all;
 use keelhaul_catalog::transport::{self, MemberStatus};
 use keelhaul_model::chunk::{Health, NodeStatus, Status};
 use keelhaul_model::cluster::{self, ClusterMap, Gateway, StorageNode, Unreached, unreached};
-use keelhaul_model::{Epoch, ShardId};
+use keelhaul_model::{Epoch, GroupId, ShardId};
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,13 +29,16 @@ use crate::domains::Domains;
 use crate::own_status::OwnStatus;
 use crate::placement::{self, NodeState};
 use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport};
-use crate::survey::{GroupSurvey, Survey};
+use crate::survey::Survey;
 use crate::timers::ROUND;
 use crate::{Keeper, gateways, quorums, roster};
 
 /// How long reports wait for an audit. In a small cluster that is enough for a keeper to take the
 /// lead, and for two passes. Longer only delays the news that a large cluster's audit is under way.
 const AUDIT_PATIENCE: Duration = Duration::from_secs(4);
+
+/// For each gateway. Hundreds of them may lack the same rack, and a report's size is limited.
+const MAX_UNREACHED_NAMED: usize = 16;
 
 const NO_LEADER: &str = "no keeper leads, so nothing is repaired or audited";
 const FORGOTTEN_DAMAGE: &str = "it had found more damage than it could record before its restart, \
@@ -92,12 +95,11 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards, &members));
     let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
     problems.extend(audit_problems(&survey));
-    let group_surveys = survey.group_surveys();
-    let short = check_chunks(keeper, &map, &group_surveys, &mut problems).await;
+    let short = check_chunks(keeper, &survey, &mut problems).await;
     let mut changes = roster::changes_under_way(&map, groups_are_due(keeper, &survey));
     changes.extend(agreement::refused_move(keeper, &shards).await);
     changes.extend(standings.changes(&map));
-    let fullest = || group_surveys.iter().filter_map(|s| s.holders().max_by_key(|(_, d)| d.chunks));
+    let fullest = survey.fullest();
     let report = Report {
         healthy: problems.is_empty(),
         under_replicated_chunks: short + map.keeper.lost_chunks + map.keeper.unreachable_chunks,
@@ -108,15 +110,12 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         collection_held: map.keeper.restored.is_some() || standings.any_is_stopped(),
         problems,
         warnings,
-        chunks: fullest().map(|(_, digest)| digest.chunks).sum(),
-        bytes: fullest().map(|(_, digest)| digest.bytes).sum(),
+        chunks: fullest.iter().map(|digest| digest.chunks).sum(),
+        bytes: fullest.iter().map(|digest| digest.bytes).sum(),
         usage: usage::read(keeper, &map, &shards).await,
         copies: map.groups.first().map_or(0, |group| group.members.len()),
         scheme: map.scheme().to_string(),
-        coded_bytes: fullest()
-            .filter(|(it, _)| it.column.position.is_some())
-            .map(|(_, digest)| digest.bytes)
-            .sum(),
+        coded_bytes: fullest.iter().filter(|it| it.column.is_coded()).map(|it| it.bytes).sum(),
         groups: map.groups.len(),
         moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
         map_epoch: map.epoch,
@@ -154,22 +153,21 @@ fn check_nodes(
 }
 
 /// Adds to `problems` what is wrong with the copies and pieces. Gives how many chunks are short of any.
-async fn check_chunks(
-    keeper: &Keeper,
-    map: &ClusterMap,
-    group_surveys: &[GroupSurvey],
-    problems: &mut Vec<String>,
-) -> u64 {
-    let domains = Domains::of(map);
-    if let crowded @ 1.. = domains.crowded_groups(map) {
+async fn check_chunks(keeper: &Keeper, survey: &Survey, problems: &mut Vec<String>) -> u64 {
+    let (map, domains) = (&*survey.map, Domains::of(&survey.map));
+    let crowded = domains.crowded_groups(map);
+    if crowded > 0 {
         problems.push(format!(
             "{crowded} groups have members that share a failure domain; they move apart while \
              every storage node answers, and other domains have room"
         ));
     }
 
-    let (short, unverified) =
-        short::count(keeper, &domains, group_surveys, !problems.is_empty()).await;
+    let settled = survey.settled();
+    let is_crowded =
+        |id: GroupId| crowded > 0 && domains.crowded(&map.groups[id.index()]).next().is_some();
+    let doubtful = survey.groups_where(|id| !settled[id.index()] || is_crowded(id));
+    let (short, unverified) = short::count(keeper, &domains, &doubtful, !problems.is_empty()).await;
     if short > 0 {
         problems.push(format!("{short} chunks are short of copies or pieces"));
         let stalled = map.storage_nodes.iter().filter(|node| node.stalled);
@@ -288,7 +286,7 @@ fn gateway_report(
     let Ok(unreached) = reach else { return report };
     let shards = shards.iter().filter(|it| it.serves && unreached.shards.contains(&it.shard.0));
     let nodes = survey.map.storage_nodes.iter().filter(|node| {
-        survey.status(node.id).is_some() && unreached.storage_nodes.contains(&node.id.0)
+        unreached.storage_nodes.contains(&node.id.0) && survey.status(node.id).is_some()
     });
     let members = unreached.members.iter().filter_map(|&unreached::Member { shard, place }| {
         let address = survey.map.shards.get(shard as usize)?.endpoints.get(place as usize)?;
@@ -297,8 +295,11 @@ fn gateway_report(
         Some(member_name(*shard, address))
     });
     let names = shards.map(|it| format!("shard {}", it.shard)).chain(members);
-    let names = names.chain(nodes.map(|it| it.name.clone()));
-    let names = Vec::from_iter(names).join(", ");
+    let mut others = names.chain(nodes.map(|it| it.name.clone()));
+    let mut names = Vec::from_iter(others.by_ref().take(MAX_UNREACHED_NAMED)).join(", ");
+    if let more @ 1.. = others.count() {
+        names += &format!(" and {more} more");
+    }
     NodeReport {
         problem: (!names.is_empty()).then(|| format!("it cannot reach {names}")),
         ..report

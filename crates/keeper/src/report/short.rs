@@ -15,7 +15,7 @@ use keelhaul_model::column::Holder;
 use keelhaul_model::now_ms;
 use tokio::time::{Instant, timeout_at};
 
-use crate::compare::Comparison;
+use crate::compare::{self, Comparison};
 use crate::domains::Domains;
 use crate::survey::{GroupSurvey, agree, ids};
 use crate::timers::REQUEST_TIMEOUT;
@@ -88,14 +88,8 @@ impl Counter<'_> {
             self.domains.spread(scheme, copies.intact().filter(|it| counted.contains(it))) < wanted
                 && !copies.is_remnant()
         };
-        // A newcomer lacks old chunks until the move ends, and a leaver has had none since it began.
-        // The later ones are all listed, since a newcomer may have the only copy of one.
-        let begun_ms = group_survey.leavers.iter().map(|(_, digest)| digest.newest_ms);
-        let begun_ms = begun_ms.fold(now_ms(), u64::min);
-        let are_whole =
-            |digests: &[_]| agree(digests) || is_covered(self.domains, group_survey, digests);
-        let mut comparison =
-            Comparison::start(&self.keeper.storage, &holders, begun_ms, are_whole).await;
+        let from_ms = self.whole_until(group_survey, &holders).await;
+        let mut comparison = Comparison::since(&self.keeper.storage, &holders, from_ms);
         // A sick node may be unable to delete garbage that the group's own nodes have long lost.
         let is_only_astray = |it: &Copies| it.held.iter().all(|(it, _)| !counted.contains(it));
         let mut short = 0;
@@ -113,6 +107,26 @@ impl Counter<'_> {
             }
         }
         Ok(short as u64)
+    }
+
+    /// A time before which none of the group's chunks is short.
+    async fn whole_until(&self, group: &GroupSurvey, holders: &[Holder]) -> Option<u64> {
+        let until = async |latest_ms, counted: &[Holder]| {
+            let are_whole = |it: &[_]| agree(it) || is_covered(self.domains, group, it, counted);
+            compare::whole_until(&self.keeper.storage, holders, latest_ms, are_whole).await
+        };
+        // The members alone may have everything, also in a move that has been called off.
+        let are_level =
+            group.members.iter().all(|(_, it)| it.chunks + MAX_GAP_TO_LIST >= group.chunks());
+        if (are_level || group.leavers.is_empty())
+            && let Some(ms) = until(now_ms(), &ids(&group.members)).await
+        {
+            return Some(ms);
+        }
+        // A newcomer lacks old chunks until the move ends, and a leaver has had none since it began.
+        // The later ones are all listed, since a newcomer may have the only copy of one.
+        let begun_ms = group.leavers.iter().map(|(_, digest)| digest.newest_ms).min()?;
+        until(begun_ms.min(now_ms()), holders).await
     }
 
     /// How many of `suspects` are named by the catalog, and stay short. A chunk that is still named
@@ -137,17 +151,22 @@ impl Counter<'_> {
     }
 }
 
-/// Whether the `digests` of a moving group show enough holders that agree, among them a leaver, while
-/// the others have fewer chunks.
-fn is_covered(domains: &Domains, survey: &GroupSurvey, digests: &[(Holder, GroupDigest)]) -> bool {
-    let leavers = ids(&survey.leavers);
-    let of_leavers = digests.iter().filter(|(holder, _)| leavers.contains(holder));
-    let Some(&model) = of_leavers.max_by_key(|(_, digest)| digest.chunks) else { return false };
+/// Whether the `digests` of a moving group show enough of the `counted` holders that agree, while
+/// those that differ have fewer chunks.
+fn is_covered(
+    domains: &Domains,
+    survey: &GroupSurvey,
+    digests: &[(Holder, GroupDigest)],
+    counted: &[Holder],
+) -> bool {
+    let Some(&model) = digests.iter().max_by_key(|(_, digest)| digest.chunks) else { return false };
     let (alike, others): (Vec<_>, Vec<_>) = digests.iter().partition(|&&it| agree(&[model, it]));
     survey.strays.is_empty()
         && others.iter().all(|(_, it)| it.chunks + it.damaged_chunks < model.1.chunks)
-        && domains.spread(survey.group.scheme(), ids(&alike).into_iter())
-            >= survey.group.members.len()
+        && domains.spread(
+            survey.group.scheme(),
+            ids(&alike).into_iter().filter(|it| counted.contains(it)),
+        ) >= survey.group.members.len()
 }
 
 /// From counts alone: how many more chunks the fullest node has than the fullest in the last of the
@@ -216,7 +235,7 @@ mod tests {
             let (members, leavers) = (digests[..3].to_vec(), digests[3..].to_vec());
             let (number, group, strays) = (GroupId(0), map.groups[0].clone(), Vec::new());
             let survey = GroupSurvey { number, group, members, leavers, strays, given_up: 0 };
-            is_covered(&Domains::of(&map), &survey, &digests)
+            is_covered(&Domains::of(&map), &survey, &digests, &ids(&digests))
         };
         assert!(is_covered([9, 9, 0, 9]) && is_covered([9, 9, 8, 9]));
         assert!(![[9, 8, 0, 9], [9, 9, 0, 8], [9, 9, 10, 9]].into_iter().any(is_covered));

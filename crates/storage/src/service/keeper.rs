@@ -1,11 +1,12 @@
 //! The requests that only the keeper may make.
 
-use keelhaul_model::checksum::BlockPosition;
+use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Find, Found, GroupEpoch, Inventory, NodeStatus, RaiseMinEpoch, Remove, Status,
+    Chunk, ChunkId, Find, Found, GroupEpoch, Inventory, InventoryPage, NodeStatus, RaiseMinEpoch,
+    Remove, Status, UploadId,
 };
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, ColumnId, Error, ErrorKind, digest_changes};
 use keelhaul_mux::ServerStream;
 use prost::Message;
 
@@ -14,6 +15,7 @@ use super::{StorageService, cancelled};
 use crate::store::ChunkKey;
 
 const MAX_PAGE_HOLDINGS: u32 = 1000;
+const MAX_SUMMED_PAGES: u32 = 64;
 
 impl StorageService {
     pub(super) async fn upkeep(
@@ -23,11 +25,12 @@ impl StorageService {
     ) -> Result<(), Error> {
         match operation {
             Operation::Status(status) => send_result(stream, self.status(status).await?).await,
-            Operation::Inventory(Inventory { column, after, limit, brief }) => {
+            Operation::Inventory(Inventory { column, after, limit, brief, sum_pages }) => {
                 let after = after.is_some().then(|| ChunkKey::try_from(after)).transpose()?;
                 let limit =
                     if limit == 0 { MAX_PAGE_HOLDINGS } else { limit.min(MAX_PAGE_HOLDINGS) };
                 let page = match brief {
+                    _ if sum_pages > 0 => self.sum_inventory(column, after, sum_pages).await?,
                     true => self.store.upkeep().brief_inventory(column, after, limit as usize),
                     false => self.store.upkeep().inventory(column, after, limit as usize).await?,
                 };
@@ -80,7 +83,49 @@ impl StorageService {
                 .await?;
         }
         let (incarnation, load) = (self.incarnation, self.metrics.load());
-        Ok(NodeStatus { incarnation, load, digests, ..self.store.upkeep().status() })
+        let status = NodeStatus { incarnation, load, ..self.store.upkeep().status() };
+        let (number, kept) = &mut *self.kept_digests.lock();
+        let are_digests_changes = request.known_digests == *number && *number != 0;
+        let sent = if are_digests_changes {
+            digest_changes::between(kept, &digests)
+        } else {
+            digests.clone()
+        };
+        if request.keep_digests != 0 {
+            (*number, *kept) = (request.keep_digests, digests);
+        }
+        Ok(NodeStatus { digests: sent, are_digests_changes, ..status })
+    }
+
+    async fn sum_inventory(
+        &self,
+        column: ColumnId,
+        mut after: Option<ChunkKey>,
+        pages: u32,
+    ) -> Result<InventoryPage, Error> {
+        let (mut result, mut sum, mut bytes) =
+            (InventoryPage::default(), BodySum::default(), Vec::new());
+        for _ in 0..pages.min(MAX_SUMMED_PAGES) {
+            let mut page =
+                self.store.upkeep().brief_inventory(column, after, MAX_PAGE_HOLDINGS as usize);
+            if page.holdings.iter().any(|holding| holding.damaged) {
+                return Ok(InventoryPage::default());
+            }
+            bytes.clear();
+            for Chunk { id, size, checksum, .. } in page.holdings.iter().filter_map(|it| it.chunk) {
+                let ChunkId { upload, sequence } = id.unwrap_or_default();
+                let UploadId { started_ms, random } = upload.unwrap_or_default();
+                let numbers = [started_ms, random, sequence.into(), size.into(), checksum];
+                bytes.extend(numbers.map(u64::to_le_bytes).as_flattened());
+            }
+            sum.update(&bytes);
+            result.more = page.more;
+            let Some(last) = page.holdings.pop() else { break };
+            after = Some(ChunkKey::try_from(last.chunk.and_then(|chunk| chunk.id))?);
+            result.holdings = vec![last];
+            tokio::task::yield_now().await;
+        }
+        Ok(InventoryPage { sum: Some(sum.checksum), ..result })
     }
 }
 

@@ -76,6 +76,8 @@ pub(crate) struct StorageService {
     bulk_threads: LinkThreads,
     store: Arc<Store>,
     incarnation: u64,
+    /// The leading keeper has these too, under the same number.
+    kept_digests: Mutex<(u64, Vec<keelhaul_model::chunk::GroupDigest>)>,
     /// For finding the nodes to fetch from.
     map: Mutex<Arc<ClusterMap>>,
     catalog: Option<Catalog>,
@@ -104,6 +106,7 @@ impl StorageService {
             metrics: node.register(|registry| Metrics::register(registry, &store)),
             store,
             incarnation: rand::random(),
+            kept_digests: Mutex::default(),
             map: Mutex::default(),
             catalog,
             dialer: node.dialer(link_config()),

@@ -133,6 +133,7 @@ impl Upkeep<'_> {
             damaged: index.is_damaged(column, sealed.key),
         };
         InventoryPage {
+            sum: None,
             holdings: page.iter().take(limit).map(holding).collect(),
             more: page.len() > limit,
         }
@@ -206,7 +207,7 @@ impl Core {
             }
             let more = page.len() > limit;
             if !more || !holdings.is_empty() {
-                return Ok(InventoryPage { holdings, more });
+                return Ok(InventoryPage { sum: None, holdings, more });
             }
         }
     }

@@ -275,14 +275,25 @@ async fn the_keeper_lists_raises_epochs_removes_and_drops() {
     let samples: Vec<_> = (0..1001).map(|number| Sample::new(number, 100)).collect();
     try_join_all(samples.iter().map(|sample| keeper.put(sample))).await.unwrap();
     let list = async |after| {
-        let inventory =
-            Operation::Inventory(Inventory { column: ColumnId(3), after, limit: 0, brief: false });
+        let inventory = Operation::Inventory(Inventory {
+            sum_pages: 0,
+            column: ColumnId(3),
+            after,
+            limit: 0,
+            brief: false,
+        });
         keeper.ask::<InventoryPage>(inventory).await.unwrap()
     };
     let holdings: Vec<_> = samples.iter().map(Sample::holding).collect();
-    assert!(list(None).await == InventoryPage { holdings: holdings[..1000].to_vec(), more: true });
+    assert!(
+        list(None).await
+            == InventoryPage { sum: None, holdings: holdings[..1000].to_vec(), more: true }
+    );
     let last_page = list(samples[999].chunk.id).await;
-    assert_eq!(last_page, InventoryPage { holdings: holdings[1000..].to_vec(), more: false });
+    assert_eq!(
+        last_page,
+        InventoryPage { sum: None, holdings: holdings[1000..].to_vec(), more: false }
+    );
 
     let groups = vec![GroupEpoch { group: GroupId(3), epoch: Epoch(2) }];
     keeper

@@ -181,8 +181,7 @@ async fn count_groups(keeper: &Keeper, fenced: &BTreeMap<NodeId, u64>) -> BTreeM
             let nodes = nodes.chain(group.strays.iter().map(|(it, _)| it.node)).collect();
             (group.number, Count { verdict, survey: survey.clone(), nodes })
         };
-        let groups = survey.group_surveys().into_iter();
-        let groups = Vec::from_iter(groups.filter(|it| wanted.contains(&it.number)));
+        let groups = survey.groups_where(|id| wanted.contains(&id));
         let found = stream::iter(groups).map(count).buffer_unordered(PARALLEL_GROUPS);
         counts.extend(found.collect::<Vec<_>>().await);
     }

@@ -72,8 +72,10 @@ async fn ask_everywhere(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presenc
         let holders = it.strays.iter().chain(&it.leavers).chain(&it.members);
         ids(holders.filter(|(holder, _)| !unasked.contains(&holder.node)))
     };
-    let groups = survey.group_surveys();
-    let holders = |it: &Chunk| groups.get(it.group.index()).map(members_last).unwrap_or_default();
+    let wanted = HashSet::<_>::from_iter(chunks.iter().map(|chunk| chunk.group));
+    let groups = survey.groups_where(|id| wanted.contains(&id)).into_iter();
+    let groups = HashMap::<_, _>::from_iter(groups.map(|group| (group.number, group)));
+    let holders = |it: &Chunk| groups.get(&it.group).map(members_last).unwrap_or_default();
     let mut presences = ask_in_turn(&keeper.storage, chunks, holders).await;
 
     // An old disk may have the last copy, and no group's record would show that it must not be lost.
@@ -82,7 +84,7 @@ async fn ask_everywhere(keeper: &Keeper, chunks: &[Chunk]) -> Result<Vec<Presenc
         group.strays.iter().any(|(stray, _)| quorums::seat_of(&occupants, *stray).is_none())
     };
     let found = chunks.iter().zip(&presences).filter(|(_, it)| **it == Presence::Held);
-    if found.filter_map(|(chunk, _)| groups.get(chunk.group.index())).any(has_unknown_holder) {
+    if found.filter_map(|(chunk, _)| groups.get(&chunk.group)).any(has_unknown_holder) {
         let forget = keeper.edit_map(|map| {
             quorums::forget(map);
             Ok(())
