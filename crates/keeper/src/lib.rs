@@ -89,6 +89,8 @@ pub async fn run(
         stalls: Default::default(),
         reaches: Default::default(),
         audit_progress: Default::default(),
+        pass_progress: Default::default(),
+        work: Default::default(),
         audit_awaited_since: Default::default(),
     });
     keeper.node.set_ready(true);

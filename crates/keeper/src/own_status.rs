@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::Keeper;
+use crate::status::{Work, WorkKind};
 use crate::timers::{REQUEST_TIMEOUT, ROUND};
 
 #[derive(Default, Deserialize, Serialize)]
@@ -23,6 +24,8 @@ pub(crate) struct OwnStatus {
     pub(crate) problem: Option<String>,
     /// How many storage nodes it reaches. It finds that out only while the map calls some down.
     pub(crate) reaches: Option<usize>,
+    #[serde(default)]
+    pub(crate) work: Vec<Work>,
 }
 
 impl OwnStatus {
@@ -37,7 +40,8 @@ impl OwnStatus {
         } else {
             None
         };
-        Self { leads: expected.is_some(), problem, reaches: *keeper.reaches.lock() }
+        let work = expected.map(|_| keeper.work.lock().clone()).unwrap_or_default();
+        Self { leads: expected.is_some(), problem, reaches: *keeper.reaches.lock(), work }
     }
 
     pub(crate) fn encode(&self) -> Bytes {
@@ -55,6 +59,16 @@ impl OwnStatus {
             Err(_) => Err("no answer in time".to_owned()),
         }
     }
+}
+
+/// How far a pass of the audit has got.
+#[derive(Clone, Copy)]
+pub(crate) struct PassProgress {
+    pub(crate) kind: WorkKind,
+    pub(crate) began: Instant,
+    pub(crate) checked_chunks: u64,
+    /// What the nodes held when it began.
+    pub(crate) chunks: u64,
 }
 
 /// When the audit should next get something done. It has no value while this keeper stands by.

@@ -10,6 +10,7 @@ use keelhaul_node::Node;
 use tokio::sync::{Mutex, watch};
 
 use crate::metrics::Metrics;
+use crate::status::Work;
 use crate::storage_admin::StorageAdmin;
 use crate::{Config, Error, invariants, own_status, quorums, reclaim, stalls};
 
@@ -31,6 +32,9 @@ pub(crate) struct Keeper {
     /// See [`OwnStatus::reaches`](own_status::OwnStatus::reaches).
     pub(crate) reaches: parking_lot::Mutex<Option<usize>>,
     pub(crate) audit_progress: own_status::AuditProgress,
+    pub(crate) pass_progress: parking_lot::Mutex<Option<own_status::PassProgress>>,
+    /// What was under way at the last survey that this keeper took as the leader.
+    pub(crate) work: parking_lot::Mutex<Vec<Work>>,
     /// When a report first [waited](crate::report::make) for the audit that is due. A long one delays only the
     /// first reports.
     pub(crate) audit_awaited_since: parking_lot::Mutex<Option<tokio::time::Instant>>,

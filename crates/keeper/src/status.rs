@@ -36,6 +36,11 @@ pub struct Report {
     pub bytes: u64,
     /// None unless every shard has answered.
     pub usage: Option<UsageReport>,
+    /// Of the storage nodes that are up, in all and for each class.
+    pub percent_full: f64,
+    pub capacity: Vec<Capacity>,
+    /// The repairs, moves and audit that the leading keeper has under way.
+    pub work: Vec<Work>,
     pub copies: usize,
     /// How large uploads are kept: `copies`, `4+2` or `6+3`.
     pub scheme: String,
@@ -80,6 +85,61 @@ pub struct Holding {
     pub objects: u64,
     pub quota_bytes: Option<u64>,
     pub quota_objects: Option<u64>,
+}
+
+/// How full the storage nodes of one class are. Those that are down are left out.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Capacity {
+    /// `ssd` or `hdd`.
+    pub class: String,
+    pub nodes: usize,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    pub percent_full: f64,
+    pub fullest_node: String,
+    pub fullest_percent: f64,
+}
+
+/// Background work that is under way.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Work {
+    pub kind: WorkKind,
+    /// The storage node whose data is being rebuilt or moved away. Without one, this is all of its kind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<String>,
+    /// For a repair or a move, since this keeper took the lead.
+    pub percent_done: f64,
+    /// Of a repair or a move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes_left: Option<u64>,
+    /// Of an audit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chunks_left: Option<u64>,
+    /// At its recent rate. There is none while it stands still.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seconds_left: Option<u64>,
+}
+
+/// What some [`Work`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkKind {
+    /// It makes copies or pieces that are missing.
+    Repair,
+    /// It copies what a node that is up still has.
+    Move,
+    /// A fast pass over the catalog, because chunks are or may be lost.
+    Audit,
+    /// A pass at `audit_rate`, which health does not wait for.
+    RoutineAudit,
+    /// A kind that a later version has added.
+    #[serde(other)]
+    Other,
+}
+
+/// To a tenth, rounded down.
+pub(crate) fn percent(part: u64, whole: u64) -> f64 {
+    (1000.0 * part as f64 / whole.max(1) as f64).floor() / 10.0
 }
 
 /// Something that needs an operator.

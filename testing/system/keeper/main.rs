@@ -10,6 +10,7 @@ mod late_commits;
 mod losses;
 mod mistakes;
 mod placement;
+mod progress;
 mod repair;
 mod report;
 mod restarts;

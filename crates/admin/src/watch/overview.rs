@@ -219,8 +219,12 @@ impl Overview {
 
     fn sort(&mut self) {
         let by_name = |name: &String| (name.len(), name.clone());
+        // When they are too many to look through, the fullest disks come first.
+        let are_many = self.cluster.report.nodes.len() > 2 * LISTED;
         self.cluster.report.nodes.sort_by_cached_key(|node| {
-            (node.problem.is_none(), node.role.to_string(), by_name(&node.name))
+            let disk = node.disk.as_ref().filter(|_| are_many);
+            let percent = disk.map(|it| it.used_bytes / (it.capacity_bytes / 100).max(1));
+            (node.problem.is_none(), Reverse(percent), node.role.to_string(), by_name(&node.name))
         });
         self.gateways.sort_by_cached_key(|it| (it.problem.is_none(), by_name(&it.name)));
         self.tenants.sort_by_key(|tenant| Reverse(tenant.totals.memory_bytes));

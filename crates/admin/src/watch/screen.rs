@@ -1,6 +1,7 @@
 //! A [`Overview`] as lines of text.
 
 use keelhaul_gateway::view::{HotName, Totals, Wait};
+use keelhaul_keeper::status::{Capacity, Work, WorkKind};
 
 use super::overview::{On, Overview, Rates};
 use super::words::{self, bytes, time};
@@ -43,6 +44,10 @@ pub enum Section {
     Shards,
     /// The nodes, as the keeper finds them.
     Nodes,
+    /// The repairs, moves and audit that are under way.
+    Work,
+    /// What tenants and buckets hold, and their quotas.
+    Holdings,
 }
 
 impl Section {
@@ -80,10 +85,11 @@ fn summary(overview: &Overview) -> Vec<Line> {
         (false, _) => (Tone::Bad, "NOT HEALTHY"),
     };
     let state = format!(
-        "{verdict}   {up} of {} nodes up   {} of {} used   {} chunks to repair   {} groups moving",
+        "{verdict}   {up} of {} nodes up   {} of {} used ({}%)   {} chunks to repair   {} groups moving",
         cluster.report.nodes.len(),
         bytes(used as f64),
         bytes(capacity as f64),
+        cluster.report.percent_full,
         cluster.report.under_replicated_chunks,
         cluster.report.moving_groups,
     );
@@ -107,6 +113,16 @@ fn summary(overview: &Overview) -> Vec<Line> {
         trend("small get p99", latency(now.get_p99_ms), |it| it.get_p99_ms.unwrap_or(0.0)),
         trend("small put p99", latency(now.put_p99_ms), |it| it.put_p99_ms.unwrap_or(0.0)),
     ];
+    lines.extend(cluster.report.capacity.iter().map(|it| (Tone::Plain, fullness(it))));
+    let sums = cluster
+        .report
+        .work
+        .iter()
+        .filter(|it| it.node.is_none() && it.kind != WorkKind::RoutineAudit);
+    lines.extend(sums.map(|work| {
+        let [kind, done, left, time] = progress(work);
+        (Tone::Plain, format!("{kind:<14}{done:>10}  {left} to go, time left: {time}"))
+    }));
     lines.extend(overview.hot_names.iter().map(|HotName { tenant, object, requests }| {
         let text =
             format!("{:<14}{:>10}  {object} of {tenant}", "hot name", format!("{requests:.0}/s"));
@@ -121,6 +137,32 @@ fn summary(overview: &Overview) -> Vec<Line> {
         (Tone::Bad, printable(&text).into_owned())
     }));
     lines
+}
+
+fn fullness(it: &Capacity) -> String {
+    let (name, level) = (format!("{} used", it.class), format!("{}%", it.percent_full));
+    let (free, nodes) = (
+        size(it.capacity_bytes.saturating_sub(it.used_bytes)),
+        words::count(it.nodes as u64, "node"),
+    );
+    let (fullest, percent) = (printable(&it.fullest_node), it.fullest_percent);
+    format!(
+        "{name:<14}{level:>10}  {free} free on {nodes}; the fullest is {fullest}, at {percent}%"
+    )
+}
+
+/// Its kind, how much is done, how much is left, and how long that will take.
+fn progress(work: &Work) -> [String; 4] {
+    let kind = match work.kind {
+        WorkKind::Repair => "repair",
+        WorkKind::Move => "move",
+        WorkKind::Audit => "audit",
+        WorkKind::RoutineAudit => "routine audit",
+        WorkKind::Other => "other",
+    };
+    let left = work.bytes_left.map(size).or(work.chunks_left.map(|it| words::count(it, "chunk")));
+    let time = work.seconds_left.map_or("unknown".to_owned(), |it| time(it.max(1) as f64 * 1e3));
+    [kind.to_owned(), format!("{}%", work.percent_done), left.unwrap_or_default(), time]
 }
 
 type Row = (Tone, Vec<String>);
@@ -139,6 +181,8 @@ fn table(overview: &Overview, section: Section) -> Vec<Row> {
         Section::Streams => streams(overview),
         Section::Shards => shards(overview),
         Section::Nodes => nodes(overview),
+        Section::Work => work(overview),
+        Section::Holdings => holdings(overview),
     };
     [vec![(Tone::Heading, titles.split('|').map(str::to_owned).collect())], rows].concat()
 }
@@ -227,6 +271,25 @@ fn nodes(overview: &Overview) -> Table {
         )
     });
     ("NODE|ROLE|ADDRESS|>USED|>CAPACITY|STATE", rows.collect())
+}
+
+fn work(overview: &Overview) -> Table {
+    let rows = overview.cluster.report.work.iter().map(|work| {
+        let [kind, done, left, time] = progress(work);
+        row(false, &[&kind, &work.node.as_deref().unwrap_or("all"), &done, &left, &time])
+    });
+    ("WORK|DATA OF|>DONE|>TO GO|>TIME LEFT", rows.collect())
+}
+
+fn holdings(overview: &Overview) -> Table {
+    let rows = overview.cluster.report.usage.iter().flat_map(|it| &it.holdings).map(|it| {
+        let (bucket, stored) = (it.bucket.as_deref().unwrap_or("all"), size(it.bytes));
+        let [bytes, objects] =
+            [it.quota_bytes.map(size), it.quota_objects.map(|it| it.to_string())]
+                .map(|quota| quota.unwrap_or("-".into()));
+        row(false, &[&it.tenant, &bucket, &stored, &bytes, &it.objects, &objects])
+    });
+    ("HELD BY|BUCKET|>STORED|>QUOTA|>OBJECTS|>QUOTA", rows.collect())
 }
 
 fn align(rows: &[Row]) -> Vec<Line> {

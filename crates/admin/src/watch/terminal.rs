@@ -17,7 +17,8 @@ use keelhaul_node::process::shutdown_on_signal;
 use super::screen::{self, Section, Tone};
 use super::{Overview, Watcher};
 
-const KEYS: &str = "[o]verview [g]ateways [d]isks [t]enants [c]onnections [s]treams [n]odes [q]uit";
+const KEYS: &str =
+    "[o]verview [g]ateways [d]isks [t]enants [c]onnections [s]treams [n]odes [w]ork [q]uit";
 
 /// Shows a new overview after each `pause`, until the user has seen enough.
 pub async fn run(mut watcher: Watcher, text: &str, pause: Duration) -> anyhow::Result<()> {
@@ -62,10 +63,11 @@ fn choose(key: KeyCode) -> Option<&'static [Section]> {
         'o' => &Section::OVERVIEW,
         'g' => &[Section::Gateways],
         'd' => &[Section::Disks],
-        't' => &[Section::Tenants],
+        't' => &[Section::Tenants, Section::Holdings],
         'c' => &[Section::Connections],
         's' => &[Section::Streams],
         'n' => &[Section::Shards, Section::Nodes],
+        'w' => &[Section::Work],
         _ => return None,
     })
 }

@@ -15,7 +15,9 @@ pub(super) fn time(milliseconds: f64) -> String {
         ..10.0 => format!("{milliseconds:.1} ms"),
         ..1e3 => format!("{milliseconds:.0} ms"),
         ..1e5 => format!("{:.1} s", milliseconds / 1e3),
-        _ => format!("{:.0} min", milliseconds / 6e4),
+        ..6e6 => format!("{:.0} min", milliseconds / 6e4),
+        ..1.728e8 => format!("{:.1} h", milliseconds / 3.6e6),
+        _ => format!("{:.0} days", milliseconds / 8.64e7),
     }
 }
 

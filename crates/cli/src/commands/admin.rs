@@ -102,9 +102,15 @@ async fn status(client: &Client, json: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The keeper decides what there is to tell, so this shows whatever it sends.
+/// The keeper decides what there is to tell, so this shows whatever it sends. Of a large cluster's
+/// nodes, it shows only those with a problem.
 fn print_status(status: &Map<String, Value>) -> anyhow::Result<()> {
-    let (lists, facts): (Vec<_>, Vec<_>) = status.iter().partition(|(_, value)| value.is_array());
+    const MAX_LISTED: usize = 64;
+    let fields = status.iter().flat_map(|(name, value)| match value.as_object() {
+        Some(fields) => fields.iter().map(|(field, it)| (format!("{name} {field}"), it)).collect(),
+        None => vec![(name.clone(), value)],
+    });
+    let (lists, facts): (Vec<_>, Vec<_>) = fields.partition(|(_, value)| value.is_array());
     for (name, value) in facts {
         output::line(format!("{:<26} {}", name.replace('_', " "), plain(value)))?;
     }
@@ -113,7 +119,15 @@ fn print_status(status: &Map<String, Value>) -> anyhow::Result<()> {
         if !items.is_empty() {
             output::line(format!("\n{}", name.replace('_', " ")))?;
         }
-        items.iter().try_for_each(|item| output::line(format!("  {}", plain(item))))?;
+        let mut listed = Vec::from_iter(items);
+        if items.len() > MAX_LISTED && !name.ends_with("_objects") {
+            listed.retain(|item| name != "nodes" || item.get("problem").is_some());
+            listed.truncate(MAX_LISTED);
+        }
+        listed.iter().try_for_each(|item| output::line(format!("  {}", plain(item))))?;
+        if let others @ 1.. = items.len() - listed.len() {
+            output::line(format!("  ({others} are not shown; --json has them all)"))?;
+        }
     }
     Ok(())
 }

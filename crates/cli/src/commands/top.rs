@@ -42,7 +42,11 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         return Ok(output::line(serde_json::to_string(&overview)?)?);
     }
-    let sections = [&Section::OVERVIEW[..], &[Section::Shards, Section::Nodes]].concat();
+    let sections = [
+        &Section::OVERVIEW[..],
+        &[Section::Holdings, Section::Work, Section::Shards, Section::Nodes],
+    ]
+    .concat();
     let lines = screen::draw(&overview, &sections, ONCE_LINES);
     Ok(lines.iter().try_for_each(|(_, line)| output::line(line.trim_end()))?)
 }

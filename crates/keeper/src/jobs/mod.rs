@@ -10,6 +10,7 @@ mod group_repair;
 mod multipart;
 mod place;
 mod plan_basis;
+mod progress;
 mod repair;
 mod reshard;
 mod sweep;
@@ -43,6 +44,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, place::Placement::new(observations.clone())),
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, audit::GroupAudit::new(observations.clone())),
+        run(keeper, progress::Progress::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),

@@ -6,6 +6,7 @@
 //! are older, so they count only while the storage nodes are the processes that it audited.
 
 mod agreement;
+mod capacity;
 mod obstacles;
 mod short;
 mod standing;
@@ -28,7 +29,7 @@ use self::standing::Standings;
 use crate::domains::Domains;
 use crate::own_status::OwnStatus;
 use crate::placement::{self, NodeState};
-use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport};
+use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport, Work};
 use crate::survey::Survey;
 use crate::timers::ROUND;
 use crate::{Keeper, gateways, quorums, roster};
@@ -78,7 +79,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         let unserved = agreement::probe_ranges(keeper, &mut shards).await;
         (members, shards, unserved)
     };
-    let (survey, reaches, keepers, (members, shards, unserved), standings) = tokio::join!(
+    let (survey, reaches, (keepers, work), (members, shards, unserved), standings) = tokio::join!(
         Survey::take(&keeper.storage, map.clone(), &digests),
         gateways::ask_all(keeper, &map),
         probe_keepers(keeper, &map),
@@ -100,6 +101,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     changes.extend(agreement::refused_move(keeper, &shards).await);
     changes.extend(standings.changes(&map));
     let fullest = survey.fullest();
+    let (percent_full, capacity) = capacity::of(&survey);
     let report = Report {
         healthy: problems.is_empty(),
         under_replicated_chunks: short + map.keeper.lost_chunks + map.keeper.unreachable_chunks,
@@ -113,6 +115,9 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         chunks: fullest.iter().map(|digest| digest.chunks).sum(),
         bytes: fullest.iter().map(|digest| digest.bytes).sum(),
         usage: usage::read(keeper, &map, &shards).await,
+        percent_full,
+        capacity,
+        work,
         copies: map.groups.first().map_or(0, |group| group.members.len()),
         scheme: map.scheme().to_string(),
         coded_bytes: fullest.iter().filter(|it| it.column.is_coded()).map(|it| it.bytes).sum(),
@@ -306,16 +311,21 @@ fn gateway_report(
     }
 }
 
-async fn probe_keepers(keeper: &Keeper, map: &ClusterMap) -> Vec<NodeReport> {
+/// Gives their reports, and the leader's work.
+async fn probe_keepers(keeper: &Keeper, map: &ClusterMap) -> (Vec<NodeReport>, Vec<Work>) {
     let probe = async |other: &cluster::Keeper| {
         let report =
             |why_down| NodeReport::new(&other.name, Role::Keeper, &other.address, why_down);
         match OwnStatus::ask(keeper, other).await {
-            Ok(OwnStatus { leads, problem, .. }) => NodeReport { leads, problem, ..report(None) },
-            Err(why_down) => report(Some(why_down)),
+            Ok(OwnStatus { leads, problem, work, .. }) => {
+                (NodeReport { leads, problem, ..report(None) }, work)
+            }
+            Err(why_down) => (report(Some(why_down)), Vec::new()),
         }
     };
-    join_all(map.keepers.iter().map(probe)).await
+    let (reports, work): (_, Vec<_>) =
+        join_all(map.keepers.iter().map(probe)).await.into_iter().unzip();
+    (reports, work.into_iter().max_by_key(Vec::len).unwrap_or_default())
 }
 
 fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {

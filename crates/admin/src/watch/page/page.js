@@ -3,6 +3,7 @@
 "use strict";
 
 const PAUSE_MS = 2000;
+const LISTED_NODES = 200;
 const WAITS = ["client", "network", "credit", "disk", "catalog", "cpu", "write"];
 
 // Words and figures
@@ -16,6 +17,7 @@ function bytes(amount) {
 function time(ms) {
   if (ms === null) return "–";
   if (ms < 1e3) return `${ms.toFixed(ms > 0 && ms < 10 ? 1 : 0)} ms`;
+  if (ms >= 6e6) return ms < 1.728e8 ? `${(ms / 3.6e6).toFixed(1)} h` : `${Math.round(ms / 8.64e7)} days`;
   return ms < 1e5 ? `${(ms / 1e3).toFixed(1)} s` : `${Math.round(ms / 6e4)} min`;
 }
 
@@ -123,6 +125,25 @@ function drawCharts(overview) {
   show("requests", chart(overview, whole, [["first", "all", "requests"], ["failing", "failed", "failures"]]));
 }
 
+function drawCapacity({ cluster }) {
+  show("capacity", table(cluster.capacity, () => false, {
+    Class: (it) => it.class,
+    ">Nodes": (it) => whole(it.nodes),
+    Used: (it) => [bar(100, [["data", it.percent_full]]), html("small", {}, `${it.percent_full}% of ${bytes(it.capacity_bytes)}`)],
+    Fullest: (it) => `${it.fullest_node}, ${it.fullest_percent}%`,
+  }));
+}
+
+function drawWork({ cluster }) {
+  show("work", table(cluster.work, () => false, {
+    Work: (it) => it.kind.replace("_", " "),
+    "Data of": (it) => it.node ?? "all",
+    Done: (it) => [bar(100, [["data", it.percent_done]]), html("small", {}, `${it.percent_done}%`)],
+    ">To go": (it) => ("bytes_left" in it ? bytes(it.bytes_left) : `${whole(it.chunks_left)} chunks`),
+    ">Time left": (it) => ("seconds_left" in it ? time(1e3 * Math.max(it.seconds_left, 1)) : "unknown"),
+  }));
+}
+
 function drawGateways({ gateways }) {
   const budget = ({ limit_bytes, data_bytes, credit_bytes, overhead_bytes }) => [
     bar(limit_bytes, [["data", data_bytes], ["granted", credit_bytes], ["overhead", overhead_bytes]]),
@@ -187,6 +208,16 @@ function drawClients({ tenants, connections, streams }) {
   }));
 }
 
+function drawHoldings({ cluster }) {
+  const against = (format, amount, quota) => format(amount) + (quota === null ? "" : ` of ${format(quota)}`);
+  show("holdings", table(cluster.usage?.holdings ?? [], () => false, {
+    Tenant: (it) => it.tenant,
+    Bucket: (it) => it.bucket ?? "all",
+    ">Stored": (it) => against(bytes, it.bytes, it.quota_bytes),
+    ">Objects": (it) => against(whole, it.objects, it.quota_objects),
+  }));
+}
+
 function drawShards({ cluster }) {
   show("shards", table(cluster.shards, (it) => it.members_up < it.members, {
     Shard: (it) => `${it.shard}`,
@@ -200,7 +231,8 @@ function drawNodes({ cluster }) {
     node.problem ?? (node.capacity_bytes ? `${bytes(node.used_bytes)} of ${bytes(node.capacity_bytes)}` : node.state ?? node.role);
   const tile = (node) =>
     html("div", { class: node.problem ? "tile bad" : "tile", title: node.address }, node.name, html("small", {}, detail(node)));
-  show("nodes", cluster.nodes.map(tile));
+  const others = cluster.nodes.length - LISTED_NODES;
+  show("nodes", cluster.nodes.slice(0, LISTED_NODES).map(tile), others > 0 ? html("small", {}, `and ${whole(others)} more`) : []);
 }
 
 function setVerdict(tone, words) {
@@ -214,7 +246,7 @@ async function refresh() {
     const response = await fetch("overview.json", { headers: { Authorization: `Bearer ${location.hash.slice(1)}` } });
     if (!response.ok) throw new Error(await response.text());
     const overview = await response.json();
-    for (const draw of [drawSummary, drawCharts, drawGateways, drawDisks, drawClients, drawShards, drawNodes]) draw(overview);
+    for (const draw of [drawSummary, drawCharts, drawCapacity, drawWork, drawGateways, drawDisks, drawClients, drawHoldings, drawShards, drawNodes]) draw(overview);
     document.body.classList.remove("stale");
   } catch (error) {
     document.body.classList.add("stale");

@@ -80,6 +80,8 @@ impl Job for Audit {
             if events.is_empty() { BTreeMap::new() } else { incarnations(&map, &seen.survey) };
         let started = Instant::now();
         let pass = Pass::new(keeper, follows_event, incarnations.clone(), unaudited_gateways);
+        pass.show_progress(seen.survey.fullest().iter().map(|it| it.chunks).sum());
+        drop(seen);
         let is_first = std::mem::take(&mut self.is_new);
         if is_first {
             pass.hurry();

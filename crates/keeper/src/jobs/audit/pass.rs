@@ -17,7 +17,9 @@ use tokio::time::{Instant, sleep};
 use super::findings::Findings;
 use super::persist;
 use super::search::{self, Presence};
+use crate::own_status::PassProgress;
 use crate::reclaim::PARALLEL_PROOFS;
+use crate::status::WorkKind;
 use crate::storage_admin::CHUNKS_PER_FIND;
 use crate::walk::ChunkKey;
 use crate::{Error, Keeper};
@@ -74,6 +76,8 @@ pub(super) struct Pass<'a> {
     /// See [`Pass::hurry`].
     hurries: AtomicBool,
     place: Mutex<Place>,
+    /// By former leaders.
+    earlier_chunks: u64,
     incarnations: BTreeMap<u32, u64>,
     /// Those whose writes from before its beginning it may miss.
     pub(super) unaudited_gateways: Vec<String>,
@@ -98,6 +102,7 @@ impl<'a> Pass<'a> {
             .filter(|it| it.incarnations == incarnations && !follows_loss);
         let saved = saved
             .filter(|it| it.unaudited_gateways.iter().all(|it| unaudited_gateways.contains(it)));
+        let earlier_chunks = saved.as_ref().map_or(0, |it| it.checked_chunks);
         let place = saved.map(|AuditPlace { kinds_done, remaining, .. }| Place {
             kinds_done,
             scans: Some(remaining.into_iter().map(Cursor::from).enumerate().collect()),
@@ -106,6 +111,7 @@ impl<'a> Pass<'a> {
             keeper,
             is_resumed: place.is_some(),
             place: Mutex::new(place.unwrap_or_default()),
+            earlier_chunks,
             hurries: false.into(),
             incarnations,
             unaudited_gateways,
@@ -113,6 +119,18 @@ impl<'a> Pass<'a> {
             follows_loss,
             findings: Findings::default(),
         }
+    }
+
+    /// Has the status show it until it is dropped, as a pass over so many `chunks`.
+    pub(super) fn show_progress(&self, chunks: u64) {
+        let kind = if self.follows_event || self.follows_loss {
+            WorkKind::Audit
+        } else {
+            WorkKind::RoutineAudit
+        };
+        let (began, checked_chunks) = (Instant::now(), self.earlier_chunks);
+        *self.keeper.pass_progress.lock() =
+            Some(PassProgress { kind, began, checked_chunks, chunks });
     }
 
     /// Makes it urgent until its place has moved on, which takes a page of the catalog. At a low
@@ -156,7 +174,9 @@ impl<'a> Pass<'a> {
         let remaining = place.scans.as_ref()?.values().cloned().map(KeySpan::from).collect();
         let (incarnations, kinds_done) = (self.incarnations.clone(), place.kinds_done);
         let unaudited_gateways = self.unaudited_gateways.clone();
-        let place = AuditPlace { incarnations, kinds_done, remaining, unaudited_gateways };
+        let checked_chunks = self.keeper.pass_progress.lock().map_or(0, |it| it.checked_chunks);
+        let place =
+            AuditPlace { incarnations, kinds_done, remaining, unaudited_gateways, checked_chunks };
         self.findings.is_empty().then_some(place)
     }
 
@@ -204,6 +224,9 @@ impl<'a> Pass<'a> {
         let (manifests, data): (Vec<_>, _) =
             batch.into_iter().flatten().partition(|it| it.extent.depth > 0);
         persist(|| self.record_losses(&data)).await;
+        if let Some(progress) = &mut *self.keeper.pass_progress.lock() {
+            progress.checked_chunks += (data.len() + manifests.len()) as u64;
+        }
         drop(data);
         self.keep_pace(count, started).await;
         for manifests in manifests.chunks(PARALLEL_MANIFESTS) {
@@ -288,6 +311,12 @@ impl<'a> Pass<'a> {
             _ => Ok((*reference, presence.clone())),
         };
         still_named.map(judge).collect()
+    }
+}
+
+impl Drop for Pass<'_> {
+    fn drop(&mut self) {
+        *self.keeper.pass_progress.lock() = None;
     }
 }
 
