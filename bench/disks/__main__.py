@@ -154,7 +154,7 @@ def fill(options: argparse.Namespace) -> None:
         fill_to(0.85)
         if "lose" in options.then:
             kill(site, site.machines["m5"])
-            while not is_whole(status := write(0.05)) and not seen["failed"]:
+            while not is_whole(status := write(0.2)) and not seen["failed"]:
                 pass
             show("a machine lost", status)
         if "add" in options.then:
@@ -163,7 +163,7 @@ def fill(options: argparse.Namespace) -> None:
             with ThreadPoolExecutor() as pool:
                 applying = pool.submit(site.control, "apply")
                 while not applying.done():
-                    write(0.1)
+                    write(0.5)
                 applying.result()
             show("four machines added", site.status())
         fill_to(0.90)
