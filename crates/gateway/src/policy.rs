@@ -10,15 +10,15 @@ use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::resume_collection::Restore;
 use keelhaul_model::cluster::{
-    ClusterMap, ExpiryRule, Maintenance, Policy, ResumeCollection, Revocation,
+    ClusterMap, ExpiryRule, Maintenance, Policy, QuotaRule, ResumeCollection, Revocation,
 };
 use keelhaul_model::limits::MAX_NAME_BYTES;
+use keelhaul_model::object::Quota;
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Rejected;
 use prost::Message;
 
 use crate::access::{VerifiedToken, unauthenticated};
-use crate::quotas;
 use crate::validate::{self, invalid};
 
 /// Every node holds the map, and a catalog member takes it in one value.
@@ -117,7 +117,7 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
                 map.policy.tenant_limits.push(limits);
             }
         }
-        Change::Quota(rule) => quotas::set(map, rule)?,
+        Change::Quota(rule) => set_quota(map, rule)?,
         Change::Expire(rule) => {
             validate::bucket_name(&rule.bucket)?;
             validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)?;
@@ -170,6 +170,24 @@ fn announce(
         until_ms: now_ms() + for_ms,
     });
     announced.retain(|it| it.for_ms > 0 && !it.nodes.is_empty());
+    Ok(())
+}
+
+/// Replaces a quota. Uploads go on at once, even with no keeper, until the new one is seen to be reached.
+fn set_quota(map: &mut ClusterMap, rule: QuotaRule) -> Result<(), Error> {
+    if rule.tenant.is_empty() {
+        return Err(invalid("a quota needs a tenant"));
+    } else if !rule.bucket.is_empty() {
+        validate::bucket_name(&rule.bucket)?;
+    }
+    if !map.policy.quotas.contains(&rule) {
+        let is_other = |it: &QuotaRule| (&it.tenant, &it.bucket) != (&rule.tenant, &rule.bucket);
+        map.keeper.reached_quotas.retain(is_other);
+        map.policy.quotas.retain(is_other);
+        map.policy
+            .quotas
+            .extend(Some(rule).filter(|it| it.quota.unwrap_or_default() != Quota::default()));
+    }
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! Quotas (O-140 to O-142). The keeper lists in the cluster map those that have been reached.
 
 use keelhaul_catalog::Write;
-use keelhaul_model::cluster::{ClusterMap, QuotaRule};
+use keelhaul_model::cluster::QuotaRule;
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::object::{ListUsage, Quota};
 use keelhaul_model::{Error, ErrorKind};
@@ -45,24 +45,6 @@ pub(crate) fn check(
 /// The same, for the bucket of `write`.
 pub(crate) fn check_write(call: Call<'_>, write: &Write, adding: Adding) -> Result<(), Error> {
     check(call, |name| write.is_in_bucket(name), adding)
-}
-
-/// Replaces a quota. Uploads go on at once, even with no keeper, until the new one is seen to be reached.
-pub(crate) fn set(map: &mut ClusterMap, rule: QuotaRule) -> Result<(), Error> {
-    if rule.tenant.is_empty() {
-        return Err(validate::invalid("a quota needs a tenant"));
-    } else if !rule.bucket.is_empty() {
-        validate::bucket_name(&rule.bucket)?;
-    }
-    if !map.policy.quotas.contains(&rule) {
-        let is_other = |it: &QuotaRule| (&it.tenant, &it.bucket) != (&rule.tenant, &rule.bucket);
-        map.keeper.reached_quotas.retain(is_other);
-        map.policy.quotas.retain(is_other);
-        map.policy
-            .quotas
-            .extend(Some(rule).filter(|it| it.quota.unwrap_or_default() != Quota::default()));
-    }
-    Ok(())
 }
 
 /// Shows the buckets in which the token has some right.

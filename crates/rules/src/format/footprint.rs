@@ -29,13 +29,9 @@ pub struct Birth {
 }
 
 impl Footprint {
-    /// The spaces whose records have one, in the order of keys.
-    pub const SPACES: [Space; 5] =
-        [Space::Checkpoint, Space::Multipart, Space::Object, Space::Part, Space::Kept];
-
-    /// That of them in which `key` is.
+    /// The space of `key`, if its records have one.
     pub fn space_of(key: &[u8]) -> Option<Space> {
-        Self::SPACES.into_iter().find(|&space| key.first() == Some(&(space as u8)))
+        Space::COUNTED.into_iter().find(|&space| key.first() == Some(&(space as u8)))
     }
 
     pub fn of(key: &[u8], value: Option<&Bytes>) -> Result<Self> {

@@ -154,6 +154,10 @@ impl Space {
         [&[self as u8], position, suffix].concat().into()
     }
 
+    /// The spaces whose records count towards a bucket's usage, in the order of keys.
+    pub const COUNTED: [Self; 5] =
+        [Self::Checkpoint, Self::Multipart, Self::Object, Self::Part, Self::Kept];
+
     /// The spaces whose keys begin with the start of their range, in the order of keys.
     pub const BY_RANGE: [Self; 3] = [Self::BucketState, Self::Index, Self::Tally];
 

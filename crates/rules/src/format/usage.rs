@@ -11,7 +11,6 @@ use keelhaul_model::BucketId;
 use keelhaul_model::object::Usage;
 use prost::Message;
 
-use super::footprint::Footprint;
 use super::keys::{Entry, KeySpan, Space};
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -79,7 +78,7 @@ impl Census {
     /// The space that the window is in, unless all have been counted.
     pub fn space(&self) -> Option<Space> {
         let letter = self.from.first().copied().unwrap_or_default();
-        Footprint::SPACES.into_iter().find(|&space| space as u8 >= letter)
+        Space::COUNTED.into_iter().find(|&space| space as u8 >= letter)
     }
 }
 

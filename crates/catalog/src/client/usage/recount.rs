@@ -47,7 +47,7 @@ impl Catalog {
                         .then(|| format!("{entry:?} is in no index")),
                 );
             }
-            for space in Footprint::SPACES {
+            for space in Space::COUNTED {
                 for (key, value) in router.all_in(range, range.keys_in(space)).await? {
                     let Footprint { usage, birth } = Footprint::of(&key, Some(&value))?;
                     errors.add(keys::owner_at(&key[1..])?.bucket_id, Usage::default() - usage);
