@@ -29,7 +29,7 @@ use crate::validate;
 
 /// How long a body's last blocks wait for the end mark, so that they can travel with the seal.
 /// The upload could not end sooner anyway, and without this a small one from a slow source costs a
-/// tenth more.
+/// tenth more. The first blocks of a small body wait as long for the rest.
 const END_MARK_LINGER: Duration = Duration::from_millis(10);
 
 /// What lives across the wait for the body is part of what every parked upload costs. So the rest of
@@ -289,19 +289,33 @@ impl Intake<'_> {
         }
     }
 
-    /// Whether the end mark has come. If no more blocks can, it is given a moment.
+    /// Whether the end mark has come. If it is near, it is given a moment.
     async fn has_ended(&mut self) -> Result<bool, Error> {
         let stream = self.call.stream;
-        let complete = self.declared == Some(self.next.offset) || !self.is_aligned();
-        if complete && stream.trailer().is_none() {
-            let verified = self.blocks.len();
-            let more = timeout(END_MARK_LINGER, stream.recv_many(&mut self.blocks, 1));
-            if let Ok(received) = Box::pin(more).await {
-                received.map_err(gone)?;
-                self.verify(verified)?;
-            }
+        if self.is_end_near() && stream.trailer().is_none() {
+            let rest = async {
+                while self.is_end_near() && stream.trailer().is_none() {
+                    let verified = self.blocks.len();
+                    stream.recv_many(&mut self.blocks, 1).await.map_err(gone)?;
+                    self.verify(verified)?;
+                }
+                Ok::<_, Error>(())
+            };
+            Box::pin(timeout(END_MARK_LINGER, rest)).await.unwrap_or(Ok(()))?;
         }
         Ok(stream.trailer().is_some())
+    }
+
+    /// No more blocks can come, or the body is small, and its client needs no more credit for the rest.
+    fn is_end_near(&self) -> bool {
+        let stream = self.call.stream;
+        let left = self
+            .declared
+            .map(|size| size.saturating_sub(self.next.offset).div_ceil(BLOCK_SIZE as u64));
+        let is_paid_for = |left| left <= u64::from(stream.peer_credit() + stream.unread());
+        left == Some(0)
+            || !self.is_aligned()
+            || self.call.context.priority.is_small() && left.is_some_and(is_paid_for)
     }
 
     /// Checks the blocks from index `from` on (O-19, O-20).

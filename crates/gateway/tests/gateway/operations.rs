@@ -309,3 +309,22 @@ async fn a_gateway_that_is_shutting_down_finishes_its_uploads() {
     upload.send(b"the rest").await;
     assert_eq!(upload.end().await.unwrap().size, MIB as u64 + 8);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_body_that_arrives_in_parts_is_one_request_to_each_replica() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let body = random_bytes(2 * BLOCK_SIZE);
+    // On a busy machine the parts may come too far apart, but not every time.
+    eventually("a put takes three appends", async || {
+        let before = cluster.storage_metric("appends_total").await;
+        let mut upload = peer.begin(Put { size: Some(body.len() as u64), ..put("parts") }).await;
+        upload.stream.room(1).await.unwrap();
+        upload.send(&body[..BLOCK_SIZE]).await;
+        tokio::time::sleep(Duration::from_millis(3)).await;
+        upload.send(&body[BLOCK_SIZE..]).await;
+        upload.end().await.unwrap();
+        cluster.storage_metric("appends_total").await == before + 3.0
+    })
+    .await;
+    peer.expect("parts", &body).await;
+}
