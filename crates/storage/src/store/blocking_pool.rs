@@ -1,6 +1,8 @@
 //! A few threads for work that blocks.
 
+use keelhaul_mux::task;
 use keelhaul_queue::{FairQueue, RequestContext};
+use tokio::sync::oneshot;
 
 pub(super) struct BlockingPool {
     threads: FairQueue,
@@ -17,10 +19,13 @@ impl BlockingPool {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let permit = self.threads.acquire(&RequestContext::BACKGROUND, 1).await;
-        let working = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            work()
+        let (tell, told) = oneshot::channel();
+        tokio::task::spawn_blocking(move || {
+            let output = work();
+            drop(permit);
+            // This thread goes on with the caller's task, and so writes its reply without waking another.
+            task::run_woken(|| drop(tell.send(output)));
         });
-        working.await.ok()
+        told.await.ok()
     }
 }
