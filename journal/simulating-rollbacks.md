@@ -67,6 +67,9 @@ does that, but only after the very faults that explain it (`rollback/advice.rs`)
 confirmed fails the history. For the third we considered listing a node only once it has a note. But a dead node is
 listed on purpose where fewer than three domains would remain, and no change of that list could then end.
 
+That check is known to fail one more kind of history, which seed 1 gave at `836403e1`. A put was in flight at the
+crash, and the copy confirmed its retry. The latest disks were then salvaged, with a record whose bytes were gone.
+
 A third kind was the simulator's own. It gave a shard's first creation no mark, so its notes passed for those of
 its successor, which stopped.
 
