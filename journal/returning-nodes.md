@@ -1,0 +1,33 @@
+# A node that returns gets its groups back
+
+A storage node that was taken for dead and returns is swapped back into each group of which it still holds half.
+Nothing but maintenance that an operator has announced delays repair.
+
+**Status:** in force. It extends [moving a group](moving-a-group.md).
+
+## The problem
+
+A node of 126 MB that returned just as its moves began cost 241 MB of copying: everything away, and a new share back.
+
+## Options
+
+| Option | |
+|---|---|
+| Wait 15 minutes for a whole silent domain | It guesses, and leaves data short while it does. |
+| Put the old members back, and drop the newcomer | The newcomer has chunks that were written meanwhile, and may be half of their quorum. |
+| Swap back only while the move is under way | Small groups end their moves within seconds, and would be copied twice. |
+| **Swap back leavers and strays alike, at a later epoch** | Chosen. It is an ordinary move, which has little to copy. |
+
+Repair drops a stray's chunks as soon as it sees them, which would race with the swap. So the map marks a node that
+was taken for dead, and nothing is dropped from it until the planner has seen it again. The mark also keeps the
+planner from calling off its own moves that even out the disks, whose leavers are alive and full too.
+
+[Planning](../docs/operate/planning.md#measured) has the figures. What was written to a node's groups while it was away
+must still be copied, so they grow with the outage.
+
+## Maintenance
+
+Its end is a date by a gateway's clock. The leading keeper also counts the time itself, so a clock that is far
+ahead cannot hold back repair for longer than was asked, from each change of leader. A group with nothing to spare does not wait.
+
+**Topic:** Failure, repair and collection. A reboot had copied a machine's data twice.
