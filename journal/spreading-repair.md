@@ -1,0 +1,55 @@
+# A large disk is rebuilt by about as many disks as there are
+
+A coded column is kept to about 128 GB, so a disk of 16 TB is in 125 coded groups. Each is rebuilt by another
+disk, whether the first has died or has come back empty.
+
+**Status:** in force. [Planning](../docs/operate/planning.md#measured) has the present figures.
+
+## The problem
+
+A dead disk's 24 columns went to four machines, because ties went to the lowest id. An emptied disk rebuilt alone,
+which would take 11 days. To restore 16 TB in three hours is to write 1.5 GB/s and read 8.9, in pieces of 200 KB, from disks
+that do 120 operations a second. That takes most of a thousand disks.
+
+## How many groups
+
+For 4,000 disks of 16 TB, with the formulas of [the design](../docs/design/coding.md#durability) and 12 MB/s for each column:
+
+| Groups of 6+3 for each disk | Hours | Any loss in a year | Any loss if 1% of the disks go at once |
+|---|---|---|---|
+| 24 | 15.4 | 4.7e-9 | 1.1% |
+| 64 | 5.8 | 6.6e-10 | 2.9% |
+| **125** | 3.0 | 1.7e-10 | 5.6% |
+| 200 | 1.9 | 6.8e-11 | 8.9% |
+
+The share of the data that is lost on average is the same in each row. Copies stay at 24, since 125 would take their last
+column from 2.9% to 14%, and they are a small part of a spinning disk.
+
+## Choosing members
+
+New groups first took, among the lightest nodes in order of id, the one of 64 that shared least. That looked spread, and was not:
+
+| Disks that take part in one rebuild, and the most columns on one | Of 1,008 | Of 4,008 |
+|---|---|---|
+| Equals in order of id | 346, 7 | 354, 8 |
+| Equals shuffled for each group, and targets that are no sources | 967, 3 | 1,125, 1 |
+
+## What held up one column
+
+`python3 -m bench.disks rebuild`, on twelve throttled disks, once each. The scene changed between the rows, so
+they do not give each change's own gain.
+
+| | Scene | One column, MB/s | All eleven disks, MB/s |
+|---|---|---|---|
+| One holder describes each chunk, where all eight had read its record | Small objects on the same disks; a cache of 4 MiB | 2.7 | 6.2 |
+| A piece gives up its place before its seal, records are read ahead, and two fetches run at once | Small objects elsewhere | 6.2 | 12.5 |
+| Repair's seals are gathered | With downloads too, a cache of 64 MiB, and a fill of many uploads at once | 3.8 | 4.1 |
+| The same | Half as much data, from eight uploads at once | 10.9 | 15.8 |
+
+We first blamed the third row on the small cache, and a larger one changed nothing. A source's read took 30 ms in place of 9,
+because the blocks of uploads that arrive together are mingled in the heap.
+
+The scene flatters in one way: a disk's records are so few that they stay in its cache. A full disk would need one more seek
+for each dozen pieces.
+
+**Topic:** Failure, repair and collection. An emptied disk would have taken eleven days.
