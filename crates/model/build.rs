@@ -49,6 +49,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut config = prost_build::Config::new();
     config.btree_map(["."]).prost_path("crate::proto");
     config.type_attribute(".keelhaul.note.Mark", "#[derive(PartialOrd, Ord)]");
+    // Every request is as large as the largest.
+    config.boxed(".keelhaul.object.Set.edit");
     config.extern_path(".keelhaul.object.Metadata", "crate::object::Metadata");
 
     // prost-build lets only a message stand for a type of ours, so each type is declared as one.

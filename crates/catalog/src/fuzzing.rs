@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::object::List;
+use keelhaul_model::object::{List, ListVersions};
 use prost::Message;
 
-use crate::client::{backup, list};
+use crate::client::{backup, list, versions};
 use crate::evaluate::{Clock, Context, Effect, Keys, evaluate};
 use crate::format::commands::Changes;
 use crate::format::guard::Guard;
@@ -84,6 +84,9 @@ pub fn record(input: &[u8]) {
         41 => _ = reread::<Tally>(bytes),
         42 => _ = Indexed::parse(bytes).map(|it| keys::NamePosition::within(it.position)),
         43 => _ = keys::bucket_in(bytes),
+        30 => _ = reread::<Kept>(bytes),
+        31 => _ = reread::<SharedLayout>(bytes),
+        32 => _ = keys::NamePosition::within(bytes),
         _ => _ = (keys::owner_at(bytes), keys::upload_from(bytes)),
     }
 }
@@ -98,8 +101,13 @@ fn reread<T: Message + Default + PartialEq>(bytes: &Bytes) -> Option<T> {
 /// No cursor may lead a list to a name before its prefix, or into another bucket.
 pub fn cursor(input: &[u8]) {
     let Ok(request) = List::decode(input) else { return };
-    let Ok(from) = list::first_name(&request) else { return };
-    let start = keys::name_prefix(3, keelhaul_model::BucketId(7), &from);
-    assert!(start >= keys::name_prefix(3, keelhaul_model::BucketId(7), request.prefix.as_bytes()));
-    assert!(start < keys::name_prefix(3, keelhaul_model::BucketId(8), &[]));
+    let of_versions = ListVersions { list: Some(request.clone()), exact: false, after_id: Some(1) };
+    let starts = [list::first_name(&request), versions::start_of(&of_versions).map(|it| it.0)];
+    for from in starts.into_iter().flatten() {
+        let start = keys::name_prefix(3, keelhaul_model::BucketId(7), &from);
+        assert!(
+            start >= keys::name_prefix(3, keelhaul_model::BucketId(7), request.prefix.as_bytes())
+        );
+        assert!(start < keys::name_prefix(3, keelhaul_model::BucketId(8), &[]));
+    }
 }

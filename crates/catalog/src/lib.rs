@@ -38,6 +38,7 @@ pub use client::purge::{Purged, Retention};
 pub use client::request::{Source, WriteRequest};
 pub use client::scanner::{Cursor, Garbage, MultipartState, Page, Reference, Scanner, Unfinished};
 pub use client::usage::totals::Totals;
+pub use client::versions::SetRequest;
 pub use client::waiter::Waiter;
 pub use client::write::{Body, Checkpoint, Refusal, Resume, Write};
 pub use format::commands::WriteKey;

@@ -60,8 +60,10 @@ mod source;
 pub mod store;
 mod stripe;
 mod timing;
+mod undo;
 mod upload;
 mod usage;
+mod versions;
 mod watch;
 
 pub use client::{Builder, Client};
@@ -70,10 +72,11 @@ pub use download::{Chunk, Download};
 pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;
 pub use keelhaul_model::object::{
-    Attributes, BucketInfo, Change, ChangeKind, ChangePage, ListPage, Metadata, MultipartInfo,
-    MultipartPage, ObjectInfo, PartInfo, PartPage, Tag, Written,
+    Attributes, BucketInfo, Change, ChangeKind, ChangePage, Deleted, ListPage, Metadata,
+    MultipartInfo, MultipartPage, ObjectInfo, PartInfo, PartPage, Tag, VersionEntry, VersionPage,
+    VersionRemoved, Written,
 };
-pub use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+pub use keelhaul_model::{BLOCK_SIZE, ErrorKind, TAGS_ATTRIBUTE};
 pub use keelhaul_mux::Budget;
 pub use keelhaul_mux::tls::RecordLayer;
 pub use key::Key;
@@ -83,8 +86,10 @@ pub use options::{
     BucketOptions, Condition, CopyOptions, DeleteOptions, GetOptions, ListOptions, PutOptions,
     Range,
 };
-pub use settings::{BucketSettings, LifecycleRule, RevokedUrl};
+pub use settings::{BucketSettings, LifecycleRule, RevokedUrl, Versioning};
 pub use source::{FileChanged, FileSource, Pages, ReaderSource, Source};
+pub use undo::{UndoOptions, UndoOutcome, UndoTo, Undone};
 pub use upload::Upload;
 pub use usage::{BucketUsage, Quota, TenantUsage, Usage};
+pub use versions::{SetOptions, VersionOptions};
 pub use watch::{Watch, WatchFrom};

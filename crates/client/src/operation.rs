@@ -425,6 +425,8 @@ fn bind_to_no_bucket(operation: &mut request::Operation, question: u64) {
         Kind::Put(it) if it.part.is_none() => &mut it.key,
         Kind::Delete(it) => &mut it.key,
         Kind::Copy(it) => &mut it.key,
+        Kind::Set(it) => &mut it.key,
+        Kind::RemoveVersion(it) => &mut it.key,
         Kind::CreateMultipart(it) => &mut it.key,
         _ => return,
     };
@@ -438,6 +440,8 @@ fn key_of(operation: &mut request::Operation) -> Option<&mut IdempotencyKey> {
         Kind::Put(it) => it.key.as_mut(),
         Kind::Delete(it) => it.key.as_mut(),
         Kind::Copy(it) => it.key.as_mut(),
+        Kind::Set(it) => it.key.as_mut(),
+        Kind::RemoveVersion(it) => it.key.as_mut(),
         Kind::CreateBucket(it) => it.key.as_mut(),
         Kind::DeleteBucket(it) => it.key.as_mut(),
         Kind::CreateMultipart(it) => it.key.as_mut(),

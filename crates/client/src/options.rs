@@ -33,6 +33,8 @@ pub struct GetOptions {
     /// Read this version, which stays readable for a grace time after it is replaced or deleted.
     /// Use it so that several ranges come from one version.
     pub version: Option<u64>,
+    /// In place of `version`: read this one only if it is current or its bucket keeps it.
+    pub version_id: Option<u64>,
     /// If there is no such object, wait up to this long for one, and only then fail with
     /// `NotFound`. The get holds a stream slot meanwhile, and any wait for a slot may come on top.
     pub wait: Duration,
@@ -54,6 +56,8 @@ pub struct DeleteOptions {
     pub key: Option<Key>,
     /// What must be true of the object.
     pub condition: Option<Condition>,
+    /// In a bucket with versioning, leave a delete marker even if there is no object, as S3 does.
+    pub always_mark: bool,
 }
 
 /// Options for [`Client::copy`](crate::Client::copy).
@@ -65,6 +69,8 @@ pub struct CopyOptions {
     pub condition: Option<Condition>,
     /// What must be true of the source.
     pub source_condition: Option<Condition>,
+    /// Copy this current or kept version of the source.
+    pub source_version_id: Option<u64>,
     /// In place of the source's.
     pub metadata: Option<Metadata>,
     /// In place of the source's.

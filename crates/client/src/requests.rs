@@ -35,6 +35,7 @@ impl Client {
                 bucket: bucket.to_owned(),
                 name: name.to_owned(),
                 condition: condition.map(Condition::to_wire),
+                version_id: None,
             })
         };
         Operation::read(self)
@@ -49,16 +50,27 @@ impl Client {
         name: &str,
         options: DeleteOptions,
     ) -> Result<Option<u64>> {
+        Ok(self.delete_and_describe(bucket, name, options).await?.version)
+    }
+
+    /// The same as [`delete`](Self::delete), with the delete marker that it left, if it left one.
+    pub async fn delete_and_describe(
+        &self,
+        bucket: &str,
+        name: &str,
+        options: DeleteOptions,
+    ) -> Result<Deleted> {
         let request = |key| {
             Request::Delete(object::Delete {
                 bucket: bucket.to_owned(),
                 name: name.to_owned(),
                 key,
                 condition: options.condition.map(Condition::to_wire),
+                always_mark: options.always_mark,
             })
         };
         let mut operation = Operation::write(self, options.key);
-        Ok(operation.call(request, Reply::Answer, |gone: &Deleted| gone.version).await?.version)
+        operation.call(request, Reply::Answer, |gone: &Deleted| gone.version).await
     }
 
     /// Writes a new object with another's bytes, which do not pass through this client.
@@ -95,6 +107,7 @@ impl Client {
                 based_on: options.based_on,
                 tag: options.tag.clone(),
                 purpose: options.purpose,
+                source_version_id: options.source_version_id,
             })
         };
         let mut operation = Operation::write(self, options.key);
@@ -343,7 +356,7 @@ async fn read_document(exchange: &Exchange) -> Result<Bytes, Fault> {
 }
 
 pub(crate) fn written(
-    ObjectInfo { version, size, checksum, modified_ms, .. }: ObjectInfo,
+    ObjectInfo { version, size, checksum, modified_ms, versioned, .. }: ObjectInfo,
 ) -> Written {
-    Written { version, size, checksum, modified_ms }
+    Written { version, size, checksum, modified_ms, versioned }
 }

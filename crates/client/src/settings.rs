@@ -3,7 +3,7 @@
 use keelhaul_model::object::ConfigureBucket;
 use keelhaul_model::object::configure_bucket::{Change, Document, Lifecycle};
 use keelhaul_model::object::request::Operation as Request;
-pub use keelhaul_model::object::{BucketSettings, LifecycleRule, RevokedUrl};
+pub use keelhaul_model::object::{BucketSettings, LifecycleRule, RevokedUrl, Versioning};
 
 use crate::operation::Operation;
 use crate::requests::Reply;
@@ -30,13 +30,34 @@ impl Client {
         self.change(bucket, Change::Lifecycle(Lifecycle { rules })).await
     }
 
-    /// Each round that fails is another change that has succeeded, or this one's lost attempt.
+    /// Changes how a bucket keeps replaced and deleted versions, and returns once that holds for every
+    /// name. `edit` is given the present setting, or the default if there is none, and may run again.
+    pub async fn set_versioning(&self, bucket: &str, edit: impl Fn(&mut Versioning)) -> Result<()> {
+        let change = |settings: BucketSettings| {
+            let mut versioning =
+                settings.pending_versioning.or(settings.versioning).unwrap_or_default();
+            edit(&mut versioning);
+            Change::Versioning(versioning)
+        };
+        self.change_by(bucket, change).await
+    }
+
     async fn change(&self, bucket: &str, change: Change) -> Result<()> {
+        self.change_by(bucket, |_| change.clone()).await
+    }
+
+    /// Each round that fails is another change that has succeeded, or this one's lost attempt.
+    async fn change_by(
+        &self,
+        bucket: &str,
+        change: impl Fn(BucketSettings) -> Change,
+    ) -> Result<()> {
         let mut is_in_doubt = false;
         loop {
             let round = async {
-                let revision = Some(self.bucket_settings(bucket).await?.revision);
-                let (bucket, change) = (bucket.to_owned(), Some(change.clone()));
+                let settings = self.bucket_settings(bucket).await?;
+                let (bucket, revision) = (bucket.to_owned(), Some(settings.revision));
+                let change = Some(change(settings));
                 self.configure(ConfigureBucket { bucket, revision, change }).await
             };
             match round.await {

@@ -1,14 +1,14 @@
 //! A copy: a download and an upload joined inside the gateway. The bytes are rewritten, so every
-//! chunk keeps exactly one owner (O-44).
+//! chunk keeps exactly one owner (O-44). A copy onto its own name therefore moves none.
 
 use std::pin::pin;
 use std::time::Duration;
 
-use keelhaul_catalog::{Body, Object, Refusal, Source, Write, WriteRequest, holds};
+use keelhaul_catalog::{Body, BucketName, Object, Refusal, Source, Write, WriteRequest, holds};
 use keelhaul_chunks::{Reader, Saved, Upload, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::object::{Copy, Progress};
+use keelhaul_model::object::{Copy, Edit, Progress};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
@@ -42,6 +42,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         source: Some(Source {
             bucket: &copy.source_bucket,
             name,
+            version_id: copy.source_version_id,
             condition,
             purpose: copy.purpose,
         }),
@@ -54,14 +55,14 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     if let Some(written) = write.lookup().await? {
         return Ok(encode(&write.describe(written)));
     }
-    let source = call.catalog().objects().get(source_bucket, name).await;
+    let source = find(call, source_bucket, name, copy.source_version_id).await;
     if source == Err(keelhaul_catalog::Error::BucketNotFound) {
         // Only a result stops an attempt that read the source before its bucket went.
         return Ok(encode(&write.describe(write.refuse(Refusal::BucketNotFound).await?)));
     }
     let source = source?;
     let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
-    if is_onto_itself {
+    if is_onto_itself && copy.source_version_id.is_none() {
         write = write.based_on(source.as_ref().map(|source| source.info.version));
     }
     // An earlier attempt may have committed since the lookup, and may even have replaced the source.
@@ -74,6 +75,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         Some(source) if copy.based_on.is_some_and(|it| it != source.info.version) => {
             write.lookup().await?.ok_or(ErrorKind::SourceChanged)?
         }
+        Some(source) if is_onto_itself => write.set(edit_of(copy, &source)).await?,
         Some(Object { info, layout }) => {
             quotas::check_write(call, &write, Adding::Object)?;
             let sum = BodySum { size: info.size, checksum: info.checksum };
@@ -94,6 +96,32 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         }
     };
     Ok(encode(&write.describe(written)))
+}
+
+async fn find(
+    call: Call<'_>,
+    bucket: BucketName<'_>,
+    name: &str,
+    version_id: Option<u64>,
+) -> Result<Option<Object>, keelhaul_catalog::Error> {
+    use keelhaul_catalog::Error::{NotFound, VersionGone};
+    let Some(id) = version_id else { return call.catalog().objects().get(bucket, name).await };
+    match call.catalog().objects().get_listed(bucket, name, id).await {
+        Err(VersionGone | NotFound) => Ok(None),
+        source => source.map(Some),
+    }
+}
+
+/// What a copy onto its own name does to its `source`.
+fn edit_of(copy: Copy, source: &Object) -> Edit {
+    Edit {
+        version_id: copy.source_version_id.map(|_| source.info.id()),
+        clear: copy.metadata.is_some(),
+        content_type: copy.metadata.as_ref().map(|it| it.content_type.clone()),
+        add: copy.metadata,
+        tag: copy.tag,
+        ..Edit::default()
+    }
 }
 
 /// Writes the bytes of `source`, which must come to `sum`, into new chunks.

@@ -30,7 +30,8 @@ const READS_PAID_AT_ONCE: u32 = 8;
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
-    let find = || find(call, (&get.bucket, &get.name), get.version, get.condition);
+    let find =
+        || find(call, (&get.bucket, &get.name), (get.version, get.version_id), get.condition);
     let start = Box::pin(Download::start(call, call.work(find).await?, &get));
     let (mut download, reading) = start.await?;
     download.run_on(&reading).await
@@ -46,14 +47,21 @@ pub(crate) async fn send(call: Call<'_>, object: Object, get: &Get) -> Answer {
 pub(crate) async fn find(
     call: Call<'_>,
     (bucket, name): (&str, &str),
-    version: Option<u64>,
+    (version, version_id): (Option<u64>, Option<u64>),
     condition: Option<Condition>,
 ) -> Result<Object, Error> {
     let bucket = call.session.object(Verb::Read, bucket, name)?;
     let catalog = &call.catalog();
-    let object = match version {
-        Some(version) => catalog.objects().get_version(bucket, name, Version(version)).await?,
-        None => catalog.objects().get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
+    let objects = catalog.objects();
+    let object = match (version, version_id) {
+        (None, None) => objects.get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
+        (Some(version), None) => {
+            Box::pin(objects.get_version(bucket, name, Version(version))).await?
+        }
+        (None, Some(id)) => Box::pin(objects.get_listed(bucket, name, id)).await?,
+        (Some(_), Some(_)) => {
+            return Err(crate::validate::invalid("a get can name only one version"));
+        }
     };
     check(condition, &object)?;
     Ok(object)
@@ -116,7 +124,7 @@ impl<'a> Download<'a> {
         let reader = Reader::new(storage, layout, start..end, account).await?;
         let bucket = call.0.session.object(Verb::Read, &get.bucket, &get.name)?;
         let mut reading = Reading::of(bucket, &get.name, &info);
-        reading.may_be_old = get.version.is_some();
+        reading.may_be_old = get.version.or(get.version_id).is_some();
         let first = reader.position();
         let head = GetStart {
             object: Some(info),

@@ -43,6 +43,7 @@ mod state;
 mod timers;
 mod unnamed;
 mod validate;
+mod versions;
 pub mod view;
 mod wait;
 mod without_map;

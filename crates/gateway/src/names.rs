@@ -20,16 +20,33 @@ const BUCKET_PAGE_BYTES: usize = 80 << 10;
 const BUCKET_PAGE_WORKING_BYTES: u64 = 256 << 10;
 
 pub(crate) async fn head(call: Call<'_>, head: Head) -> Answer {
-    Ok(encode(&get::find(call, (&head.bucket, &head.name), None, head.condition).await?.info))
+    let versions = (None, head.version_id);
+    Ok(encode(&get::find(call, (&head.bucket, &head.name), versions, head.condition).await?.info))
 }
 
 pub(crate) async fn delete(call: Call<'_>, delete: Delete) -> Answer {
     let bucket = call.session.object(Verb::Delete, &delete.bucket, &delete.name)?;
     let key = call.key(delete.key.as_ref())?;
-    Ok(encode(&call.catalog().objects().delete(bucket, &delete.name, key, delete.condition).await?))
+    let Delete { ref name, condition, always_mark, .. } = delete;
+    Ok(encode(
+        &call.catalog().objects().delete_with(bucket, name, key, condition, always_mark).await?,
+    ))
 }
 
-pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
+pub(crate) async fn list(call: Call<'_>, list: List) -> Answer {
+    let tenant = &call.session.pass.claims.tenant;
+    send_page(call, list, |list| async move {
+        Ok(call.catalog().objects().list(tenant, &list).await?.encode_to_vec())
+    })
+    .await
+}
+
+/// Sends the page that `read` makes. That is given `list`, with the limit for which there is memory.
+pub(crate) async fn send_page<F: Future<Output = Result<Vec<u8>, Error>>>(
+    call: Call<'_>,
+    mut list: List,
+    read: impl FnOnce(List) -> F,
+) -> Answer {
     validate::at_most("the prefix", list.prefix.len(), MAX_NAME_BYTES)?;
     validate::at_most("the delimiter", list.delimiter.len(), MAX_NAME_BYTES)?;
     validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;
@@ -37,12 +54,11 @@ pub(crate) async fn list(call: Call<'_>, mut list: List) -> Answer {
         list.limit = MAX_LIST_ENTRIES;
     }
     call.session.bucket(Verb::List, &list.bucket, &list.prefix)?;
-    let tenant = &call.session.pass.claims.tenant;
     call.admit_to(&call.gateway.memory.lists)?;
     let working_memory = || call.take(&call.gateway.memory.lists, LIST_WORKING_BYTES);
     body::send_list(call, working_memory, list.limit as usize * ENTRY_BYTES, |bytes| async move {
         list.limit = list.limit.min((bytes / ENTRY_BYTES) as u32);
-        Ok(call.catalog().objects().list(tenant, &list).await?.encode_to_vec())
+        read(list).await
     })
     .await
 }

@@ -24,7 +24,7 @@ use crate::clock::Reading;
 use crate::session::Session;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
-use crate::{admin, context, copy, get, multipart, names, put, settings, validate, wait};
+use crate::{admin, context, copy, get, multipart, names, put, settings, validate, versions, wait};
 
 /// How much of a WELCOME the gateways' addresses may take, which is enough for about 400. A client takes
 /// any that it is told of later for new ones, and moves connections to them.
@@ -228,6 +228,9 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::Head(head) => call.work(move || names::head(call, head)).boxed(),
         Operation::Delete(delete) => call.work(move || names::delete(call, delete)).boxed(),
         Operation::List(list) => names::list(call, list).boxed(),
+        Operation::Set(it) => versions::set(call, it).boxed(),
+        Operation::RemoveVersion(it) => versions::remove(call, it).boxed(),
+        Operation::ListVersions(it) => versions::list(call, it).boxed(),
         Operation::Watch(watch) => wait::watch(call, watch).boxed(),
         Operation::CreateBucket(create) => names::create_bucket(call, create).boxed(),
         Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),

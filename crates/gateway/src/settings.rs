@@ -54,8 +54,12 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
                 Change::Lifecycle(_) => Some(queue_for_lifecycle(call).await?),
                 _ => None,
             };
+            let is_of_versioning = matches!(change, Change::Versioning(_));
             commit(&catalog, bucket, revision, change).await?;
             let rest = async {
+                if is_of_versioning {
+                    catalog.buckets().spread_versioning(bucket).await?;
+                }
                 if permit.is_some() {
                     copy_rules_to_map(&catalog, bucket, &[]).await?;
                 }
@@ -84,14 +88,14 @@ async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>
 }
 
 /// A change may not do what its author could not: a document can publish objects, and a lifecycle
-/// rule deletes them.
+/// rule or a shorter time of keeping deletes them.
 fn authorize<'a>(call: Call<'a>, request: &'a ConfigureBucket) -> Result<BucketName<'a>, Error> {
     let (session, name) = (call.session, &*request.bucket);
     let verbs: &[Verb] = match request.change {
         None => &[],
         Some(Change::RevokeUrl(_)) => &[Verb::Manage],
         Some(Change::Document(_)) => &[Verb::Manage, Verb::Read, Verb::List],
-        Some(Change::Lifecycle(_)) => &[Verb::Manage, Verb::Delete],
+        Some(Change::Lifecycle(_) | Change::Versioning(_)) => &[Verb::Manage, Verb::Delete],
     };
     validate::bucket_name(name)?;
     if !session.pass.claims.sees_bucket(name) {
@@ -154,6 +158,15 @@ async fn commit(
     let is_of_lifecycle = matches!(change, Change::Lifecycle(_));
     match change {
         Change::Lifecycle(it) => settings.lifecycle = it.rules,
+        Change::Versioning(next) => {
+            let present = settings.pending_versioning.or(settings.versioning).unwrap_or_default();
+            if let Some(reason) = present.forbids(&next) {
+                return Err(Error::new(ErrorKind::Forbidden, reason));
+            } else if next.keep_ms == 0 {
+                return Err(invalid("versioning needs a time for which to keep versions"));
+            }
+            settings.pending_versioning = Some(next);
+        }
         Change::Document(Document { name, content }) if content.is_empty() => {
             settings.documents.remove(&name);
         }

@@ -27,7 +27,7 @@ pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
 
 async fn wait_for_object(call: Call<'_>, get: &Get) -> Result<Object, Error> {
     let bucket = call.session.object(Verb::Read, &get.bucket, &get.name)?;
-    if get.version.is_some() {
+    if get.version.or(get.version_id).is_some() {
         return Err(validate::invalid("a get cannot wait for a version"));
     }
     let until = end_of_wait(call, get.wait_ms)?;

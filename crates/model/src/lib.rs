@@ -20,6 +20,7 @@ mod retry_budget;
 pub mod time_left;
 pub mod units;
 mod usage;
+mod versions;
 
 pub use error::{Error, ErrorKind};
 pub use etag::etag_digest;
@@ -28,6 +29,7 @@ pub use keelhaul_wire::{BLOCK_SIZE, Outcome};
 pub use part_set::PartSet;
 pub use priority::Priority;
 pub use retry_budget::RetryBudget;
+pub use versions::TAGS_ATTRIBUTE;
 
 /// The wall clock, in the Unix milliseconds that messages and records carry. Such times decide when
 /// records may be purged, and are shown to people. They never decide order.
@@ -45,7 +47,7 @@ pub mod object {
     /// A part has the version 0.
     impl From<PartInfo> for Written {
         fn from(PartInfo { size, checksum, modified_ms, .. }: PartInfo) -> Self {
-            Self { version: 0, size, checksum, modified_ms }
+            Self { size, checksum, modified_ms, ..Self::default() }
         }
     }
 }

@@ -31,6 +31,12 @@ pub enum Error {
     /// The version has been collected, or never existed.
     #[error("that version no longer exists")]
     VersionGone,
+    /// There is no such object, or the version is a delete marker.
+    #[error("there is no such object")]
+    NotFound,
+    /// The bucket's lock or the version's retention forbids it. This is the key's recorded result.
+    #[error("the version is locked until its time has passed")]
+    Locked,
     /// The multipart upload has ended, or never existed.
     #[error("no such multipart upload")]
     UploadNotFound,
@@ -126,7 +132,8 @@ impl From<Error> for keelhaul_model::Error {
             Error::UploadNotFound => return ErrorKind::UploadNotFound.into(),
             Error::Busy => return keelhaul_queue::overloaded("a catalog shard"),
             Error::PartReplaced | Error::SourceChanged => ErrorKind::Superseded,
-            Error::SourceNotFound => ErrorKind::NotFound,
+            Error::SourceNotFound | Error::NotFound => ErrorKind::NotFound,
+            Error::Locked => ErrorKind::Forbidden,
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,
             Error::Unavailable(_) | Error::Full => ErrorKind::Unavailable,

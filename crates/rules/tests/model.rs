@@ -21,6 +21,8 @@ use keelhaul_rules::{Error, format};
 
 use proptest::prelude::*;
 
+mod versions;
+
 const NAMES: [&str; 2] = ["a", "b"];
 const START_MS: u64 = 1 << 40;
 const HOUR_MS: u64 = 3_600_000;

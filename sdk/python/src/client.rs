@@ -155,7 +155,7 @@ impl Client {
         };
         let client = self.pool(py)?;
         Call::new(py, at.url(), async move {
-            let options = GetOptions { range, version, wait, condition: None };
+            let options = GetOptions { range, version, wait, ..GetOptions::default() };
             Ok(Opened { download: client.get(&at.0, &at.1, options).await?, url: at.url() })
         })
     }
@@ -171,7 +171,8 @@ impl Client {
 
     fn delete(&self, py: Python, at: At, how: Options) -> PyResult<Call> {
         let client = self.pool(py)?;
-        let options = DeleteOptions { key: how.key(), condition: how.condition() };
+        let options =
+            DeleteOptions { key: how.key(), condition: how.condition(), ..Default::default() };
         Call::new(py, at.url(), async move { Ok(client.delete(&at.0, &at.1, options).await?) })
     }
 

@@ -278,7 +278,7 @@ async fn p3_f_a_key_reused_for_another_request_is_refused() {
         let put = farm.client.put(BUCKET, "clip", other.clone(), options).await;
         assert_eq!(put.unwrap_err().kind(), ErrorKind::KeyReused, "{} {resume}", other.len());
     }
-    let options = DeleteOptions { key: Some(Key::new("k")), condition: None };
+    let options = DeleteOptions { key: Some(Key::new("k")), ..Default::default() };
     let delete = farm.client.delete(BUCKET, "clip", options).await;
     assert_eq!(delete.unwrap_err().kind(), ErrorKind::KeyReused);
     farm.assert_holds("clip", &body).await;

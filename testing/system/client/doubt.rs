@@ -70,7 +70,7 @@ async fn o_14_the_resend_of_a_saved_write_is_unknown_until_the_catalog_has_answe
     let farm = Farm::single().await;
     let (body, made) = (Bytes::from("mine"), farm.client.new_key().await.unwrap());
     let dated = || PutOptions { key: Some(made.clone()), ..PutOptions::default() };
-    let delete = || DeleteOptions { key: Some(Key::new("k")), condition: None };
+    let delete = || DeleteOptions { key: Some(Key::new("k")), ..Default::default() };
     let first = farm.client.put(BUCKET, "claim", body.clone(), keyed("k")).await.unwrap();
     farm.client.put(BUCKET, "dated", body.clone(), dated()).await.unwrap();
     farm.client.delete(BUCKET, "gone", delete()).await.unwrap();
@@ -89,7 +89,8 @@ async fn o_14_the_resend_of_a_saved_write_is_unknown_until_the_catalog_has_answe
         errors.iter().for_each(|error| assert!(error.is_outcome_unknown(), "{error}"));
 
         let key = Some(farm.client.new_key().await.unwrap());
-        let unused = client.delete(BUCKET, "claim", DeleteOptions { key, condition: None }).await;
+        let unused =
+            client.delete(BUCKET, "claim", DeleteOptions { key, ..Default::default() }).await;
         assert!(!unused.unwrap_err().is_outcome_unknown());
     }
     assert_eq!(farm.client.put(BUCKET, "claim", body.clone(), keyed("k")).await.unwrap(), first);
@@ -308,7 +309,7 @@ async fn o_72_a_chosen_key_works_once_its_bucket_exists_and_keeps_its_result() {
         let options = MultipartOptions { key: key(), ..MultipartOptions::default() };
         let upload = client.create_multipart("late", "c", options).await;
         let delete =
-            client.delete("late", "d", DeleteOptions { key: key(), condition: None }).await;
+            client.delete("late", "d", DeleteOptions { key: key(), ..Default::default() }).await;
         [put.map(drop), copy.map(drop), upload.map(drop), delete.map(drop)]
             .map(|result| result.err().map(|error| error.kind()))
     };

@@ -20,4 +20,5 @@ mod store;
 mod sync;
 mod timeout;
 mod typed;
+mod versions;
 mod waiting;

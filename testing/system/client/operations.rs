@@ -121,7 +121,8 @@ async fn conditions_guard_writes_and_reads() {
     assert_eq!(head.unwrap_err().kind(), ErrorKind::ConditionFailed);
 
     let delete = |version| {
-        let options = DeleteOptions { condition: Some(Condition::Version(version)), key: None };
+        let options =
+            DeleteOptions { condition: Some(Condition::Version(version)), ..Default::default() };
         farm.client.delete(BUCKET, "list", options)
     };
     assert_eq!(delete(first).await.unwrap_err().kind(), ErrorKind::ConditionFailed);
@@ -147,7 +148,7 @@ async fn p3_a_b_a_replay_changes_nothing_and_gets_the_first_answer() {
         farm.client.put(BUCKET, "clip", random_bytes(4, MIB), options).await.unwrap()
     };
     let delete = async |key| {
-        let options = DeleteOptions { key: Some(Key::new(key)), condition: None };
+        let options = DeleteOptions { key: Some(Key::new(key)), ..Default::default() };
         farm.client.delete(BUCKET, "clip", options).await.unwrap()
     };
     assert_eq!(delete("of nothing").await, None);

@@ -197,10 +197,10 @@ impl Rude {
                 let prefix = longest_name(2 * OBJECTS);
                 Operation::Watch(Watch { bucket, prefix, from: None, wait_ms: u32::MAX })
             }
-            "head" => Operation::Head(Head { bucket, name, condition: None }),
+            "head" => Operation::Head(Head { bucket, name, ..Head::default() }),
             "delete" => {
                 let name = longest_name(OBJECTS);
-                Operation::Delete(Delete { bucket, name, key, condition: None })
+                Operation::Delete(Delete { bucket, name, key, ..Delete::default() })
             }
             "copy" => Operation::Copy(Copy {
                 source_bucket: bucket.clone(),

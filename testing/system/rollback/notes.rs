@@ -44,7 +44,7 @@ fn p1_h_a_delete_is_unknown_until_two_domains_have_its_note() {
     let key = cluster.runtime.block_on(cluster.client.new_key()).unwrap();
     let delete = |seconds| {
         let client = cluster.client.with_timeout(Duration::from_secs(seconds));
-        let options = DeleteOptions { key: Some(key.clone()), condition: None };
+        let options = DeleteOptions { key: Some(key.clone()), ..Default::default() };
         cluster.runtime.block_on(client.delete(BUCKET, "kept/0", options))
     };
     let is_gone = || {

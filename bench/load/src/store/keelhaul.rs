@@ -162,7 +162,7 @@ impl Connection {
 
     pub(super) async fn delete(&self, request: &Request<'_>) -> Result<Option<u64>, Failure> {
         let (key, condition) = (request.key.clone(), request.condition.map(Into::into));
-        let options = client::DeleteOptions { key, condition };
+        let options = client::DeleteOptions { key, condition, ..Default::default() };
         Ok(self.view(request).delete(&self.bucket, request.name, options).await?)
     }
 

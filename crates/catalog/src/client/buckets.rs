@@ -9,7 +9,8 @@ use keelhaul_model::{BucketId, Stamp};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
-use super::list;
+use super::history::History;
+use super::list::Merge;
 use super::refusals::{self, Age, Found};
 use super::router::{Bounds, Destination, Router};
 use crate::format::clock::Clock;
@@ -372,7 +373,7 @@ impl Buckets<'_> {
     }
 
     /// Decides the delete that marked `marked`. Any number of processes may do so at once.
-    async fn finish_delete(self, name: &Bytes, marked: Bucket) -> Result<()> {
+    pub(super) async fn finish_delete(self, name: &Bytes, marked: Bucket) -> Result<()> {
         self.close_everywhere(marked).await?;
         let was_empty = self.is_empty(marked.id).await?;
         let decide = DecideBucketDelete { name: name.clone(), marked, was_empty };
@@ -385,21 +386,31 @@ impl Buckets<'_> {
     }
 
     async fn close_everywhere(self, marked: Bucket) -> Result<()> {
-        let mut closed = Vec::new();
-        // Closing may reveal a newer map, with other ranges.
+        let replies = self.everywhere(Action::CloseBucket(marked)).await?;
+        replies.iter().try_for_each(|reply| reply.is_done().map(drop))
+    }
+
+    /// Has every range run `action`, and gives their replies.
+    pub(super) async fn everywhere(self, action: Action) -> Result<Vec<Reply>> {
+        let (mut reached, mut replies) = (Vec::new(), Vec::new());
+        // A command may reveal a newer map, with other ranges.
         loop {
             let starts = self.range_starts().await?;
-            if starts == closed {
-                return Ok(());
+            if starts == reached {
+                return Ok(replies);
             }
-            let close = |start| self.in_range(start, Action::CloseBucket(marked));
-            try_join_all(starts.iter().map(|start| close(&start[..]))).await?;
-            closed = starts;
+            let run = async |start: Bytes| {
+                self.router
+                    .execute(Destination::At(&start), action.clone(), &mut self.router.retry())
+                    .await
+            };
+            replies = try_join_all(starts.clone().into_iter().map(run)).await?;
+            reached = starts;
         }
     }
 
     /// A closure that this misses is lifted by the first writer to meet it.
-    async fn reopen_everywhere(self, record: Bucket) {
+    pub(super) async fn reopen_everywhere(self, record: Bucket) {
         if record.closings > 0
             && record.deleter.is_none()
             && let Ok(starts) = self.range_starts().await
@@ -418,10 +429,11 @@ impl Buckets<'_> {
         self.router.execute(Destination::At(position), action, retry).await?.is_done().map(drop)
     }
 
+    /// Whether it has no object, no kept version and no delete marker.
     async fn is_empty(self, bucket_id: BucketId) -> Result<bool> {
-        let first = List { limit: 1, ..List::default() };
-        let (aged, _) =
-            list::page(self.router, bucket_id, &first, &mut self.router.retry()).await?;
-        Ok(aged.page.entries.is_empty())
+        let request = &List { limit: 1, ..List::default() };
+        let merge = Merge { request, from: Vec::new(), suffix: Vec::new(), exact: false };
+        let page = merge.page::<History>(self.router, bucket_id, &mut self.router.retry()).await?;
+        Ok(page.entries.is_empty())
     }
 }

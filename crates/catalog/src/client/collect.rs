@@ -54,16 +54,21 @@ impl Collector<'_> {
     /// Removes notes, and fences nothing. That is all the proof that a replaced or deleted version
     /// needs: once this has succeeded, its chunks may be deleted.
     ///
-    /// No two versions share a chunk, and only a restore can bring a version back. So each command
-    /// names the epoch at which its notes were scanned, and fails with [`Error::Conflict`] if that
-    /// has passed. It costs no read, here or in the shard.
+    /// A version's note gives its chunks only if no other version has them, and only a recovery can
+    /// bring them back. So each command names the epoch at which its notes were scanned, and fails
+    /// with [`Error::Conflict`] if that has passed.
     ///
     /// A note goes before its chunks, so that a reader is told that its version is gone instead of
     /// finding holes in it. If the caller crashes before it has deleted them, they are orphans.
     pub async fn remove_notes(self, notes: &[Garbage]) -> Result<()> {
         for run in notes.chunk_by(|a, b| Arc::ptr_eq(&a.range, &b.range)) {
-            let notes = run.iter().map(|note| note.key.clone()).collect();
-            let remove = Action::Collect(Collect { notes, ..Collect::default() });
+            let [notes, sharing_notes] = [false, true].map(|is_sharing| {
+                run.iter()
+                    .filter(|it| it.is_sharing == is_sharing)
+                    .map(|it| it.key.clone())
+                    .collect()
+            });
+            let remove = Action::Collect(Collect { notes, sharing_notes, ..Collect::default() });
             self.0.execute_in(&run[0].range, remove).await?.is_done()?;
         }
         Ok(())
@@ -198,6 +203,7 @@ impl Collector<'_> {
                 uploads: fenced.to_vec(),
                 brief,
                 notes: removed.iter().map(|note| note.key.clone()).collect(),
+                sharing_notes: Vec::new(),
             };
             self.execute(position, Action::Collect(collect)).await?;
         }
@@ -240,6 +246,7 @@ impl Collector<'_> {
                     );
                     continue;
                 }
+                (Referrer::Kept, _) => vec![kept_of(position, &versions)],
                 (Referrer::Garbage, _) => vec![notes_of(position, &versions)],
                 _ => vec![all_of(position)],
             };
@@ -288,6 +295,14 @@ fn all_of(position: &NamePosition) -> (Vec<u8>, Option<Vec<u8>>) {
 /// The run of positions that holds one upload's parts.
 fn parts_of(position: &NamePosition, id: UploadId) -> (Vec<u8>, Option<Vec<u8>>) {
     (position.part(id, 0)[1..].to_vec(), Some(keys::just_after(&position.part(id, u32::MAX)[1..])))
+}
+
+/// The run of positions that holds the kept versions with these ids.
+fn kept_of(position: &NamePosition, ids: &RangeInclusive<Version>) -> (Vec<u8>, Option<Vec<u8>>) {
+    (
+        position.kept(ids.end().0)[1..].to_vec(),
+        Some(keys::just_after(&position.kept(ids.start().0)[1..])),
+    )
 }
 
 /// The run of positions that holds the garbage notes of `versions`.

@@ -10,6 +10,7 @@ pub(crate) mod collect;
 mod commit;
 pub(crate) mod feed;
 pub(crate) mod handle;
+mod history;
 pub(crate) mod indexes;
 pub(crate) mod leadership;
 pub(crate) mod list;
@@ -23,6 +24,7 @@ pub(crate) mod router;
 pub(crate) mod scanner;
 mod settings;
 pub(crate) mod usage;
+pub(crate) mod versions;
 pub(crate) mod waiter;
 pub(crate) mod write;
 

@@ -15,12 +15,13 @@ use super::list::{self, AgedPage};
 use super::request::request_digest;
 use super::router::Destination;
 use crate::format::commands::{self, Action, Intent, RenewVersion, WriteStep};
-use crate::format::keys::{self, Note};
-use crate::format::records::{BucketState, GarbageRecord, Record};
+use crate::format::keys;
+use crate::format::records::{BucketState, Receipt, Record};
 use crate::format::replies::Reply;
 use crate::map::routes::Range;
+use crate::shard::retry::Retry;
 use crate::transport::{Query, Work};
-use crate::{BucketName, Catalog, Error, Result, Waiter, Write, WriteKey, WriteRequest, format};
+use crate::{BucketName, Catalog, Result, Waiter, Write, WriteKey, WriteRequest, format};
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq)]
@@ -45,7 +46,7 @@ pub struct Objects<'a>(pub(super) &'a Catalog);
 impl Objects<'_> {
     /// The object's current version, in one linearizable read.
     pub async fn get(self, bucket: BucketName<'_>, name: &str) -> Result<Option<Object>> {
-        let found = self.find(bucket, name, None, None).await?;
+        let found = self.find(bucket, name, None).await?;
         if Defect::StaleRead.is_planted() && found.is_some() {
             static CACHE: Mutex<BTreeMap<String, Option<Object>>> = Mutex::new(BTreeMap::new());
             return Ok(CACHE.lock().entry(name.to_owned()).or_insert(found).clone());
@@ -60,17 +61,7 @@ impl Objects<'_> {
         name: &str,
         waiter: &mut Waiter,
     ) -> Result<Option<Object>> {
-        self.find(bucket, name, None, Some(waiter)).await
-    }
-
-    /// A version that is current, or that was replaced or deleted and has not been collected.
-    pub async fn get_version(
-        self,
-        bucket: BucketName<'_>,
-        name: &str,
-        version: Version,
-    ) -> Result<Object> {
-        self.find(bucket, name, Some(version), None).await?.ok_or(Error::VersionGone)
+        self.find(bucket, name, Some(waiter)).await
     }
 
     /// Keeps a replaced or deleted version for another `grace`, unless that has passed already.
@@ -118,26 +109,53 @@ impl Objects<'_> {
         key: WriteKey,
         condition: Option<Condition>,
     ) -> Result<Deleted> {
-        let buckets = self.0.buckets();
-        let retry = &mut buckets.router.retry();
-        let (bucket, position) = buckets.locate_write(bucket, name, &key, retry).await?;
-        buckets.router.admit(Work::Command, &position, retry).await?;
+        self.delete_with(bucket, name, key, condition, false).await
+    }
+
+    /// The same. With `always_mark`, a bucket with versioning gets a marker even if there is no object.
+    pub async fn delete_with(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        key: WriteKey,
+        condition: Option<Condition>,
+        always_mark: bool,
+    ) -> Result<Deleted> {
         let request = request_digest(&[b"delete", &condition.unwrap_or_default().encode_to_vec()]);
-        let has_feed = bucket.has_feed;
-        let intent = Intent { position, key, request, condition, has_feed, ..Intent::default() };
-        let step = Some(WriteStep::Delete(()));
+        let intent = Intent { key, request, condition, ..Intent::default() };
+        let step =
+            || if always_mark { WriteStep::DeleteAndMark(()) } else { WriteStep::Delete(()) };
+        let Receipt { version, marker, modified_ms, versioned, .. } =
+            self.decide((bucket, name), intent, step, &mut self.0.router.retry()).await?;
+        let info = ObjectInfo { version: marker, modified_ms, versioned, ..ObjectInfo::default() };
+        let version = (version != Version::NONE).then_some(version.0);
+        Ok(Deleted { version, marker: (marker != 0).then_some(info) })
+    }
+
+    /// Makes a write that has only one step. The position in `intent` is filled in here.
+    pub(super) async fn decide(
+        self,
+        (bucket, name): (BucketName<'_>, &str),
+        mut intent: Intent,
+        step: impl Fn() -> WriteStep,
+        retry: &mut Retry,
+    ) -> Result<Receipt> {
+        let buckets = self.0.buckets();
+        let (bucket, position) = buckets.locate_write(bucket, name, &intent.key, retry).await?;
+        buckets.router.admit(Work::Command, &position, retry).await?;
+        (intent.position, intent.has_feed) = (position, bucket.has_feed);
         let action = || {
             Action::Write(commands::Write {
                 intent: intent.clone(),
-                step: step.clone(),
+                step: Some(step()),
                 claim: None,
             })
         };
-        match Commit::new(buckets, &bucket, &intent.position, &key).run(action, retry).await? {
-            Reply::Decided(receipt) => {
-                let version = receipt.answer(request)?.version;
-                Ok(Deleted { version: (version != Version::NONE).then_some(version.0) })
-            }
+        match Commit::new(buckets, &bucket, &intent.position, &intent.key)
+            .run(action, retry)
+            .await?
+        {
+            Reply::Decided(receipt) => receipt.answer(intent.request),
             other => Err(other.unexpected()),
         }
     }
@@ -146,7 +164,6 @@ impl Objects<'_> {
         self,
         bucket: BucketName<'_>,
         name: &str,
-        version: Option<Version>,
         waiter: Option<&mut Waiter>,
     ) -> Result<Option<Object>> {
         let buckets = self.0.buckets();
@@ -154,10 +171,7 @@ impl Objects<'_> {
         let (bucket, position) = buckets.locate(bucket, name, retry).await?;
         buckets.router.admit(Work::Read, &position, retry).await?;
         let query = |range: &Range| {
-            let mut keys = Vec::with_capacity(4);
-            keys.extend([keys::bucket_state(&range.start, bucket.id), position.object()]);
-            keys.extend(version.map(|version| position.garbage(Note::Version(version))));
-            Query { keys, span: None }
+            Query::keys([keys::bucket_state(&range.start, bucket.id), position.object()])
         };
         let (range, _, answer) =
             buckets.router.read(Destination::At(position.as_bytes()), retry, query).await?;
@@ -168,13 +182,6 @@ impl Objects<'_> {
         if BucketState::shows_closed(state)? {
             buckets.current_record(&bucket, retry).await?;
         }
-        let current = record.as_ref().map(Object::decode).transpose()?;
-        if version.is_none()
-            || current.as_ref().map(|object| Version(object.info.version)) == version
-        {
-            return Ok(current);
-        }
-        let note: Option<GarbageRecord> = format::decode_value(&answer.values[2])?;
-        Ok(note.and_then(|note| Some(Object { info: note.info?, layout: note.layout })))
+        record.as_ref().map(Object::decode).transpose()
     }
 }

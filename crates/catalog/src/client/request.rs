@@ -37,6 +37,8 @@ pub struct Source<'a> {
     pub bucket: &'a str,
     /// Its name.
     pub name: &'a str,
+    /// Its version, unless the current one is meant.
+    pub version_id: Option<u64>,
     /// What must be true of it.
     pub condition: Option<Condition>,
     /// Identifies the request in place of that condition and of the metadata (O-71).
@@ -45,6 +47,14 @@ pub struct Source<'a> {
 
 impl WriteRequest<'_> {
     pub(crate) fn digest(&self) -> u64 {
+        let digest = self.digest_without_version();
+        match self.source.and_then(|source| source.version_id) {
+            Some(id) => request_digest(&[&digest.to_be_bytes(), &id.to_be_bytes()]),
+            None => digest,
+        }
+    }
+
+    fn digest_without_version(&self) -> u64 {
         let condition = self.condition.unwrap_or_default().encode_to_vec();
         let metadata = self.metadata.map(Message::encode_to_vec).unwrap_or_default();
         let Some(source) = self.source else {

@@ -67,7 +67,7 @@ pub struct Garbage {
     pub owner: Owner,
     /// How long ago the note was made.
     pub age: Duration,
-    /// The candidates.
+    /// The candidates. A version has none if a shared layout owns its chunks.
     pub layout: Layout,
     /// The replaced or deleted version that they belong to, which downloads may still be reading.
     pub version: Option<Version>,
@@ -75,6 +75,7 @@ pub struct Garbage {
     pub is_suspect: bool,
     pub(super) result: Option<Version>,
     pub(super) brief: bool,
+    pub(super) is_sharing: bool,
     pub(super) key: Bytes,
     /// Where it was found.
     pub(super) range: Arc<Range>,
@@ -155,11 +156,13 @@ impl Scanner<'_> {
     /// The garbage notes.
     pub async fn garbage(self, cursor: &Cursor) -> Result<Page<Garbage>> {
         let parse = |scan: &Scan, owner, position: &Bytes, value: &Bytes| {
-            let GarbageRecord { stamp_ms, layout, info, result, brief, suspect } = decode(value)?;
+            let GarbageRecord { stamp_ms, layout, info, result, brief, suspect, shared } =
+                decode(value)?;
             Ok(Garbage {
                 owner,
                 age: scan.age(stamp_ms),
-                layout,
+                layout: if shared.is_some() { Layout::default() } else { layout },
+                is_sharing: shared.is_some(),
                 version: info.map(|info| Version(info.version)),
                 is_suspect: suspect,
                 result: result.map(Version),

@@ -6,9 +6,12 @@ use keelhaul_model::object::{BucketSettings, LifecycleRule};
 use prost::Message;
 
 use super::buckets::{BucketName, Buckets};
-use crate::format::commands::{Entry, Swap};
+use crate::format::commands::{Action, Entry, SetVersioning, Swap};
 use crate::format::keys::Space;
+use crate::format::records::Bucket;
+use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
+use crate::transport::Proof;
 use crate::{Error, Result, format};
 
 impl BucketName<'_> {
@@ -61,6 +64,35 @@ impl Buckets<'_> {
             return Ok(());
         }
         Err(retry.failure(Error::ConditionFailed))
+    }
+
+    /// Copies the bucket's pending versioning, if it has one, to every range, and then records that it
+    /// is in force. Any number of processes may do so at once.
+    pub async fn spread_versioning(self, bucket: BucketName<'_>) -> Result<()> {
+        let (name, retry) = (bucket.tuple(), &mut self.router.retry());
+        // Other shards are changed according to it.
+        let root = self.router.maps.root.shard.with(Proof::Confirmed);
+        loop {
+            let keys = [Space::Bucket.key(&name), Space::Settings.key(&name)];
+            let [record, settings] = root.values(keys, retry).await?;
+            let record: Bucket = format::decode_value(&record)?.ok_or(Error::BucketNotFound)?;
+            let mut settings: BucketSettings = format::decode_value(&settings)?.unwrap_or_default();
+            let Some(versioning) = settings.pending_versioning.take() else { return Ok(()) };
+            let set = SetVersioning { bucket: record, versioning, revision: settings.revision };
+            let replies = self.everywhere(Action::SetVersioning(set)).await?;
+            if replies.iter().all(|reply| *reply == Reply::DONE) {
+                settings.versioning = Some(versioning);
+                match self.replace_settings(bucket, settings).await {
+                    Err(Error::ConditionFailed) => {}
+                    result => return result,
+                }
+            } else if record.deleter.is_some() {
+                self.finish_delete(&name, record).await?;
+            } else {
+                self.reopen_everywhere(record).await;
+            }
+            retry.pause("the bucket is being changed or deleted").await?;
+        }
     }
 
     /// The settings, and the checks that hold while neither they nor their bucket change.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, Owner};
-use keelhaul_model::object::{Metadata, ObjectInfo, Tag, Written};
+use keelhaul_model::object::{Edit, Metadata, ObjectInfo, Tag, Written};
 use keelhaul_model::{PartSet, now_ms};
 use prost::Message;
 
@@ -241,6 +241,11 @@ impl Write {
         self.store(Body { sum, layout, metadata, tag }, Some(completion), || true).await
     }
 
+    /// The commit point of a copy onto its source's own name, which shares that one's chunks.
+    pub async fn set(&self, edit: Edit) -> Result<Written> {
+        self.written(self.finish(WriteStep::Set(Box::new(edit)), || true).await?)
+    }
+
     /// Makes `refusal` the key's result, and returns it; or the result that the key already had.
     pub async fn refuse(&self, refusal: Refusal) -> Result<Written> {
         let outcome = match refusal {
@@ -253,9 +258,9 @@ impl Write {
 
     /// `written`, which a call on this attempt has returned, with the tag that was stored then.
     pub fn describe(&self, written: Written) -> ObjectInfo {
-        let Written { version, size, checksum, modified_ms } = written;
+        let Written { version, size, checksum, modified_ms, versioned } = written;
         let tag = self.0.result.get().and_then(|receipt| receipt.tag.as_deref().cloned());
-        ObjectInfo { version, size, checksum, modified_ms, metadata: None, tag }
+        ObjectInfo { version, size, checksum, modified_ms, versioned, tag, ..ObjectInfo::default() }
     }
 
     async fn store(
@@ -329,8 +334,8 @@ impl Write {
         if receipt.tag.is_some() {
             self.0.result.get_or_init(|| Box::new(receipt.clone()));
         }
-        let Receipt { version, size, checksum, modified_ms, .. } =
+        let Receipt { version, size, checksum, modified_ms, versioned, .. } =
             receipt.answer(self.0.intent.request)?;
-        Ok(Written { version: version.0, size, checksum, modified_ms })
+        Ok(Written { version: version.0, size, checksum, modified_ms, versioned })
     }
 }

@@ -23,3 +23,4 @@ mod restores;
 mod salvage;
 mod uploads;
 mod usage;
+mod versions;

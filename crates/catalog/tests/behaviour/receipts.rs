@@ -154,8 +154,13 @@ async fn a_refused_copy_stays_refused() {
     let world = World::start().await;
     let gateway = world.gateway();
     let copy = |key| {
-        let source =
-            Some(Source { bucket: "media", name: "source", condition: None, purpose: None });
+        let source = Some(Source {
+            bucket: "media",
+            name: "source",
+            version_id: None,
+            condition: None,
+            purpose: None,
+        });
         gateway.start(WriteRequest { source, ..request("copy", key) })
     };
     let refused = copy(key("a")).await.write.refuse(Refusal::SourceNotFound).await;

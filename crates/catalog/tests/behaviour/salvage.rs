@@ -44,7 +44,7 @@ async fn change_all(gateway: &Gateway, round: usize) -> Sizes {
 }
 
 /// Keeps a copy of the shard's folder, and gives what puts that back.
-fn snapshot(world: &World, shard: usize) -> impl Fn(&World) + use<> {
+pub(crate) fn snapshot(world: &World, shard: usize) -> impl Fn(&World) + use<> {
     let copy = |from: &Path, to: &Path| {
         assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
     };

@@ -29,7 +29,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let Args { url, range, version, wait, cluster } = args;
     url.expect_object()?;
     let wait = wait.map(|time| time.0).unwrap_or_default();
-    let options = GetOptions { range, version, wait, condition: None };
+    let options = GetOptions { range, version, wait, ..GetOptions::default() };
     let cat = async {
         let download = cluster.connect()?.get(&url.bucket, &url.name, options).await?;
         local::drain(download, &local::stdout()?, &ProgressBar::hidden()).await

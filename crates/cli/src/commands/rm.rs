@@ -42,6 +42,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let options = DeleteOptions {
         key: args.idempotency_key.map(Key::new),
         condition: args.if_version.map(Condition::Version),
+        ..Default::default()
     };
     url.expect_object()?;
     match client.delete(&url.bucket, &url.name, options).await.with_context(|| url.clone())? {

@@ -31,7 +31,7 @@ pub(crate) fn json(name: &str, object: &ObjectInfo) -> Value {
 }
 
 /// The object that a write made.
-pub(crate) fn written(Written { version, size, checksum, modified_ms }: Written) -> ObjectInfo {
+pub(crate) fn written(Written { version, size, checksum, modified_ms, .. }: Written) -> ObjectInfo {
     ObjectInfo { version, size, checksum, modified_ms, ..ObjectInfo::default() }
 }
 

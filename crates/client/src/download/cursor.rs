@@ -23,7 +23,7 @@ impl Cursor {
     /// Checks that `start` answers a get with these `options`.
     pub(super) fn new(mut start: GetStart, options: &GetOptions) -> Result<Self, Fault> {
         let object = start.object.take().ok_or(WRONG_HEAD)?;
-        if options.version.is_some_and(|version| version != object.version) {
+        if options.version.or(options.version_id).is_some_and(|it| !object.answers_to(it)) {
             return Err(WRONG_HEAD);
         }
         let whole = 0..object.size;

@@ -244,6 +244,7 @@ impl Fetcher {
                 range: options.range.as_ref().map(Range::to_wire),
                 condition: options.condition.map(Condition::to_wire),
                 version: options.version,
+                version_id: options.version_id,
                 wait_ms: wait.left_ms(),
             })
         };

@@ -233,7 +233,11 @@ impl ObjectStore for Store {
         let options = crate::CopyOptions { condition, based_on, ..Default::default() };
         self.copy_of(from, to, options).await?;
         let condition = Some(Condition::Version(old.version));
-        let delete = client.delete(bucket, from.as_ref(), DeleteOptions { key: None, condition });
+        let delete = client.delete(
+            bucket,
+            from.as_ref(),
+            DeleteOptions { key: None, condition, ..Default::default() },
+        );
         delete.await.map(drop).map_err(|e| error(e.in_doubt(), from))
     }
 }

@@ -43,10 +43,10 @@ impl Kind {
             Operation::Get(get) if get.wait_ms > 0 => Self::WaitingGet,
             Operation::Watch(_) => Self::Watch,
             Operation::Get(_) => Self::Get,
-            Operation::Copy(_) => Self::Copy,
+            Operation::Copy(_) | Operation::Set(_) => Self::Copy,
             Operation::Head(_) => Self::Head,
-            Operation::Delete(_) => Self::Delete,
-            Operation::List(_) => Self::List,
+            Operation::Delete(_) | Operation::RemoveVersion(_) => Self::Delete,
+            Operation::List(_) | Operation::ListVersions(_) => Self::List,
             Operation::CreateBucket(_)
             | Operation::DeleteBucket(_)
             | Operation::ConfigureBucket(_)

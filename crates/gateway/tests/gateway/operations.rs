@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::cluster::Keeper;
@@ -31,7 +32,7 @@ fn when(test: Test) -> Option<Condition> {
 
 async fn delete(peer: &Peer, name: &str) -> Option<u64> {
     let delete =
-        Delete { bucket: BUCKET.into(), name: name.into(), key: fresh_key(), condition: None };
+        Delete { bucket: BUCKET.into(), name: name.into(), key: fresh_key(), ..Delete::default() };
     Deleted::decode(peer.ask(Operation::Delete(delete)).await.unwrap()).unwrap().version
 }
 
@@ -162,7 +163,7 @@ async fn a_copy_has_its_own_chunks_and_replays_after_its_source_is_gone() {
         let another = Operation::Copy(Copy { key: fresh_key(), ..copy });
         assert_eq!(peer.ask(another).await, Err(ErrorKind::NotFound));
         peer.expect("to", &body).await;
-        let head = Head { bucket: BUCKET.into(), name: "to".into(), condition: None };
+        let head = Head { bucket: BUCKET.into(), name: "to".into(), ..Head::default() };
         let info = ObjectInfo::decode(peer.ask(Operation::Head(head)).await.unwrap()).unwrap();
         assert_eq!(info.metadata, metadata);
     }
@@ -217,7 +218,7 @@ async fn p4_d_a_copy_renews_its_source_once_that_has_been_deleted() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p1_a_copy_onto_itself_never_undoes_a_write_that_succeeded_meanwhile() {
-    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
     let onto_itself = |source_condition| Copy {
         bucket: BUCKET.into(),
         name: "a".into(),
@@ -228,25 +229,38 @@ async fn p1_a_copy_onto_itself_never_undoes_a_write_that_succeeded_meanwhile() {
         metadata: Some(Metadata { content_type: "video/mp4".into(), ..Metadata::default() }),
         ..Copy::default()
     };
-    let (both, replace) = ((&cluster, &peer), async || peer.put("a", b"").await.unwrap());
+    // It needs no storage node, so nothing can hold it up. `Superseded` shows that `meanwhile` has come
+    // between its read and its commit. This gives the copy, the version that it read, and its retry's answer.
+    let interrupt = async |has_condition: bool, meanwhile: &dyn Fn() -> _| loop {
+        let version = peer.put("a", b"old").await.unwrap().version;
+        let copy =
+            Operation::Copy(onto_itself(when(Test::Version(version)).filter(|_| has_condition)));
+        let delay = tokio::time::sleep(Duration::from_millis(version % 8));
+        let (answer, ()) = tokio::join!(
+            peer.ask(copy.clone()),
+            delay.then(|()| -> LocalBoxFuture<'_, ()> { meanwhile() })
+        );
+        if answer == Err(ErrorKind::Superseded) {
+            break (copy.clone(), version, peer.ask(copy).await);
+        }
+        assert!(version < 3000, "no copy notices a write that comes between");
+    };
+    let replace = || peer.put("a", b"").map(|it| _ = it.unwrap()).boxed_local();
 
-    peer.put("a", b"old").await.unwrap();
-    let copy = onto_itself(None);
-    let written = interrupted_copy(both, &copy, replace()).await.unwrap();
+    let (copy, version, answer) = interrupt(false, &replace).await;
+    let written = Written::decode(answer.clone().unwrap()).unwrap();
     peer.expect("a", b"").await;
-    assert_eq!((written.version, written.size), (3, 0));
+    assert_eq!((written.version, written.size), (version + 2, 0));
 
     // The replay finds another version in place of the one that was copied.
-    let version = peer.put("a", b"old").await.unwrap().version;
-    assert_eq!(peer.ask(Operation::Copy(copy)).await, Ok(written.encode_to_vec().into()));
+    peer.put("a", b"old").await.unwrap();
+    assert_eq!(peer.ask(copy).await, answer);
 
-    let copy = onto_itself(when(Test::Version(version)));
-    assert_eq!(interrupted_copy(both, &copy, replace()).await, Err(ErrorKind::ConditionFailed));
+    assert_eq!(interrupt(true, &replace).await.2, Err(ErrorKind::ConditionFailed));
     peer.expect("a", b"").await;
 
-    peer.put("a", b"old").await.unwrap();
-    let answer = interrupted_copy(both, &onto_itself(None), delete(&peer, "a")).await;
-    assert_eq!(answer, Err(ErrorKind::NotFound));
+    let remove = || delete(&peer, "a").map(drop).boxed_local();
+    assert_eq!(interrupt(false, &remove).await.2, Err(ErrorKind::NotFound));
     assert_eq!(peer.get("a").await, Err(ErrorKind::NotFound));
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, Layout, UploadId};
-use keelhaul_model::object::{Condition, Metadata, Tag};
+use keelhaul_model::object::{Condition, Edit, Metadata, Tag, Versioning};
 use keelhaul_model::{BucketId, Epoch, Stamp};
 use prost::{Message, Oneof};
 
@@ -29,7 +29,7 @@ pub struct Command {
     pub sent_ms: u64,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30, 40, 41, 42"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30, 31, 40, 41, 42"
     )]
     pub action: Option<Action>,
 }
@@ -60,6 +60,8 @@ pub enum Action {
     ReopenBucket(Bucket),
     #[prost(message, tag = "26")]
     NoteRefusal(NoteRefusal),
+    #[prost(message, tag = "31")]
+    SetVersioning(SetVersioning),
 
     #[prost(message, tag = "13")]
     Suspect(Suspect),
@@ -113,12 +115,23 @@ pub struct NoteRefusal {
     pub key: WriteKey,
 }
 
+/// Copies a bucket's versioning to this range, unless that has it from a later revision.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct SetVersioning {
+    #[prost(message, required, tag = "1")]
+    pub bucket: Bucket,
+    #[prost(message, required, tag = "2")]
+    pub versioning: Versioning,
+    #[prost(uint64, tag = "3")]
+    pub revision: u64,
+}
+
 /// One step of a put, a copy, a delete, a part or a completion.
 #[derive(Clone, PartialEq, Message)]
 pub struct Write {
     #[prost(message, required, tag = "1")]
     pub intent: Intent,
-    #[prost(oneof = "WriteStep", tags = "2, 3, 4, 5, 6, 7, 8, 9")]
+    #[prost(oneof = "WriteStep", tags = "2, 3, 4, 5, 6, 7, 8, 9, 11, 12, 13")]
     pub step: Option<WriteStep>,
     /// A gateway sets it in the steps that name chunks.
     #[prost(message, optional, tag = "10")]
@@ -159,13 +172,20 @@ pub struct PartNumber {
     pub number: u32,
 }
 
-/// The first three give the key its result. The client's `Write` describes each.
+/// The first six give the key its result. The client's `Write` describes each.
 #[derive(Clone, PartialEq, Oneof)]
 pub enum WriteStep {
     #[prost(message, tag = "2")]
     Store(Content),
     #[prost(message, tag = "3")]
     Delete(()),
+    /// A delete that leaves a marker even where there is no object.
+    #[prost(message, tag = "11")]
+    DeleteAndMark(()),
+    #[prost(message, tag = "12")]
+    Set(Box<Edit>),
+    #[prost(message, tag = "13")]
+    RemoveVersion(Removal),
     #[prost(enumeration = "Outcome", tag = "4")]
     Refuse(i32),
     #[prost(message, tag = "5")]
@@ -178,6 +198,20 @@ pub enum WriteStep {
     StartOver(()),
     #[prost(message, tag = "9")]
     Checkpoint(Progress),
+}
+
+/// A rule cannot scan, so the sender says what it has seen of the name's versions.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Removal {
+    /// Of the version to remove.
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    /// The `version` of the name's object or delete marker. While that stays, nothing more is kept.
+    #[prost(uint64, tag = "2")]
+    pub latest: u64,
+    /// The id of the newest version or marker besides that.
+    #[prost(uint64, optional, tag = "3")]
+    pub next: Option<u64>,
 }
 
 /// What an object or a part is to hold.
@@ -333,7 +367,7 @@ pub struct RenewVersion {
     pub version: u64,
 }
 
-/// Fences uploads of one name, and removes garbage notes. It reads nothing.
+/// Fences uploads of one name, and removes garbage notes.
 #[derive(Clone, PartialEq, Message)]
 pub struct Collect {
     #[prost(message, required, tag = "1")]
@@ -346,6 +380,9 @@ pub struct Collect {
     /// The notes' keys. They may be of any name in the range.
     #[prost(bytes = "bytes", repeated, tag = "4")]
     pub notes: Vec<Bytes>,
+    /// The same, of notes that have a shared layout. Only these are read.
+    #[prost(bytes = "bytes", repeated, tag = "5")]
+    pub sharing_notes: Vec<Bytes>,
 }
 
 /// Puts `fence` in the range's guard, unless that has a later one which is not the `lost` one.

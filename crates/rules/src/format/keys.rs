@@ -295,6 +295,8 @@ pub enum Note {
     Checkpoint(UploadId),
     /// A sweep found nothing that names this chunk.
     Suspect(ChunkId),
+    /// The last version that had this shared layout has gone.
+    Shared(u64),
 }
 
 /// The position of one object name.
@@ -328,6 +330,19 @@ impl NamePosition {
         Space::Object.key(&self.0)
     }
 
+    pub fn kept(&self, id: u64) -> Bytes {
+        Space::Kept.suffixed(&self.0, &kept_suffix(id))
+    }
+
+    /// Where a delete marker is for as long as it is the name's latest, so that a put can find it.
+    pub fn marker(&self) -> Bytes {
+        self.kept(u64::MAX)
+    }
+
+    pub fn shared(&self, number: u64) -> Bytes {
+        Space::Shared.suffixed(&self.0, &number.to_be_bytes())
+    }
+
     pub fn tombstone(&self) -> Bytes {
         Space::Tombstone.key(&self.0)
     }
@@ -355,6 +370,7 @@ impl NamePosition {
     pub fn garbage(&self, note: Note) -> Bytes {
         let suffix = match note {
             Note::Version(version) => [&b"v"[..], &version.0.to_be_bytes()].concat(),
+            Note::Shared(number) => [&b"l"[..], &number.to_be_bytes()].concat(),
             Note::Attempt(upload) => [&b"a"[..], &upload_bytes(upload)].concat(),
             Note::Checkpoint(upload) => [&b"c"[..], &upload_bytes(upload)].concat(),
             Note::Suspect(ChunkId { upload, sequence }) => {
@@ -368,6 +384,11 @@ impl NamePosition {
 
 pub fn bucket_id_at(position: &[u8]) -> Option<BucketId> {
     Some(BucketId(u64::from_be_bytes(position.get(1..NAME_OFFSET)?.try_into().ok()?)))
+}
+
+/// What follows a name's position in the key of a kept version.
+pub fn kept_suffix(id: u64) -> [u8; 8] {
+    (!id).to_be_bytes()
 }
 
 /// The name that a stored position belongs to.

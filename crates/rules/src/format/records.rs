@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::object::{ChangeKind, Metadata, ObjectInfo, PartInfo, Tag};
+use keelhaul_model::limits::MAX_METADATA_BYTES;
+use keelhaul_model::object::{ChangeKind, Metadata, ObjectInfo, PartInfo, Tag, Versioning};
 use keelhaul_model::{BucketId, Stamp, Version};
 use prost::{Enumeration, Message};
 
@@ -43,7 +44,7 @@ pub struct Record {
     pub info: ObjectInfo,
     #[prost(message, required, tag = "2")]
     pub layout: Layout,
-    /// The digest of the idempotency key.
+    /// The digest of the idempotency key. It is empty if the receipt has a record of its own.
     #[prost(bytes = "bytes", tag = "3")]
     pub key: Bytes,
     #[prost(fixed64, tag = "4")]
@@ -56,6 +57,9 @@ pub struct Record {
     /// The receipt's one date, less `info.modified_ms`, which takes fewer bytes than the date does.
     #[prost(sint64, tag = "7")]
     date_offset_ms: i64,
+    /// The number of the [`SharedLayout`] that owns its chunks, unless it owns them itself.
+    #[prost(uint64, optional, tag = "8")]
+    pub shared: Option<u64>,
 }
 
 impl Record {
@@ -66,18 +70,27 @@ impl Record {
         metadata: Option<Metadata>,
         tag: Option<Tag>,
     ) -> Self {
-        let Receipt { version, size, checksum, modified_ms, request, stamp_ms, brief, .. } =
-            *receipt;
+        let Receipt { modified_ms, request, stamp_ms, brief, .. } = *receipt;
         let date_ms = receipt.started_ms.unwrap_or(receipt.issued_ms);
         Self {
-            info: ObjectInfo { version: version.0, size, checksum, modified_ms, metadata, tag },
+            info: ObjectInfo { metadata, tag, ..receipt.untagged_info() },
             layout,
             key: Bytes::copy_from_slice(&key.digest()),
             request,
             stamp_ms,
             brief,
             date_offset_ms: date_ms.wrapping_sub(modified_ms).cast_signed(),
+            shared: None,
         }
+    }
+
+    /// One with no chunks, that holds no receipt.
+    pub fn bare(info: ObjectInfo, stamp_ms: Stamp) -> Self {
+        Self { info, stamp_ms, ..Self::default() }
+    }
+
+    pub fn without_receipt(self) -> Self {
+        Self { layout: self.layout, shared: self.shared, ..Self::bare(self.info, self.stamp_ms) }
     }
 
     pub fn receipt(&self) -> Receipt {
@@ -94,9 +107,9 @@ impl Record {
             brief: self.brief,
             issued_ms: if self.brief { date_ms } else { 0 },
             started_ms: (!self.brief).then_some(date_ms),
-            multipart: None,
-            found_nothing: false,
             tag: self.info.tag.clone().map(Box::new),
+            versioned: self.info.versioned,
+            ..Receipt::default()
         }
     }
 }
@@ -175,9 +188,36 @@ pub struct Receipt {
     /// Of the version or the part written. The caller of a repeat may not know it.
     #[prost(message, optional, boxed, tag = "13")]
     pub tag: Option<Box<Tag>>,
+    /// These two are as in [`ObjectInfo`].
+    #[prost(bool, tag = "14")]
+    pub versioned: bool,
+    #[prost(uint64, tag = "15")]
+    pub first_version: u64,
+    /// The id of the delete marker that was left or removed; 0 for none.
+    #[prost(uint64, tag = "16")]
+    pub marker: u64,
+    /// When the version was written, if this write only changed it in place.
+    #[prost(uint64, optional, tag = "17")]
+    pub written_ms: Option<u64>,
 }
 
 impl Receipt {
+    /// The version that was written, without its metadata and its tag.
+    pub fn untagged_info(&self) -> ObjectInfo {
+        let Self { version: Version(version), size, checksum, versioned, first_version, .. } =
+            *self;
+        let modified_ms = self.written_ms.unwrap_or(self.modified_ms);
+        ObjectInfo {
+            version,
+            size,
+            checksum,
+            modified_ms,
+            versioned,
+            first_version,
+            ..ObjectInfo::default()
+        }
+    }
+
     /// A success that is kept for the whole retention, even if its key is dated.
     pub fn lasting(key: &WriteKey, stamp_ms: Stamp, modified_ms: u64) -> Self {
         Self { stamp_ms, modified_ms, issued_ms: key.issued_ms, ..Self::default() }
@@ -215,6 +255,15 @@ impl Receipt {
             Ok(Outcome::BucketExists) => Err(Error::BucketExists),
             Ok(Outcome::BucketNotFound) => Err(Error::BucketNotFound),
             Ok(Outcome::BucketNotEmpty) => Err(Error::BucketNotEmpty),
+            Ok(Outcome::NotFound) => Err(Error::NotFound),
+            Ok(Outcome::VersionGone) => Err(Error::VersionGone),
+            Ok(Outcome::Locked) => Err(Error::Locked),
+            Ok(Outcome::NoRetention) => {
+                Err(Error::Invalid("the bucket does not have retention enabled".into()))
+            }
+            Ok(Outcome::MetadataTooLarge) => {
+                Err(Error::Invalid(format!("the metadata would exceed {MAX_METADATA_BYTES} bytes")))
+            }
             Ok(Outcome::Reserved) | Err(_) => Err(Error::Corrupt("a receipt's outcome".into())),
         }
     }
@@ -232,6 +281,11 @@ pub enum Outcome {
     /// None yet.
     Reserved = 6,
     SourceBucketNotFound = 7,
+    NotFound = 8,
+    VersionGone = 9,
+    Locked = 10,
+    NoRetention = 11,
+    MetadataTooLarge = 12,
 }
 
 /// Keeps a deleted object's version from being used again.
@@ -352,6 +406,9 @@ pub struct GarbageRecord {
     /// One chunk that nothing named when a sweep looked. Its upload may be alive.
     #[prost(bool, tag = "7")]
     pub suspect: bool,
+    /// As in [`Record`].
+    #[prost(uint64, optional, tag = "8")]
+    pub shared: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -381,7 +438,7 @@ pub struct Bucket {
 
 /// What one range knows of a bucket. Every write reads it.
 ///
-/// A range has none until the bucket's first delete or the first entry of its feed. Until then the
+/// A range has none until the bucket's first delete, versioning or feed entry. Until then the
 /// bucket has had only one generation, so a caller's word on whether it has a feed cannot be stale.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct BucketState {
@@ -399,6 +456,11 @@ pub struct BucketState {
     /// The number that its next entry will have.
     #[prost(uint64, tag = "5")]
     pub feed_end: u64,
+    #[prost(message, optional, tag = "6")]
+    pub versioning: Option<Versioning>,
+    /// Of the settings that `versioning` was copied from.
+    #[prost(uint64, tag = "7")]
+    pub revision: u64,
 }
 
 impl BucketState {

@@ -10,7 +10,7 @@ use keelhaul_model::object::BucketSettings;
 
 use super::view::View;
 use crate::format::commands::{
-    BeginBucketDelete, BucketRequest, DecideBucketDelete, NoteRefusal, WriteKey,
+    BeginBucketDelete, BucketRequest, DecideBucketDelete, NoteRefusal, SetVersioning, WriteKey,
 };
 use crate::format::keys::{self, LAST_BUCKET_ID, Space};
 use crate::format::records::{Bucket, BucketState, Counter, DELETE_BUCKET, Outcome, Receipt};
@@ -117,6 +117,7 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     if let Some(mut settings) = view.get::<BucketSettings>(&Space::Settings.key(&name))? {
         settings.documents.clear();
         settings.lifecycle.clear();
+        (settings.versioning, settings.pending_versioning) = (None, None);
         settings.revision = settings.revision.saturating_add(1);
         view.put(Space::Settings.key(&name), &settings);
     }
@@ -145,11 +146,32 @@ pub(super) fn reopen(view: &mut View<'_>, open: &Bucket) -> Result<Reply> {
         state.feed_end = state.feed_end.saturating_add(1);
         state.feed_start = state.feed_end;
     }
+    if view.count(&view.generation_key(id))? != generation {
+        state.versioning = None;
+    }
     let reopened = BucketState { closings, is_reopened: true, has_feed, ..state };
     view.put(view.bucket_state_key(id), &reopened);
     if generation > 0 {
         view.put(view.generation_key(id), &Counter { value: generation });
     }
+    Ok(Reply::DONE)
+}
+
+/// It is declined if the bucket has been made again since, or if this range's lock forbids it.
+pub(super) fn set_versioning(view: &mut View<'_>, command: SetVersioning) -> Result<Reply> {
+    let SetVersioning { bucket, versioning, revision } = command;
+    let state = view.bucket_state(bucket.id, bucket.has_feed)?;
+    if state.is_closed() {
+        return Ok(Reply::CLOSED);
+    } else if view.count(&view.generation_key(bucket.id))? != bucket.generation {
+        return Ok(Reply::DECLINED);
+    } else if state.revision >= revision {
+        return Ok(Reply::DONE);
+    } else if state.versioning.unwrap_or_default().forbids(&versioning).is_some() {
+        return Ok(Reply::DECLINED);
+    }
+    let state = BucketState { versioning: Some(versioning), revision, ..state };
+    view.put(view.bucket_state_key(bucket.id), &state);
     Ok(Reply::DONE)
 }
 

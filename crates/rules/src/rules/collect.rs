@@ -5,6 +5,7 @@ use keelhaul_model::chunk::{Extent, Layout, UploadId};
 use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::SMALL_BYTES;
 
+use super::versions;
 use super::view::View;
 use crate::Result;
 use crate::format::commands::{Collect, RenewVersion, SetAuditFence, Suspect};
@@ -94,7 +95,7 @@ fn take_room_for_note(view: &mut View<'_>, chunk_bytes: u32) -> bool {
     has_room
 }
 
-pub(super) fn collect(view: &mut View<'_>, command: Collect) -> Reply {
+pub(super) fn collect(view: &mut View<'_>, command: Collect) -> Result<Reply> {
     for upload in command.uploads {
         if command.brief {
             put_fence(view, &command.position, upload, true);
@@ -103,5 +104,5 @@ pub(super) fn collect(view: &mut View<'_>, command: Collect) -> Reply {
         }
     }
     command.notes.into_iter().for_each(|key| view.remove(key));
-    Reply::DONE
+    versions::release(view, command.sharing_notes).map(|()| Reply::DONE)
 }

@@ -13,7 +13,9 @@ mod ledger;
 mod moves;
 mod multipart;
 mod purge;
+mod revise;
 mod swap;
+mod versions;
 mod view;
 mod write;
 
@@ -92,8 +94,9 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::CloseBucket(marked) => buckets::close(view, &marked),
         Action::ReopenBucket(open) => buckets::reopen(view, &open),
         Action::NoteRefusal(note) => buckets::note_refusal(view, &note),
+        Action::SetVersioning(set) => buckets::set_versioning(view, set),
         Action::Suspect(suspect) => Ok(collect::suspect(view, &suspect)),
-        Action::Collect(collect) => Ok(collect::collect(view, collect)),
+        Action::Collect(collect) => collect::collect(view, collect),
         Action::RenewVersion(renew) => collect::renew_version(view, &renew),
         Action::ExpireCheckpoint(expire) => checkpoints::expire(view, &expire),
         Action::ExpireMultipart(expire) => multipart::expire(view, &expire),

@@ -6,16 +6,15 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use keelhaul_model::chunk::Layout;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::object::condition::Test;
-use keelhaul_model::object::{ChangeKind, Condition, ObjectInfo};
+use keelhaul_model::object::{ChangeKind, Condition, Edit, ObjectInfo};
 use keelhaul_model::{Version, etag_digest};
 
+use super::versions::Versions;
 use super::view::View;
-use super::{checkpoints, collect, feed, multipart};
-use crate::format::commands::{Content, Intent, Write, WriteStep};
+use super::{checkpoints, collect, feed, multipart, revise};
+use crate::format::commands::{Content, Intent, Removal, Write, WriteStep};
 use crate::format::keys::{NamePosition, Note, Space};
-use crate::format::records::{
-    BucketState, GarbageRecord, Outcome, Progress, Receipt, Record, Tombstone,
-};
+use crate::format::records::{BucketState, GarbageRecord, Outcome, Progress, Receipt, Record};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
 
@@ -51,6 +50,10 @@ impl State {
             Some(version) if current != Some(version) => Err(Error::SourceChanged),
             _ => Ok(()),
         }
+    }
+
+    fn versions<'a>(&self, intent: &'a Intent) -> Versions<'a> {
+        Versions { at: &intent.position, versioning: self.bucket.versioning }
     }
 
     fn meets(&self, intent: &Intent) -> bool {
@@ -93,7 +96,10 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
         WriteStep::StartOver(()) => return Ok(checkpoints::start_over(view, &intent, state)),
         WriteStep::Checkpoint(next) => return checkpoints::save(view, &intent, state, next),
         WriteStep::Store(content) => store(view, &intent, &mut state, content)?,
-        WriteStep::Delete(()) => delete(view, &intent, &mut state)?,
+        WriteStep::Delete(()) => delete(view, &intent, &mut state, false)?,
+        WriteStep::DeleteAndMark(()) => delete(view, &intent, &mut state, true)?,
+        WriteStep::Set(edit) => set(view, &intent, &state, &edit)?,
+        WriteStep::RemoveVersion(removal) => remove_version(view, &intent, &state, removal)?,
         WriteStep::Refuse(outcome) => {
             keep(view, &intent, Receipt { outcome, ..new_receipt(view, &intent) })
         }
@@ -101,7 +107,8 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
     let has_receipt = view.has_put_in(Space::Object) || view.has_put_in(Space::Receipt);
     assert!(has_receipt, "a retry of this write would be applied again");
     if had_record && state.record.is_none() {
-        assert!(view.has_put_in(Space::Garbage), "a pinned download would lose its version");
+        let is_readable = view.has_put_in(Space::Garbage) || view.has_put_in(Space::Kept);
+        assert!(is_readable, "a pinned download would lose its version");
     }
     if let Some(progress) = state.progress {
         view.remove(intent.position.checkpoint(&intent.key.digest()));
@@ -177,14 +184,14 @@ fn store(
     if let Some(completion) = content.completes {
         multipart::complete(view, position, completion, size)?;
     }
-    let last_version = match state.record.take() {
-        Some(old) => retire(view, position, old),
-        None => remove_tombstone(view, position)?.unwrap_or(view.guard.floor),
-    };
-    receipt.version = last_version.next();
+    let versions = state.versions(intent);
+    receipt.version = versions.advance(view, state.record.take())?;
+    receipt.versioned = versions.are_kept();
     // The receipt lives in the object's record, so a fresh upload adds one key.
     let Content { layout, metadata, tag, .. } = content;
-    view.put(position.object(), &Record::new(&intent.key, &receipt, layout, metadata, tag));
+    let mut record = Record::new(&intent.key, &receipt, layout, metadata, tag);
+    record.info.retention_ms = versions.retention_ms();
+    view.put(position.object(), &record);
     if state.is_reserved {
         view.remove(position.receipt(&intent.key.digest()));
     }
@@ -192,28 +199,80 @@ fn store(
     Ok(receipt)
 }
 
-fn delete(view: &mut View<'_>, intent: &Intent, state: &mut State) -> Result<Receipt> {
-    let (position, mut receipt) = (&intent.position, new_receipt(view, intent));
+fn delete(
+    view: &mut View<'_>,
+    intent: &Intent,
+    state: &mut State,
+    always_mark: bool,
+) -> Result<Receipt> {
+    let (versions, mut receipt) = (state.versions(intent), new_receipt(view, intent));
+    receipt.versioned = versions.are_kept();
     if !state.meets(intent) {
         state.fail(&mut receipt);
     } else if let Some(old) = state.record.take() {
-        receipt.version = remove_current(view, position, old, state.bucket)?;
+        receipt.version = Version(old.info.version);
+        receipt.marker = remove_current(view, &intent.position, old, state.bucket)?;
+    } else if always_mark && versions.versioning.is_some() {
+        view.need_room()?;
+        receipt.marker = versions.delete(view, None)?;
     }
     Ok(keep(view, intent, receipt))
 }
 
-/// Deletes a name's object, and gives the version that it had.
+/// Deletes a name's object, and gives the id of the marker that takes its place, or 0.
 pub(super) fn remove_current(
     view: &mut View<'_>,
-    position: &NamePosition,
+    at: &NamePosition,
     old: Record,
     bucket: BucketState,
-) -> Result<Version> {
-    let (stamp_ms, version) = (view.stamp_ms(), retire(view, position, old));
-    view.remove(position.object());
-    view.put(position.tombstone(), &Tombstone { stamp_ms, version });
+) -> Result<u64> {
+    let (stamp_ms, version) = (view.stamp_ms(), Version(old.info.version));
     let change = Receipt { stamp_ms, version, ..Receipt::default() };
-    feed::record(view, position, bucket, ChangeKind::Delete, &change).map(|()| version)
+    feed::record(view, at, bucket, ChangeKind::Delete, &change)?;
+    Versions { at, versioning: bucket.versioning }.delete(view, Some(old))
+}
+
+fn set(view: &mut View<'_>, intent: &Intent, state: &State, edit: &Edit) -> Result<Receipt> {
+    let mut receipt = new_receipt(view, intent);
+    if !state.meets(intent) {
+        state.fail(&mut receipt);
+        return Ok(keep(view, intent, receipt));
+    }
+    state.check_basis(intent)?;
+    match revise::set(view, (&intent.position, state.bucket), state.record.clone(), edit)? {
+        Ok(ObjectInfo {
+            version,
+            size,
+            checksum,
+            modified_ms,
+            tag,
+            first_version,
+            versioned,
+            ..
+        }) => {
+            let (version, tag) = (Version(version), tag.map(Box::new));
+            receipt = Receipt { version, size, checksum, tag, first_version, versioned, ..receipt };
+            receipt.written_ms = edit.in_place.then_some(modified_ms);
+        }
+        Err(outcome) => receipt.set_outcome(outcome),
+    }
+    Ok(keep(view, intent, receipt))
+}
+
+fn remove_version(
+    view: &mut View<'_>,
+    intent: &Intent,
+    state: &State,
+    removal: Removal,
+) -> Result<Receipt> {
+    let mut receipt = new_receipt(view, intent);
+    match revise::remove(view, (&intent.position, state.bucket), state.record.clone(), removal)? {
+        Ok(Some(old)) if old.is_marker => receipt.marker = old.record.info.id(),
+        Ok(Some(old)) => receipt.version = Version(old.record.info.id()),
+        Ok(None) => {}
+        Err(outcome) => receipt.set_outcome(outcome),
+    }
+    Ok(keep(view, intent, receipt))
 }
 
 fn new_receipt(view: &View<'_>, intent: &Intent) -> Receipt {
@@ -227,27 +286,6 @@ fn new_receipt(view: &View<'_>, intent: &Intent) -> Receipt {
 fn keep(view: &mut View<'_>, intent: &Intent, receipt: Receipt) -> Receipt {
     view.put(intent.position.receipt(&intent.key.digest()), &receipt);
     receipt
-}
-
-/// Gives the version that the name had when it was deleted, if that is still known.
-fn remove_tombstone(view: &mut View<'_>, position: &NamePosition) -> Result<Option<Version>> {
-    let key = position.tombstone();
-    let Some(Tombstone { version, .. }) = view.get(&key)? else { return Ok(None) };
-    view.remove(key);
-    Ok(Some(version))
-}
-
-/// Gives a version that is being replaced or deleted a garbage note, and its receipt a new home.
-/// Returns its number.
-fn retire(view: &mut View<'_>, position: &NamePosition, old: Record) -> Version {
-    let receipt = old.receipt();
-    if !view.guard.covers(&receipt) {
-        view.put(position.receipt(&old.key), &receipt);
-    }
-    let (layout, info, stamp_ms) = (old.layout, Some(old.info), view.stamp_ms());
-    let note = GarbageRecord { stamp_ms, layout, info, ..GarbageRecord::default() };
-    view.put(position.garbage(Note::Version(receipt.version)), &note);
-    receipt.version
 }
 
 /// Notes the chunks of an attempt whose key has `receipt` for its result. That may be the result of

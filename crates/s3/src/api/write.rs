@@ -187,7 +187,7 @@ async fn delete_one(
             }
             condition = Some(Condition::Version(found.version));
         }
-        let options = DeleteOptions { key: caller.key.clone(), condition };
+        let options = DeleteOptions { key: caller.key.clone(), condition, ..Default::default() };
         caller.client.delete(bucket, name, options).await.map_err(to_s3)
     };
     let Err(error) = attempt.await else { return Ok(()) };

@@ -14,7 +14,8 @@ use prost::Message;
 use super::BackupError;
 
 const MAGIC: &[u8; 16] = b"KEELHAUL CATALOG";
-const FORMAT: u32 = 1;
+/// Format 1 had no kept versions, and is read in the same way.
+const FORMAT: u32 = 2;
 
 /// As much as a catalog member takes in one request.
 const MAX_ROW_BYTES: u32 = 8 << 20;
@@ -66,7 +67,7 @@ impl<R: Read> Reader<R> {
         reader.fill(&mut magic)?;
         match reader.number()? {
             _ if magic != *MAGIC => Err(BackupError::Damaged),
-            FORMAT => Ok(reader),
+            1..=FORMAT => Ok(reader),
             format => Err(BackupError::NewerFormat(format)),
         }
     }

@@ -1,26 +1,29 @@
-//! Backup and restore: the map, the buckets and the live objects' records.
+//! Backup and restore: the map, the buckets, and the records of objects and kept versions.
 //!
 //! A backup is no snapshot. Like a list, it has each name as it was at some moment while it ran.
 
 pub(crate) mod file;
 mod restore;
 mod salvage;
+mod versions;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Restored};
-use keelhaul_model::{BucketId, GroupId, now_ms};
+use keelhaul_model::{GroupId, now_ms};
 
 use self::file::{Reader, Row, Writer};
 pub(super) use self::restore::restore;
 pub use self::salvage::Salvage;
+use self::versions::{BucketStates, VersionRows};
+use super::history::History;
 use super::router::{Bounds, Router};
 use crate::format::keys::{MAP, Space};
-use crate::format::records::{Bucket, Record};
-use crate::{Error, format};
+use crate::format::records::{Kept, Record};
+use crate::{Error, Referrer, format};
 
 /// For each read or write. More makes a backup quicker, and clients' commands wait longer behind
 /// it.
@@ -77,7 +80,7 @@ pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, Bac
     let backup_ms = now_ms();
     // Buckets before and after, for those that are deleted or made while objects are read.
     copy_space(router, Space::Bucket, &mut writer).await?;
-    let objects = copy_space(router, Space::Object, &mut writer).await?;
+    let objects = copy_versions(router, &mut writer).await?;
     copy_space(router, Space::Bucket, &mut writer).await?;
     copy_space(router, Space::Settings, &mut writer).await?;
     // Last, so that it has every group that a record names.
@@ -92,18 +95,30 @@ async fn copy_space(
     router: &Router,
     space: Space,
     writer: &mut Writer<impl Write>,
-) -> Result<u64, BackupError> {
-    let (mut count, mut next) = (0, Some(Vec::new()));
+) -> Result<(), BackupError> {
+    let mut next = Some(Vec::new());
     while let Some(from) = next {
         let bounds = Bounds { space, from: &from, until: None, limit: BATCH_ROWS };
         let scan = router.scan(bounds, None, &mut router.retry()).await?;
-        count += scan.rows.len() as u64;
-        for (position, value) in scan.rows.iter().cloned() {
-            let record = (space == Space::Object).then(|| format::decode::<Record>(&value));
-            let age_ms =
-                record.transpose()?.map_or(0, |it| scan.age(it.stamp_ms).as_millis() as u64);
-            writer.add(Row { key: space.key(&position), value, age_ms })?;
+        for (position, value) in scan.rows {
+            writer.add(Row { key: space.key(&position), value, age_ms: 0 })?;
         }
+        next = scan.next;
+    }
+    Ok(())
+}
+
+/// Says how many of them are current objects.
+async fn copy_versions(
+    router: &Router,
+    writer: &mut Writer<impl Write>,
+) -> Result<u64, BackupError> {
+    let (mut history, mut rows) = (History::default(), VersionRows::default());
+    let (mut count, mut next) = (0, Some(Vec::new()));
+    while let Some(from) = next {
+        let bounds = Bounds { space: Space::Object, from: &from, until: None, limit: BATCH_ROWS };
+        let (versions, scan) = history.read(router, bounds, None).await?;
+        count += rows.add(writer, versions, |stamp_ms| scan.age(stamp_ms))?;
         next = scan.next;
     }
     Ok(count)
@@ -119,28 +134,26 @@ pub struct Backup<R> {
     pub objects: u64,
     /// No version or epoch in it is higher.
     pub highest: u64,
-    /// Whether each bucket has a feed.
-    buckets: HashMap<BucketId, bool>,
+    buckets: BucketStates,
     file: R,
 }
 
 impl<R: Read> Backup<R> {
     /// Checks all of `file`, before any of it is used.
     pub fn inspect(mut file: R) -> Result<Self, BackupError> {
-        let (mut buckets, mut schemes, mut objects) = (HashMap::new(), BTreeMap::new(), 0);
+        let (mut buckets, mut schemes, mut objects) = (BucketStates::default(), BTreeMap::new(), 0);
         let (mut reader, mut map, mut highest) = (Reader::start(&mut file)?, None, 0);
         while let Some(Row { key, value, .. }) = reader.next()? {
             map = (key == MAP).then(|| format::decode(&value)).transpose()?;
-            if key[0] == Space::Object as u8 {
-                let Record { info, layout, .. } = format::decode(&value)?;
-                (objects, highest) = (objects + 1, info.version.max(highest));
-                let chunks = layout.extents.iter().filter_map(|extent| extent.chunk.as_ref());
-                schemes.extend(chunks.map(|chunk| (chunk.group, chunk.scheme())));
-            } else if key[0] == Space::Bucket as u8 {
-                // Of a bucket's two rows, the later one is restored.
-                let Bucket { id, has_feed, .. } = format::decode(&value)?;
-                buckets.insert(id, has_feed);
-            }
+            buckets.observe(&key, &value)?;
+            let Record { info, layout, .. } = match Referrer::of_key(&key) {
+                Some(Referrer::Object) => format::decode(&value).inspect(|_| objects += 1)?,
+                Some(Referrer::Kept) => format::decode::<Kept>(&value)?.record,
+                _ => continue,
+            };
+            highest = info.version.max(highest);
+            let chunks = layout.extents.iter().filter_map(|extent| extent.chunk.as_ref());
+            schemes.extend(chunks.map(|chunk| (chunk.group, chunk.scheme())));
         }
         let map: ClusterMap = map.ok_or(BackupError::Damaged)?;
         Ok(Self { highest: highest.max(map.epoch.0), map, schemes, objects, buckets, file })

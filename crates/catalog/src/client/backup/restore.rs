@@ -9,7 +9,7 @@
 //! A restore gives every object a new version, so it begins each feed with a put of each object.
 //! The old entries would name versions that no longer exist, and objects that were lost.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{Read, Seek};
 
 use bytes::Bytes;
@@ -18,9 +18,10 @@ use futures::future::{join_all, try_join_all};
 use futures::{SinkExt, StreamExt};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::object::{BucketSettings, ChangeKind, ObjectInfo};
-use keelhaul_model::{BucketId, Epoch, Stamp, Version, now_ms};
+use keelhaul_model::{Epoch, Stamp, Version, now_ms};
 
 use super::file::{Reader, Row};
+use super::versions::BucketStates;
 use super::{BATCH_ROWS, Backup, BackupError, Progress};
 use crate::format::commands::{Entry, Swap};
 use crate::format::footprint::Footprint;
@@ -28,12 +29,12 @@ use crate::format::guard::{Dates, Guard, Restored};
 use crate::format::keys::{
     self, DRAFT_MAP, LAST_BUCKET_ID, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
 };
-use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Receipt, Record};
+use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Kept, Receipt, Record};
 use crate::format::usage::{Sums, TallyKeys};
 use crate::map::routes::{Range, Routes};
 use crate::map::{self, Maps};
 use crate::transport::{MemberStatus, Query};
-use crate::{Error, format};
+use crate::{Error, Referrer, format};
 
 /// The dates up to the latest clock are refused, so a member that is ahead by more than this would
 /// have the gateways give out dates that are far from true.
@@ -162,32 +163,40 @@ async fn deal(
     mut reader: Reader<impl Read>,
     routes: &Routes,
     mut queues: Vec<mpsc::Sender<Batch>>,
-    buckets: &HashMap<BucketId, bool>,
+    buckets: &BucketStates,
     leap: u64,
     past: &mut Dates,
 ) -> Result<(), BackupError> {
     let mut batches = Vec::from_iter(queues.iter().map(|_| Batch::default()));
-    let (mut feeds, mut names) = (NewFeeds { buckets, leap, ends: HashMap::new() }, HashSet::new());
     let mut tallies = vec![Sums::default(); queues.len()];
+    let mut feeds = NewFeeds { buckets, leap, ends: HashMap::new() };
+    for (at, (queue, range)) in queues.iter_mut().zip(&routes.ranges).enumerate() {
+        let mut writes = Vec::new();
+        for (name, id, state) in buckets.with_versioning() {
+            writes.push(Entry::new(keys::bucket_state(&range.start, id), Some(&state)));
+            // In case the backup has no row of settings to take the place of this one.
+            let settings = buckets.settings(name, BucketSettings::default());
+            writes
+                .extend((at == 0).then(|| Entry::new(Space::Settings.key(name), Some(&settings))));
+        }
+        for writes in writes.chunks(BATCH_ROWS) {
+            let _ = queue.feed(Batch { writes: writes.into(), ..Batch::default() }).await;
+        }
+    }
     while let Some(Row { key, mut value, age_ms }) = reader.next()? {
         let is_object = key[0] == Space::Object as u8;
         // The first range is the root shard's, which has the buckets too.
         let mut at = 0;
-        if is_object || key[0] == Space::Receipt as u8 {
+        if Referrer::of_key(&key).is_some() || key[0] == Space::Receipt as u8 {
             // Its bucket was lost, or was made and deleted while the backup ran.
-            if !buckets.contains_key(&keys::owner_at(&key[1..])?.bucket_id) {
+            if !buckets.states.contains_key(&keys::owner_at(&key[1..])?.bucket_id) {
                 continue;
             }
             at = routes.ranges.partition_point(|range| *range.start <= key[1..]) - 1;
-        } else if key[0] == Space::Bucket as u8 {
-            names.insert(key.slice(1..));
-        } else if key[0] == Space::Settings as u8 && !names.contains(&key[1..]) {
-            // As when a bucket is deleted: a later one of this name is private and expires nothing.
-            let BucketSettings { revision, revoked_urls, .. } = format::decode(&value)?;
-            value =
-                format::encode(&BucketSettings { revision, revoked_urls, ..Default::default() });
+        } else if key[0] == Space::Settings as u8 {
+            value = format::encode(&buckets.settings(&key[1..], format::decode(&value)?));
         }
-        let Some(value) = after_restore(&key, &value, age_ms, leap)? else { continue };
+        let Some(value) = after_restore(&key, &value, age_ms, leap, buckets)? else { continue };
         if let Some(bucket_id) = Footprint::space_of(&key).and(keys::bucket_id_at(&key[1..])) {
             tallies[at].add(bucket_id, Footprint::of(&key, Some(&value))?.usage);
         }
@@ -220,7 +229,7 @@ async fn deal(
 
 /// The feeds that a restore is writing.
 struct NewFeeds<'a> {
-    buckets: &'a HashMap<BucketId, bool>,
+    buckets: &'a BucketStates,
     leap: u64,
     /// The next number in each log, by the key of its bucket's state.
     ends: HashMap<Bytes, u64>,
@@ -230,7 +239,8 @@ impl NewFeeds<'_> {
     /// The writes that add a restored object to its bucket's feed, if that has one.
     fn append(&mut self, range: &Range, key: &[u8], record: &Bytes) -> Result<Vec<Entry>, Error> {
         let owner = keys::owner_at(&key[1..])?;
-        if self.buckets.get(&owner.bucket_id) != Some(&true) {
+        let state = self.buckets.states[&owner.bucket_id];
+        if !state.has_feed {
             return Ok(Vec::new());
         }
         let ObjectInfo { version, size, modified_ms, .. } = format::decode::<Record>(record)?.info;
@@ -242,7 +252,7 @@ impl NewFeeds<'_> {
         let entry_key = keys::feed_entry(&range.start, owner.bucket_id, *end);
         *end += 1;
         let (feed_start, feed_end) = (self.leap, *end);
-        let state = BucketState { has_feed: true, feed_start, feed_end, ..BucketState::default() };
+        let state = BucketState { feed_start, feed_end, ..state };
         Ok(vec![Entry::new(entry_key, Some(&entry)), Entry::new(state_key, Some(&state))])
     }
 }
@@ -253,12 +263,29 @@ fn after_restore(
     value: &Bytes,
     age_ms: u64,
     leap: u64,
+    buckets: &BucketStates,
 ) -> Result<Option<Bytes>, Error> {
     let stamp_ms = Stamp(START_MS.saturating_sub(age_ms));
     if key[0] == Space::Object as u8 {
         let mut record: Record = format::decode(value)?;
+        if buckets.states[&keys::owner_at(&key[1..])?.bucket_id].versioning.is_some() {
+            record.info.first_version = record.info.id();
+        }
         (record.info.version, record.stamp_ms) = (leap, stamp_ms);
         Ok(Some(format::encode(&record)))
+    } else if key[0] == Space::Kept as u8 {
+        let mut kept: Kept = format::decode(value)?;
+        if let Some(replaced) = &mut kept.replaced {
+            let current_for_ms = replaced.stamp_ms.0.saturating_sub(kept.record.stamp_ms.0);
+            replaced.stamp_ms =
+                Stamp(START_MS.saturating_sub(age_ms.saturating_sub(current_for_ms)));
+        }
+        kept.record.stamp_ms = stamp_ms;
+        if kept.replaced.is_none() {
+            let info = &mut kept.record.info;
+            (info.first_version, info.version) = (info.id(), leap);
+        }
+        Ok(Some(format::encode(&kept)))
     } else if key[0] == Space::Receipt as u8 || key[0] == Space::BucketReceipt as u8 {
         // The time of the root's own rows begins anew, so a bucket's receipt is kept for its whole term.
         let stamp_ms = if key[0] == Space::Receipt as u8 { stamp_ms } else { Stamp(0) };
@@ -270,7 +297,7 @@ fn after_restore(
         // And the new root has another clock, by which no old stamp can be read.
         let old = format::decode(value)?;
         Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, refused_ms: None, ..old })))
-    } else if key[0] == Space::Settings as u8 {
+    } else if key[0] == Space::Settings as u8 || key[0] == Space::Shared as u8 {
         Ok(Some(value.clone()))
     } else {
         Ok(None)

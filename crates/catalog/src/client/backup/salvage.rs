@@ -7,20 +7,23 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use keelhaul_model::chunk::Owner;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, Restored};
-use keelhaul_model::{BucketId, Epoch, ShardId, now_ms};
+use keelhaul_model::{BucketId, Epoch, ShardId, Stamp, now_ms};
 use parking_lot::Mutex;
 
 use super::file::{Row, Writer};
+use super::versions::VersionRows;
 use super::{BATCH_ROWS, BackupError, Progress};
+use crate::client::history::History;
 use crate::evaluate::Clock;
 use crate::format::guard::Guard;
 use crate::format::keys::{self, MAP, MoveKeys, Space};
-use crate::format::records::{Arrival, Bucket, Receipt, Record};
+use crate::format::records::{Arrival, Bucket, BucketState, Counter, Receipt};
 use crate::format::{self, decode};
 use crate::transport::Query;
 use crate::transport::recovery::Visit;
@@ -91,40 +94,34 @@ impl Salvage {
 
     /// How many objects are in buckets that the root has lost, and the first of them.
     pub async fn orphans(&self) -> Result<(u64, Option<Owner>), BackupError> {
-        let mut buckets = HashSet::new();
-        let known = |_: &Found, row: protocol::Row| {
-            buckets.insert(decode::<Bucket>(&row.value)?.id);
-            Ok(())
-        };
-        self.root.each(Space::Bucket, known).await?;
+        let buckets = HashSet::from_iter(self.buckets().await?.iter().map(|bucket| bucket.id));
         let counts = try_join_all(self.ranges.iter().map(|it| it.orphans(&buckets))).await?;
         Ok(counts.into_iter().fold((0, None), |sum, it| (sum.0 + it.0, sum.1.or(it.1))))
+    }
+
+    async fn buckets(&self) -> Result<Vec<Bucket>, BackupError> {
+        let mut buckets = Vec::new();
+        let add = |_: &Found, row: protocol::Row| {
+            buckets.push(decode(&row.value)?);
+            Ok(())
+        };
+        self.root.each(Space::Bucket, add).await?;
+        Ok(buckets)
     }
 
     /// Writes it all as a backup, which also has the receipts. The ranges are read side by side.
     pub async fn write(&self, out: impl Write, progress: &Progress) -> Result<(), BackupError> {
         let writer = Mutex::new(Writer::start(out)?);
-        let copy = async |part: &Part, spaces: &[Space]| {
-            for &space in spaces {
-                let add = |page: &Found, protocol::Row { key, value }| {
-                    let stamp_ms = match space {
-                        Space::Object => Some(decode::<Record>(&value)?.stamp_ms),
-                        Space::Receipt => Some(decode::<Receipt>(&value)?.stamp_ms),
-                        _ => None,
-                    };
-                    let clock = Clock { now_ms: page.clock_ms, period_ms: 0 };
-                    let age_ms =
-                        stamp_ms.map_or(0, |it| part.guard.age(clock, it).as_millis() as u64);
-                    progress.add(u64::from(space == Space::Object));
-                    Ok(writer.lock().add(Row { key, value, age_ms })?)
-                };
-                part.each(space, add).await?;
-            }
-            Ok::<_, BackupError>(())
+        for space in [Space::Bucket, Space::Settings, Space::BucketReceipt] {
+            self.root.copy(space, &writer).await?;
+        }
+        let buckets = self.buckets().await?;
+        let copy = async |part: &Part| {
+            part.copy_versioning(&buckets, &writer).await?;
+            part.copy_versions(&writer, progress).await?;
+            part.copy(Space::Receipt, &writer).await
         };
-        copy(&self.root, &[Space::Bucket, Space::Settings, Space::BucketReceipt]).await?;
-        try_join_all(self.ranges.iter().map(|it| copy(it, &[Space::Object, Space::Receipt])))
-            .await?;
+        try_join_all(self.ranges.iter().map(copy)).await?;
         let restored = Some(Restored { backup_ms: now_ms(), audited: false });
         let mut map = self.map.clone();
         map.keeper.restored = restored;
@@ -196,8 +193,87 @@ impl Part {
         }
     }
 
+    fn age(&self, page: &Found, stamp_ms: Stamp) -> Duration {
+        self.guard.age(Clock { now_ms: page.clock_ms, period_ms: 0 }, stamp_ms)
+    }
+
+    async fn copy(
+        &self,
+        space: Space,
+        writer: &Mutex<Writer<impl Write>>,
+    ) -> Result<(), BackupError> {
+        let add = |page: &Found, protocol::Row { key, value }| {
+            let receipt =
+                (space == Space::Receipt).then(|| decode::<Receipt>(&value)).transpose()?;
+            let age_ms = receipt.map_or(0, |it| self.age(page, it.stamp_ms).as_millis() as u64);
+            Ok(writer.lock().add(Row { key, value, age_ms })?)
+        };
+        self.each(space, add).await
+    }
+
+    /// Copies the states of those `buckets` that have versioning here, unless it was an earlier generation's.
+    async fn copy_versioning(
+        &self,
+        buckets: &[Bucket],
+        writer: &Mutex<Writer<impl Write>>,
+    ) -> Result<(), BackupError> {
+        for buckets in buckets.chunks(BATCH_ROWS / 8) {
+            let keys_of = |it: &Bucket| {
+                [keys::bucket_state(&self.start, it.id), keys::generation(&self.start, it.id)]
+            };
+            let query = Query { keys: buckets.iter().flat_map(keys_of).collect(), span: None };
+            let found = self.member.read(query).await.map_err(BackupError::Member)?;
+            for (bucket, [state, generation]) in buckets.iter().zip(found.values.as_chunks().0) {
+                let state: BucketState = format::decode_value(&state.bytes)?.unwrap_or_default();
+                let generation: Counter =
+                    format::decode_value(&generation.bytes)?.unwrap_or_default();
+                if state.versioning.is_some() && generation.value >= bucket.generation {
+                    let (key, value) =
+                        (keys::bucket_state(&self.start, bucket.id), format::encode(&state));
+                    writer.lock().add(Row { key, value, age_ms: 0 })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy_versions(
+        &self,
+        writer: &Mutex<Writer<impl Write>>,
+        progress: &Progress,
+    ) -> Result<(), BackupError> {
+        let (mut history, mut rows) = (History::default(), VersionRows::default());
+        let rows_of = |page: &Found| {
+            page.rows.iter().map(|it| (it.key.slice(1..), it.value.clone())).collect()
+        };
+        let next_of = |page: &Found| page.next.as_ref().map(|key| key.slice(1..));
+        let mut next = Some(self.start.clone());
+        while let Some(from) = next {
+            let objects =
+                self.page(Space::Object, Space::Object.key(&from), 4 * BATCH_ROWS).await?;
+            let end = next_of(&objects).or_else(|| self.end.clone());
+            let kept =
+                self.page_until(Space::Kept, Space::Kept.key(&from), end, 4 * BATCH_ROWS).await?;
+            let versions =
+                history.join(rows_of(&objects), rows_of(&kept), next_of(&kept).as_deref())?;
+            progress.add(rows.add(&mut writer.lock(), versions, |it| self.age(&kept, it))?);
+            next = next_of(&kept).or_else(|| next_of(&objects));
+        }
+        Ok(())
+    }
+
     async fn page(&self, space: Space, from: Bytes, rows: usize) -> Result<Found, BackupError> {
-        let end = self.end.as_ref().map_or(space.end(), |end| space.key(end));
+        self.page_until(space, from, self.end.clone(), rows).await
+    }
+
+    async fn page_until(
+        &self,
+        space: Space,
+        from: Bytes,
+        end: Option<Bytes>,
+        rows: usize,
+    ) -> Result<Found, BackupError> {
+        let end = end.map_or(space.end(), |end| space.key(&end));
         let mut query = Query::span(from, end, Some(rows as u32));
         query.span.iter_mut().for_each(|span| span.max_bytes = Some(1 << 20));
         self.member.read(query).await.map_err(BackupError::Member)

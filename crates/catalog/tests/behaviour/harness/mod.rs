@@ -215,7 +215,7 @@ impl Gateway {
     }
 
     pub(crate) async fn remove(&self, name: &str, key: WriteKey) -> Result<Option<u64>, Error> {
-        self.objects().delete(BUCKET, name, key, None).await.map(|Deleted { version }| version)
+        self.objects().delete(BUCKET, name, key, None).await.map(|Deleted { version, .. }| version)
     }
 
     pub(crate) async fn version(&self, name: &str) -> Option<u64> {

@@ -122,8 +122,13 @@ impl Worker {
         let Some(size) = size else {
             return self
                 .record(request, is_resent, async |client| {
-                    let removed =
-                        client.delete(BUCKET, &name, DeleteOptions { key, condition }).await?;
+                    let removed = client
+                        .delete(
+                            BUCKET,
+                            &name,
+                            DeleteOptions { key, condition, ..Default::default() },
+                        )
+                        .await?;
                     Ok(json!({"removed": removed}))
                 })
                 .await;

@@ -61,7 +61,7 @@ async fn write(client: &Client, name: &str, is_delete: bool, delay: Duration) ->
     sleep(delay).await;
     let key = Some(Key::new(next_number().to_string()));
     if is_delete {
-        let options = DeleteOptions { key, condition: None };
+        let options = DeleteOptions { key, ..Default::default() };
         let removed = answer(|| client.delete(BUCKET, name, options.clone())).await;
         return (ChangeKind::Delete, expect(removed).unwrap_or_default());
     }

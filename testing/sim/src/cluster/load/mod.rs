@@ -168,7 +168,7 @@ pub(super) async fn prepare_delete(
     let put = client.put(scripts::BUCKET, "doomed", Body::plain(&[]), PutOptions::default()).await;
     require!(put.is_ok(), Check::Recovery, "a healthy cluster takes no put: {put:?}");
     let delete = async |timeout| {
-        let options = DeleteOptions { key: Some(Key::new("doomed")), condition: None };
+        let options = DeleteOptions { key: Some(Key::new("doomed")), ..Default::default() };
         client.with_timeout(timeout).delete(scripts::BUCKET, "doomed", options).await
     };
     (delete, put.map_or(0, |written| written.version))

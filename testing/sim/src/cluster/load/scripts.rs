@@ -93,7 +93,7 @@ async fn late_resend(
     replaced: &mut Vec<(String, &'static [u8])>,
 ) -> Result<()> {
     let delete = async |name: &str| {
-        let options = DeleteOptions { key: Some(Key::new("delete")), condition: None };
+        let options = DeleteOptions { key: Some(Key::new("delete")), ..Default::default() };
         client.delete(BUCKET, name, options).await
     };
     delete(name).await?;

@@ -1,0 +1,270 @@
+//! Reading, listing, changing and removing the versions that a name has.
+
+use keelhaul_model::object::{
+    Condition, Edit, ListVersions, ObjectInfo, VersionEntry, VersionPage, VersionRemoved,
+};
+use keelhaul_model::{BucketId, Version, now_ms};
+use prost::Message;
+
+use super::history::History;
+use super::list::{self, Listing, Merge};
+use super::objects::{Object, Objects};
+use super::request::request_digest;
+use super::router::{Bounds, Destination, Router, Scan};
+use crate::format::commands::{Intent, Removal, WriteStep};
+use crate::format::keys::{self, Note};
+use crate::format::records::{BucketState, GarbageRecord, Kept, Receipt};
+use crate::format::{decode, decode_value};
+use crate::map::routes::Range;
+use crate::transport::{Query, Work};
+use crate::{BucketName, Error, Result, WriteKey};
+
+/// One attempt at a set.
+#[derive(Clone, Debug, Default)]
+pub struct SetRequest {
+    /// The same for every attempt.
+    pub key: WriteKey,
+    /// What must be true of the current object.
+    pub condition: Option<Condition>,
+    /// What to do.
+    pub edit: Edit,
+    /// See [`WriteRequest::based_on`](crate::WriteRequest::based_on).
+    pub based_on: Option<u64>,
+    /// Identifies the request in place of `edit` (O-71).
+    pub purpose: Option<u64>,
+}
+
+/// What one read shows of the versions around a number.
+struct Nearby {
+    /// The object or the delete marker.
+    latest: Option<Kept>,
+    /// The newest kept one whose id is not higher.
+    kept: Option<Kept>,
+    /// The one with that number, if it has been discarded and not yet collected.
+    discarded: Option<Object>,
+}
+
+impl Nearby {
+    /// No id lies between a version's id and its number, so no other kept one could answer to `number`.
+    fn listed(&self, number: u64) -> Option<&Kept> {
+        self.latest.iter().chain(&self.kept).find(|it| it.record.info.answers_to(number))
+    }
+
+    fn object(&self, number: u64) -> Result<Object> {
+        match self.listed(number).ok_or(Error::VersionGone)? {
+            Kept { is_marker: true, .. } => Err(Error::NotFound),
+            Kept { record, .. } => {
+                Ok(Object { info: record.info.clone(), layout: record.layout.clone() })
+            }
+        }
+    }
+}
+
+impl Objects<'_> {
+    /// A version that is current or kept, or that was discarded and has not been collected.
+    pub async fn get_version(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        version: Version,
+    ) -> Result<Object> {
+        let nearby = self.nearby(bucket, name, version.0, false).await?;
+        let nearby = match nearby.discarded {
+            Some(object) => return Ok(object),
+            None if nearby.listed(version.0).is_some() => nearby,
+            None => self.nearby(bucket, name, version.0, true).await?,
+        };
+        nearby.object(version.0).ok().or(nearby.discarded).ok_or(Error::VersionGone)
+    }
+
+    /// A version that is current or kept (O-132).
+    pub async fn get_listed(self, bucket: BucketName<'_>, name: &str, id: u64) -> Result<Object> {
+        self.nearby(bucket, name, id, true).await?.object(id)
+    }
+
+    /// Makes a set, or replays the result that its key had (O-134).
+    pub async fn set(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        request: SetRequest,
+    ) -> Result<ObjectInfo> {
+        let SetRequest { key, condition, mut edit, based_on, purpose } = request;
+        let what = purpose.map_or_else(|| edit.encode_to_vec(), |it| it.to_be_bytes().into());
+        let request =
+            request_digest(&[b"set", &condition.unwrap_or_default().encode_to_vec(), &what]);
+        if let Some(number) = edit.version_id {
+            edit.version_id = Some(self.identify(bucket, name, number).await?.0);
+        }
+        let intent = Intent { key, request, condition, based_on, ..Intent::default() };
+        let (step, retry) = (|| WriteStep::Set(Box::new(edit.clone())), &mut self.0.router.retry());
+        let receipt = self.decide((bucket, name), intent, step, retry).await?;
+        Ok(ObjectInfo { tag: receipt.tag.as_deref().cloned(), ..receipt.untagged_info() })
+    }
+
+    /// Removes a version or a delete marker for good, or replays the result that `key` had (O-135).
+    /// It fails with [`Error::SourceChanged`] if another write comes between its read and its commit.
+    pub async fn remove_version(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        key: WriteKey,
+        number: u64,
+    ) -> Result<VersionRemoved> {
+        let (id, latest) = self.identify(bucket, name, number).await?;
+        let mut removal = Removal { id, latest: latest.unwrap_or(0), next: None };
+        if latest.is_some() {
+            let older = self.nearby(bucket, name, id.saturating_sub(1), true).await?.kept;
+            removal.next = older.map(|it| it.record.info.id());
+        }
+        let request = request_digest(&[b"remove version", &number.to_be_bytes()]);
+        let intent = Intent { key, request, ..Intent::default() };
+        let (step, retry) = (|| WriteStep::RemoveVersion(removal), &mut self.0.router.retry());
+        let Receipt { version, marker, .. } =
+            self.decide((bucket, name), intent, step, retry).await?;
+        Ok(VersionRemoved {
+            found: version != Version::NONE || marker != 0,
+            was_marker: marker != 0,
+        })
+    }
+
+    /// One page of the versions in a tenant's bucket (O-133).
+    pub async fn list_versions(self, tenant: &str, request: &ListVersions) -> Result<VersionPage> {
+        let (buckets, time_ms) = (self.0.buckets(), now_ms());
+        let (list, retry) = (request.list.clone().unwrap_or_default(), &mut buckets.router.retry());
+        let bucket = buckets.resolve(BucketName { tenant, name: &list.bucket }, retry).await?;
+        let (from, below) = start_of(request)?;
+        // What follows the name in the position just after that version's.
+        let suffix =
+            below.map_or(Vec::new(), |id| [&[0], &keys::kept_suffix(id)[..], &[0]].concat());
+        let merge = Merge { request: &list, from, suffix, exact: request.exact };
+        let page = merge.page::<History>(buckets.router, bucket.id, retry).await?;
+        if page.closed {
+            buckets.current_record(&bucket, retry).await?;
+        }
+        let next = match (page.next, page.entries.last()) {
+            (None, _) => Vec::new(),
+            (_, Some(VersionEntry { name, object: Some(info), .. })) => {
+                cursor(name.as_bytes(), info.id())
+            }
+            (Some(from), _) => cursor(&from, 0),
+        };
+        Ok(VersionPage { entries: page.entries, next, time_ms })
+    }
+
+    /// The id of the version that answers to `number`, and its `version` if it is the latest. A write's
+    /// receipt outlives its version and its bucket, so it is no error if those are missing.
+    async fn identify(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        number: u64,
+    ) -> Result<(u64, Option<u64>)> {
+        let nearby = match self.nearby(bucket, name, number, true).await {
+            Err(Error::BucketNotFound) => return Ok((number, None)),
+            nearby => nearby?,
+        };
+        Ok(nearby.listed(number).map_or((number, None), |Kept { record, replaced, .. }| {
+            (record.info.id(), replaced.is_none().then_some(record.info.version))
+        }))
+    }
+
+    /// Kept versions are looked for only `with_kept`, since a scan costs the shard more than keys do.
+    async fn nearby(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        number: u64,
+        with_kept: bool,
+    ) -> Result<Nearby> {
+        let buckets = self.0.buckets();
+        let retry = &mut buckets.router.retry();
+        let (bucket, at) = buckets.locate(bucket, name, retry).await?;
+        buckets.router.admit(Work::Read, &at, retry).await?;
+        let query = |range: &Range| {
+            let state = keys::bucket_state(&range.start, bucket.id);
+            let mut query =
+                Query::keys([state, at.object(), at.garbage(Note::Version(Version(number)))]);
+            if with_kept {
+                query.keys.push(at.marker());
+                query.span =
+                    Query::span(at.kept(number), keys::just_after(&at.kept(0)).into(), Some(1))
+                        .span;
+            }
+            query
+        };
+        let (.., answer) =
+            buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;
+        if BucketState::shows_closed(&answer.values[0])? {
+            buckets.current_record(&bucket, retry).await?;
+        }
+        let latest = match decode_value(&answer.values[1])? {
+            Some(record) => Some(Kept { record, is_marker: false, replaced: None }),
+            None => answer.values.get(3).map_or(Ok(None), decode_value)?,
+        };
+        let note = decode_value::<GarbageRecord>(&answer.values[2])?;
+        Ok(Nearby {
+            latest,
+            kept: answer.rows.first().map(|(_, value)| decode(value)).transpose()?,
+            discarded: note.and_then(|note| Some(Object { info: note.info?, layout: note.layout })),
+        })
+    }
+}
+
+impl Listing for History {
+    type Entry = VersionEntry;
+
+    fn name(entry: &VersionEntry) -> &str {
+        &entry.name
+    }
+
+    fn directory(name: String) -> VersionEntry {
+        VersionEntry { name, ..VersionEntry::default() }
+    }
+
+    async fn next(
+        &mut self,
+        router: &Router,
+        bounds: Bounds<'_>,
+        bucket_id: BucketId,
+    ) -> Result<(Vec<VersionEntry>, Scan)> {
+        let (versions, scan) = self.read(router, bounds, Some(bucket_id)).await?;
+        let entries = versions.into_iter().map(|(at, Kept { record, is_marker, replaced })| {
+            Ok(VersionEntry {
+                name: keys::owner_at(at.as_bytes())?.name,
+                object: Some(ObjectInfo { metadata: None, ..record.info }),
+                marker: is_marker,
+                replaced_ms: replaced.map(|it| it.date_ms),
+            })
+        });
+        Ok((entries.collect::<Result<_>>()?, scan))
+    }
+}
+
+/// A cursor is an id, and then a list's cursor. With an id other than 0, the next page begins with
+/// the older versions of that very name.
+fn cursor(from: &[u8], id: u64) -> Vec<u8> {
+    [&id.to_be_bytes()[..], &list::cursor(from)].concat()
+}
+
+/// The least name that a page may hold, and the id below which that name's versions must be.
+pub(crate) fn start_of(request: &ListVersions) -> Result<(Vec<u8>, Option<u64>)> {
+    let mut list = request.list.clone().unwrap_or_default();
+    if list.cursor.is_empty() {
+        let (from, name) = (list::first_name(&list)?, list.start_after.as_bytes());
+        return Ok(match request.after_id {
+            Some(id)
+                if from == keys::just_after(name) && list.start_after.starts_with(&list.prefix) =>
+            {
+                (name.to_vec(), Some(id))
+            }
+            _ => (from, None),
+        });
+    }
+    let parts = list.cursor.split_first_chunk().filter(|(_, rest)| !rest.is_empty());
+    let (id, rest) =
+        parts.ok_or_else(|| Error::Invalid("that is not a cursor of versions".into()))?;
+    let (id, rest) = (u64::from_be_bytes(*id), rest.to_vec());
+    list.cursor = rest;
+    Ok((list::first_name(&list)?, Some(id).filter(|id| *id != 0)))
+}

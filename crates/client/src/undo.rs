@@ -1,0 +1,202 @@
+//! Puts names back as they were (O-137).
+//!
+//! It lists their versions, and makes each old one current with a set, on the condition that the name
+//! has not changed since it was listed. No bytes move, and what an undo replaces is kept like any version.
+
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, Fuse};
+use futures::{Stream, StreamExt, TryStreamExt};
+
+use crate::{
+    Client, Error, ErrorKind, ObjectInfo, Result, SetOptions, VersionEntry, VersionOptions,
+    VersionPage,
+};
+
+/// Sets in flight. They share their shards' syncs, so many cost little more than one.
+const PARALLEL_SETS: usize = 256;
+
+/// So many names are planned before any is changed, at about 100 bytes each. Until a name has been
+/// listed, only the gateways' clocks can show that it was written after the undo began.
+const PLANNED_NAMES: usize = 1 << 20;
+
+/// The state to go back to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UndoTo {
+    /// This version of one name.
+    Version(u64),
+    /// What was there this long ago, by the gateways' clocks.
+    Ago(Duration),
+    /// What was there at this time, in Unix milliseconds.
+    Time(u64),
+}
+
+/// Options for [`Client::undo`].
+#[derive(Clone, Debug)]
+pub struct UndoOptions {
+    /// The name, or with `recursive` the prefix.
+    pub name: String,
+    /// Every name that begins with `name`.
+    pub recursive: bool,
+    /// The state to go back to.
+    pub to: UndoTo,
+    /// Only say what would be done.
+    pub dry_run: bool,
+}
+
+/// What an undo did about one name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Undone {
+    /// The object's name.
+    pub name: String,
+    /// The version that the name had then.
+    pub version: u64,
+    /// Of that version.
+    pub size: u64,
+    /// Whether it was put back.
+    pub outcome: UndoOutcome,
+}
+
+/// Whether a version was put back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UndoOutcome {
+    /// It was, as this new version.
+    Restored(u64),
+    /// It would be, but for `dry_run`.
+    WouldRestore,
+    /// The name has it already.
+    Unchanged,
+    /// The name was written while the undo ran, and was left alone.
+    Changed,
+    /// The version expired, or was removed, while the undo ran.
+    Gone,
+}
+
+impl Client {
+    /// Puts a name, or all under a prefix, back as it was. It gives an item for each name that then had
+    /// a version which is still there, and leaves every other name alone. It may safely be repeated.
+    ///
+    /// It takes the rights to list, read and write.
+    pub fn undo(
+        &self,
+        bucket: &str,
+        options: UndoOptions,
+    ) -> impl Stream<Item = Result<Undone>> + Send + use<> {
+        let (client, bucket, dry_run) = (self.clone(), bucket.to_owned(), options.dry_run);
+        let planner = stream::once(Planner::start(client.clone(), bucket.clone(), options));
+        let plans = planner.map_ok(|it| stream::try_unfold(it, Planner::next_steps)).try_flatten();
+        let steps = plans.map_ok(|steps| stream::iter(steps.into_iter().map(Ok))).try_flatten();
+        let take = move |step: Step| step.take(client.clone(), bucket.clone(), dry_run);
+        steps.map_ok(take).try_buffer_unordered(PARALLEL_SETS)
+    }
+}
+
+struct Step {
+    /// As it would be in a dry run.
+    undone: Undone,
+    /// The `version` of the name's object or marker, when it was listed.
+    latest: u64,
+}
+
+impl Step {
+    async fn take(self, client: Client, bucket: String, dry_run: bool) -> Result<Undone> {
+        let Self { undone, latest } = self;
+        if dry_run || undone.outcome != UndoOutcome::WouldRestore {
+            return Ok(undone);
+        }
+        let (version_id, if_latest) = (Some(undone.version), Some(latest));
+        let options = SetOptions { version_id, if_latest, ..SetOptions::default() };
+        let outcome = match client.set(&bucket, &undone.name, options).await {
+            Ok(new) => UndoOutcome::Restored(new.version),
+            Err(error) if error.kind() == ErrorKind::ConditionFailed => UndoOutcome::Changed,
+            Err(error) if error.cause_kind() == ErrorKind::VersionGone => UndoOutcome::Gone,
+            Err(error) => return Err(error),
+        };
+        Ok(Undone { outcome, ..undone })
+    }
+}
+
+struct Planner {
+    pages: Fuse<BoxStream<'static, Result<VersionPage>>>,
+    to: UndoTo,
+    /// The gateway's clock at the first page.
+    began_ms: Option<u64>,
+    /// The name whose versions are being listed.
+    name: String,
+    /// Its object or marker, until a step has been made for it or none is to be.
+    latest: Option<ObjectInfo>,
+    has_planned: bool,
+}
+
+impl Planner {
+    async fn start(client: Client, bucket: String, options: UndoOptions) -> Result<Self> {
+        let UndoOptions { name: prefix, recursive, to, .. } = options;
+        if recursive && matches!(to, UndoTo::Version(_)) {
+            return Err(Error::new(
+                ErrorKind::Invalid,
+                "a version belongs to one name, not to a prefix",
+            ));
+        }
+        let settings = client.bucket_settings(&bucket).await?;
+        if settings.pending_versioning.or(settings.versioning).is_none() {
+            return Err(Error::new(ErrorKind::Invalid, "the bucket keeps no old versions"));
+        }
+        let options = VersionOptions { prefix, exact: !recursive, ..VersionOptions::default() };
+        let pages = client.version_pages(&bucket, options).boxed().fuse();
+        Ok(Self {
+            pages,
+            to,
+            began_ms: None,
+            name: String::new(),
+            latest: None,
+            has_planned: false,
+        })
+    }
+
+    async fn next_steps(mut self) -> Result<Option<(Vec<Step>, Self)>> {
+        let mut steps = Vec::new();
+        while steps.len() < PLANNED_NAMES
+            && let Some(page) = self.pages.try_next().await?
+        {
+            let began_ms = *self.began_ms.get_or_insert(page.time_ms);
+            steps.extend(
+                page.entries.into_iter().filter_map(|entry| self.consider(entry, began_ms)),
+            );
+        }
+        self.has_planned |= !steps.is_empty();
+        if !self.has_planned && matches!(self.to, UndoTo::Version(_)) {
+            return Err(Error::new(ErrorKind::VersionGone, "the name has no such version"));
+        }
+        Ok((!steps.is_empty()).then_some((steps, self)))
+    }
+
+    /// The step for its name, if `entry` is the version to go back to.
+    fn consider(&mut self, entry: VersionEntry, began_ms: u64) -> Option<Step> {
+        let VersionEntry { name, object, marker, replaced_ms } = entry;
+        let info = object?;
+        if name != self.name {
+            self.name.clone_from(&name);
+            self.latest =
+                Some(if replaced_ms.is_none() { info.clone() } else { ObjectInfo::default() });
+        }
+        let was_latest_at =
+            |time_ms| info.modified_ms <= time_ms && replaced_ms.is_none_or(|it| time_ms < it);
+        let is_wanted = match self.to {
+            UndoTo::Version(number) => info.answers_to(number),
+            UndoTo::Time(time_ms) => was_latest_at(time_ms),
+            UndoTo::Ago(time) => was_latest_at(
+                began_ms.saturating_sub(time.as_millis().try_into().unwrap_or(u64::MAX)),
+            ),
+        };
+        let latest = self.latest.take_if(|_| is_wanted).filter(|_| !marker)?;
+        let outcome = if [latest.id(), latest.restored_from].contains(&info.id()) {
+            UndoOutcome::Unchanged
+        } else if latest.modified_ms > began_ms {
+            UndoOutcome::Changed
+        } else {
+            UndoOutcome::WouldRestore
+        };
+        let undone = Undone { name, version: info.version, size: info.size, outcome };
+        Some(Step { undone, latest: latest.version })
+    }
+}

@@ -1,0 +1,49 @@
+//! The ids of versions, and what a bucket's lock allows.
+
+use crate::object::{Edit, ObjectInfo, Versioning};
+
+/// The attribute in which the S3 front keeps an object's tags.
+pub const TAGS_ATTRIBUTE: &str = "s3:tagging";
+
+impl ObjectInfo {
+    /// The number that this version was first given. It gets a higher [`version`](Self::version)
+    /// when it is tagged or becomes current again, and after a recovery.
+    pub fn id(&self) -> u64 {
+        if self.first_version == 0 { self.version } else { self.first_version }
+    }
+
+    /// Whether a request that names the version `number` means this one.
+    pub fn answers_to(&self, number: u64) -> bool {
+        number == self.version || number == self.id()
+    }
+}
+
+impl Versioning {
+    /// As `keep_ms`, it keeps versions until they are removed by hand.
+    pub const FOREVER: u64 = u64::MAX;
+
+    /// Why this may not be changed to `next`, if it may not (O-136).
+    pub fn forbids(&self, next: &Self) -> Option<&'static str> {
+        if self.locked && (!next.locked || next.keep_ms < self.keep_ms) {
+            Some("the bucket is locked, so the time for which it keeps versions can only rise")
+        } else if self.retention_ms.is_some() && next.retention_ms.is_none() {
+            Some("retention cannot be disabled")
+        } else if next.suspended && (next.locked || next.retention_ms.is_some()) {
+            Some("a bucket with a lock or with retention cannot stop keeping versions")
+        } else {
+            None
+        }
+    }
+}
+
+impl Edit {
+    /// Whether it changes no more than may be changed in place.
+    pub fn only_tags(&self) -> bool {
+        let mut attributes =
+            self.remove.iter().chain(&self.add).flat_map(|it| it.attributes.iter());
+        !self.clear
+            && self.content_type.is_none()
+            && self.tag.is_none()
+            && attributes.all(|(name, _)| name == TAGS_ATTRIBUTE)
+    }
+}

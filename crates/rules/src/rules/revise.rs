@@ -1,0 +1,207 @@
+//! The writes that work on the versions which a name already has: a set, and a removal.
+
+use keelhaul_model::Version;
+use keelhaul_model::limits::MAX_METADATA_BYTES;
+use keelhaul_model::object::{ChangeKind, Edit, Metadata, ObjectInfo};
+use prost::Message;
+
+use super::feed;
+use super::versions::{Versions, share};
+use super::view::View;
+use crate::format::commands::Removal;
+use crate::format::keys::NamePosition;
+use crate::format::records::{BucketState, Kept, Outcome, Receipt, Record};
+use crate::{Error, Result};
+
+/// The version that was written or removed, or why none was.
+pub(super) type Decision<T> = std::result::Result<T, Outcome>;
+
+/// Makes a version of another one's bytes, or changes one in place (O-134).
+pub(super) fn set(
+    view: &mut View<'_>,
+    (at, bucket): (&NamePosition, BucketState),
+    object: Option<Record>,
+    edit: &Edit,
+) -> Result<Decision<ObjectInfo>> {
+    if edit.in_place && !edit.only_tags() {
+        return Err(Error::Invalid("only tags and the retention can be changed in place".into()));
+    }
+    let versions = Versions { at, versioning: bucket.versioning };
+    let latest = versions.latest(view, object.clone())?;
+    if edit.if_latest.is_some_and(|it| it != latest.as_ref().map_or(0, |it| it.record.info.version))
+    {
+        return Ok(Err(Outcome::ConditionFailed));
+    }
+    let mut source =
+        match edit.version_id.map_or(Ok(latest.clone()), |id| find(view, at, latest, id))? {
+            Some(source) if !source.is_marker => source,
+            None if edit.version_id.is_some() => return Ok(Err(Outcome::VersionGone)),
+            _ => return Ok(Err(Outcome::NotFound)),
+        };
+    let mut info = match edited(versions, &source.record.info, edit, view.sent_ms) {
+        Ok(info) => info,
+        Err(outcome) => return Ok(Err(outcome)),
+    };
+    view.need_room()?;
+
+    let is_current = source.replaced.is_none();
+    if edit.in_place && !is_current {
+        source.record.info = info;
+        view.put(at.kept(source.record.info.id()), &source);
+        return Ok(Ok(source.record.info));
+    }
+    let mut new = share(view, at, &mut source.record)?;
+    if edit.in_place {
+        info = renumbered(info, source.record.info.version);
+        let old = versions.vacate(view, source);
+        versions.note(view, old.record);
+    } else {
+        if !is_current {
+            view.put(at.kept(source.record.info.id()), &source);
+        }
+        let old = if is_current { Some(source.record) } else { object };
+        (info.version, new.stamp_ms) = (versions.advance(view, old)?.0, view.stamp_ms());
+    }
+    new.info = info;
+    view.put(at.object(), &new);
+    announce(view, (at, bucket), ChangeKind::Put, &new.info)?;
+    Ok(Ok(new.info))
+}
+
+/// What `edit` makes of `old`, but for its number.
+fn edited(
+    versions: Versions<'_>,
+    old: &ObjectInfo,
+    edit: &Edit,
+    now_ms: u64,
+) -> Decision<ObjectInfo> {
+    let before = old.metadata.clone().unwrap_or_default();
+    let metadata =
+        edited_metadata(if edit.clear { Metadata::default() } else { before.clone() }, edit);
+    if metadata.encoded_len() > MAX_METADATA_BYTES {
+        return Err(Outcome::MetadataTooLarge);
+    }
+    let (is_same, tag) = (metadata == before, edit.tag.clone().or_else(|| old.tag.clone()));
+    let mut info = ObjectInfo { metadata: Some(metadata), tag, ..*old };
+    if !edit.in_place {
+        info = ObjectInfo {
+            modified_ms: now_ms,
+            first_version: 0,
+            versioned: versions.are_kept(),
+            retention_ms: versions.retention_ms(),
+            restored_from: if is_same && info.tag == old.tag { old.id() } else { 0 },
+            ..info
+        };
+    }
+    match edit.retention_ms {
+        None => Ok(info),
+        Some(_) if versions.versioning.is_none_or(|it| it.retention_ms.is_none()) => {
+            Err(Outcome::NoRetention)
+        }
+        Some(retention_ms) if retention_ms < info.retention_ms => Err(Outcome::Locked),
+        Some(retention_ms) => Ok(ObjectInfo { retention_ms, ..info }),
+    }
+}
+
+fn edited_metadata(Metadata { content_type, attributes }: Metadata, edit: &Edit) -> Metadata {
+    let is_removed =
+        |name| edit.remove.as_ref().is_some_and(|it| it.attributes.get(name).is_some());
+    let staying = attributes.iter().filter(|(name, _)| !is_removed(name));
+    let all = staying.chain(edit.add.iter().flat_map(|it| it.attributes.iter()));
+    Metadata {
+        content_type: edit.content_type.clone().unwrap_or(content_type),
+        attributes: all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect(),
+    }
+}
+
+/// Removes a version or a marker for good. If it was the latest, the next takes its place (O-135).
+pub(super) fn remove(
+    view: &mut View<'_>,
+    (at, bucket): (&NamePosition, BucketState),
+    object: Option<Record>,
+    removal: Removal,
+) -> Result<Decision<Option<Kept>>> {
+    let versions = Versions { at, versioning: bucket.versioning };
+    let latest = versions.latest(view, object)?;
+    let Some(old) = find(view, at, latest, removal.id)? else { return Ok(Ok(None)) };
+    if versions.is_locked(view, &old) {
+        return Ok(Err(Outcome::Locked));
+    } else if old.replaced.is_some() {
+        versions.discard(view, old.clone());
+        return Ok(Ok(Some(old)));
+    }
+
+    let last = old.record.info.version;
+    let next = removal.next.map(|id| view.get::<Kept>(&at.kept(id))).transpose()?;
+    if removal.latest != last || next == Some(None) {
+        return Err(Error::SourceChanged);
+    }
+    let (old, next) = (versions.vacate(view, old), next.flatten());
+    versions.discard(view, old.clone());
+    if !old.is_marker && next.as_ref().is_none_or(|next| next.is_marker) {
+        view.remove(at.object());
+        let gone = ObjectInfo { version: last, ..ObjectInfo::default() };
+        announce(view, (at, bucket), ChangeKind::Delete, &gone)?;
+    }
+    match next {
+        Some(next) => promote(view, (at, bucket), next, last)?,
+        None => versions.bury(view, last),
+    }
+    Ok(Ok(Some(old)))
+}
+
+/// Makes a kept version or marker the latest, with the number that follows `last`.
+fn promote(
+    view: &mut View<'_>,
+    (at, bucket): (&NamePosition, BucketState),
+    mut next: Kept,
+    last: u64,
+) -> Result<()> {
+    let key = at.kept(next.record.info.id());
+    if !next.is_marker {
+        let under_old_number = share(view, at, &mut next.record)?;
+        Versions { at, versioning: bucket.versioning }.note(view, under_old_number);
+    }
+    (next.record.info, next.replaced) = (renumbered(next.record.info, last), None);
+    if next.is_marker {
+        view.remove(key);
+        view.put(at.marker(), &next);
+        return Ok(());
+    }
+    view.put(key, &next);
+    view.put(at.object(), &next.record);
+    announce(view, (at, bucket), ChangeKind::Put, &next.record.info)
+}
+
+/// The same version, with the number that follows `last`.
+fn renumbered(info: ObjectInfo, last: u64) -> ObjectInfo {
+    ObjectInfo { first_version: info.id(), version: Version(last).next().0, ..info }
+}
+
+fn find(
+    view: &mut View<'_>,
+    at: &NamePosition,
+    latest: Option<Kept>,
+    id: u64,
+) -> Result<Option<Kept>> {
+    match latest.filter(|latest| latest.record.info.answers_to(id)) {
+        Some(latest) => Ok(Some(latest)),
+        None => Ok(view.get::<Kept>(&at.kept(id))?.filter(|kept| kept.replaced.is_some())),
+    }
+}
+
+fn announce(
+    view: &mut View<'_>,
+    (at, bucket): (&NamePosition, BucketState),
+    kind: ChangeKind,
+    info: &ObjectInfo,
+) -> Result<()> {
+    let (stamp_ms, version) = (view.stamp_ms(), Version(info.version));
+    feed::record(
+        view,
+        at,
+        bucket,
+        kind,
+        &Receipt { stamp_ms, version, size: info.size, ..Receipt::default() },
+    )
+}
