@@ -2,7 +2,9 @@
 
 use std::io;
 
-use keelhaul_model::ErrorKind;
+use keelhaul_model::ErrorKind::{
+    self, BucketNotFound, ConditionFailed, KeyReused, NotFound, UploadNotFound, VersionGone,
+};
 
 /// 3 for "not found", 4 for a failed condition or a reused idempotency key, and otherwise 1.
 pub(crate) fn code(error: &anyhow::Error) -> u8 {
@@ -10,8 +12,8 @@ pub(crate) fn code(error: &anyhow::Error) -> u8 {
         return 130;
     }
     match error.chain().find_map(kind) {
-        Some(ErrorKind::NotFound | ErrorKind::BucketNotFound | ErrorKind::UploadNotFound) => 3,
-        Some(ErrorKind::ConditionFailed | ErrorKind::KeyReused) => 4,
+        Some(NotFound | BucketNotFound | UploadNotFound | VersionGone) => 3,
+        Some(ConditionFailed | KeyReused) => 4,
         _ => 1,
     }
 }

@@ -44,6 +44,7 @@ mod doubt;
 mod download;
 mod error;
 mod exchange;
+mod keep_old;
 mod key;
 mod memory;
 mod multipart;
@@ -79,6 +80,7 @@ pub use keelhaul_model::object::{
 pub use keelhaul_model::{BLOCK_SIZE, ErrorKind, TAGS_ATTRIBUTE};
 pub use keelhaul_mux::Budget;
 pub use keelhaul_mux::tls::RecordLayer;
+pub use keep_old::KeepOld;
 pub use key::Key;
 pub use multipart::{CompleteOptions, Multipart, MultipartId, MultipartOptions};
 pub use observer::{Attempt, AttemptOutcome, Observer};

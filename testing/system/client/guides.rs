@@ -27,6 +27,11 @@ fn the_guide_to_feeds_runs() {
     run_commands_of(include_str!("../../../docs/guide/feeds.md"));
 }
 
+#[test]
+fn the_guide_to_versions_runs() {
+    run_commands_of(include_str!("../../../docs/guide/versions.md"));
+}
+
 fn run_commands_of(guide: &str) {
     let shell = Shell::new();
     let script = code_blocks(guide, "sh\n").concat();

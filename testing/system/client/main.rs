@@ -20,5 +20,6 @@ mod store;
 mod sync;
 mod timeout;
 mod typed;
+mod undo;
 mod versions;
 mod waiting;

@@ -15,7 +15,7 @@ pub(crate) struct Args {
     /// Only these bytes: START-END (END is inclusive), START- (to the end) or -N (the last N)
     #[arg(long, value_parser = parse_range, allow_hyphen_values = true)]
     range: Option<Range>,
-    /// Read this version, even if it has just been replaced or deleted
+    /// Read this version: one that is kept, or that has only just been replaced or deleted
     #[arg(long, value_name = "V")]
     version: Option<u64>,
     /// If there is no such object yet, wait this long for it

@@ -2,6 +2,7 @@
 
 mod admin;
 mod bench;
+mod bucket;
 mod cat;
 mod catalog;
 mod catalog_open;
@@ -26,11 +27,13 @@ mod rotate;
 mod s3;
 mod serve;
 mod server;
+mod set;
 mod stat;
 mod status_page;
 mod sync;
 mod token;
 mod top;
+mod undo;
 mod upload;
 mod watch;
 
@@ -48,6 +51,8 @@ pub(crate) enum Command {
     Mb(mb::Args),
     /// Remove an empty bucket
     Rb(rb::Args),
+    /// Show or change a bucket's settings
+    Bucket(bucket::Args),
     /// Copy files and objects: up, down or across
     Cp(cp::Args),
     /// Move files and objects: copy each, and then remove it
@@ -68,6 +73,10 @@ pub(crate) enum Command {
     Quota(quota::Args),
     /// Remove objects
     Rm(rm::Args),
+    /// Put objects back as they were, in a bucket that keeps old versions
+    Undo(undo::Args),
+    /// Change an object's content type or attributes, with no copy
+    Set(set::Args),
     /// Write one object in parts, from many machines
     Upload(upload::Args),
     /// Serve the S3 API, over a few connections to the cluster
@@ -122,6 +131,7 @@ impl Command {
         match self {
             Self::Mb(args) => runtime::block_on(Some(1), mb::run(args)),
             Self::Rb(args) => runtime::block_on(Some(1), rb::run(args)),
+            Self::Bucket(args) => runtime::block_on(Some(1), bucket::run(args)),
             Self::Cp(args) => runtime::block_on(Some(CLIENT_THREADS), cp::run(args)),
             Self::Mv(args) => runtime::block_on(Some(CLIENT_THREADS), mv::run(args)),
             Self::Sync(args) => runtime::block_on(Some(CLIENT_THREADS), sync::run(args)),
@@ -132,6 +142,8 @@ impl Command {
             Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
             Self::Quota(args) => runtime::block_on(Some(1), quota::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),
+            Self::Undo(args) => runtime::block_on(Some(CLIENT_THREADS), undo::run(args)),
+            Self::Set(args) => runtime::block_on(Some(1), set::run(args)),
             Self::Upload(args) => runtime::block_on(Some(1), upload::run(args)),
             Self::S3(args) => s3::run(&args),
             Self::Presign(args) => runtime::block_on(Some(1), presign::run(args)),

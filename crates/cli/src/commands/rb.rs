@@ -6,7 +6,7 @@ use crate::remote::{Cluster, Url};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// kh://BUCKET, which must be empty (see `rm -r`)
+    /// kh://BUCKET, which must be empty (see `rm -r`, and its --all-versions)
     url: Url,
     #[command(flatten)]
     cluster: Cluster,

@@ -9,6 +9,9 @@ use crate::remote::{Cluster, Url};
 pub(crate) struct Args {
     /// kh://BUCKET/NAME
     url: Url,
+    /// Describe this version, of those that `ls --versions` shows
+    #[arg(long, value_name = "V")]
+    version: Option<u64>,
     /// Print one line of JSON
     #[arg(long)]
     json: bool,
@@ -17,9 +20,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { url, json, cluster } = args;
+    let Args { url, version, json, cluster } = args;
     url.expect_object()?;
-    let object = cluster.connect()?.head(&url.bucket, &url.name, None).await;
+    let object = match version {
+        None => cluster.connect()?.head(&url.bucket, &url.name, None).await,
+        Some(version) => {
+            cluster.connect()?.head_version(&url.bucket, &url.name, version, None).await
+        }
+    };
     let object = object.with_context(|| url.clone())?;
     if json {
         return Ok(output::line(output::json(&url.name, &object))?);

@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
+use futures::{Stream, StreamExt, future, stream};
 use keelhaul_client::{Client, ErrorKind, ListOptions, ObjectInfo};
 
 const SCHEME: &str = "kh://";
@@ -64,6 +65,21 @@ impl Url {
             }
             found => found.map(Some).with_context(|| self.clone()),
         }
+    }
+
+    /// What `each` gives for this very name and, if `is_recursive`, for its folder, which it is told
+    /// by its second argument. A token for the folder may not look at the name, as above.
+    pub(crate) fn covered<T, S: Stream<Item = keelhaul_client::Result<T>>>(
+        &self,
+        is_recursive: bool,
+        each: impl Fn(String, bool) -> S,
+    ) -> impl Stream<Item = keelhaul_client::Result<T>> {
+        let itself = (!is_recursive || !self.is_folder()).then(|| each(self.name.clone(), false));
+        let itself = stream::iter(itself).flatten().filter(move |item| {
+            let is_forbidden = item.as_ref().is_err_and(|it| it.kind() == ErrorKind::Forbidden);
+            future::ready(!(is_recursive && is_forbidden))
+        });
+        itself.chain(stream::iter(is_recursive.then(|| each(self.folder().name, true))).flatten())
     }
 
     /// Lists every name that starts with this one.

@@ -25,7 +25,11 @@ pub(super) async fn copy_with(
     let is_overtaken = |error: &Error| kind(error) == ErrorKind::SourceChanged;
     let mut attempts = 1..ATTEMPTS;
     loop {
-        let source = match client.head(&from.bucket, &from.name, None).await {
+        let source = match options.source_version_id {
+            None => client.head(&from.bucket, &from.name, None).await,
+            Some(id) => client.head_version(&from.bucket, &from.name, id, None).await,
+        };
+        let source = match source {
             // A copy that is based on version 0 only asks for its key's result.
             Err(_) if options.key.is_some() => ObjectInfo::default(),
             source => source?,

@@ -41,6 +41,9 @@ pub(crate) struct Args {
     /// writer died early
     #[arg(long, conflicts_with = "recursive")]
     size: Option<Length>,
+    /// Copy this version of SOURCE, of those that `ls --versions` shows
+    #[arg(long, value_name = "V", conflicts_with = "recursive")]
+    version: Option<u64>,
     #[command(flatten)]
     part: Part,
 }
@@ -50,6 +53,7 @@ pub(crate) struct Args {
 pub(super) struct Extras {
     key: Option<Key>,
     size: Option<u64>,
+    version: Option<u64>,
     part: Option<(MultipartId, u32)>,
 }
 
@@ -103,9 +107,12 @@ pub(super) struct Job {
 /// How long an interrupted download gets to remove its temporary files.
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
 
-pub(crate) async fn run(Args { job, idempotency_key, size, part }: Args) -> anyhow::Result<()> {
+pub(crate) async fn run(
+    Args { job, idempotency_key, size, version, part }: Args,
+) -> anyhow::Result<()> {
     let key = idempotency_key.map(|key| Key::new(key).begun_at(Instant::now()));
-    job.run(Mode::Copy, Extras { key, size: size.map(|size| size.0), part: part.get() }).await
+    job.run(Mode::Copy, Extras { key, size: size.map(|size| size.0), version, part: part.get() })
+        .await
 }
 
 impl Job {
@@ -124,6 +131,8 @@ impl Job {
         let is_single = sources.len() == 1;
         ensure!(is_single || self.if_version.is_none(), "--if-version is for one SOURCE");
         ensure!(is_single || extras.size.is_none(), "--size is for one SOURCE");
+        let is_one_object = matches!(sources[..], [Location::Remote(_)]);
+        ensure!(is_one_object || extras.version.is_none(), "--version is for one kh:// SOURCE");
         if extras.part.is_some() {
             let is_one_upload =
                 is_single && !self.recursive && !matches!(sources[0], Location::Remote(_));

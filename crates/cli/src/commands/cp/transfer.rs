@@ -97,6 +97,7 @@ impl Copier {
             condition: self.condition,
             ..Default::default()
         };
+        options.source_version_id = self.extras.version;
         let copied = match &self.metadata {
             Some(changes) if !self.replaces_metadata => {
                 metadata::copy_with(&self.client, (from, to), changes, options).await?
@@ -115,7 +116,8 @@ impl Copier {
         ensure!(self.extras.size.is_none(), "--size is for uploads");
         let may_replace = self.condition != Some(Condition::Absent);
         let condition = self.condition.filter(|_| may_replace);
-        let options = GetOptions { condition, ..GetOptions::default() };
+        let options =
+            GetOptions { condition, version: self.extras.version, ..GetOptions::default() };
         let download = self.client.get(&url.bucket, &url.name, options).await?;
         let object = download.info().clone();
         self.bar.inc_length(object.size);

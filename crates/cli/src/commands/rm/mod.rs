@@ -1,7 +1,9 @@
 //! `keelhaul rm`: removes an object, or a folder of them.
 
+mod versions;
+
 use anyhow::Context;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, Key};
 
@@ -24,6 +26,12 @@ pub(crate) struct Args {
     /// Only if the object has this version
     #[arg(long, value_name = "V", conflicts_with = "recursive")]
     if_version: Option<u64>,
+    /// Remove this version for good. If it is the current one, the one before takes its place
+    #[arg(long, value_name = "V", conflicts_with_all = ["recursive", "if_version"])]
+    version: Option<u64>,
+    /// Remove the kept versions too, so that it cannot be undone
+    #[arg(long, conflicts_with_all = ["version", "if_version", "idempotency_key"])]
+    all_versions: bool,
     /// With -r, print what would be removed, and remove nothing
     #[arg(short = 'n', long, requires = "recursive")]
     dry_run: bool,
@@ -36,6 +44,12 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     args.patterns.expect_folder(args.recursive)?;
     let (client, url) = (args.cluster.connect()?, args.url.clone());
+    if args.all_versions {
+        return versions::remove_all(&client, &args).await;
+    }
+    if let Some(version) = args.version {
+        return versions::remove_one(&client, args, version).await;
+    }
     if args.recursive {
         return remove_folder(&client, &args).await;
     }
@@ -70,9 +84,15 @@ async fn remove_folder(client: &Client, args: &Args) -> anyhow::Result<()> {
             (client.clone(), url.with_name(name), DeleteOptions::default());
         async move { client.delete(&url.bucket, &url.name, options).await.map(drop).context(url) }
     });
+    run_jobs(jobs).await.map(drop)
+}
 
+async fn run_jobs<Job>(jobs: impl Stream<Item = anyhow::Result<Job>>) -> anyhow::Result<u64>
+where
+    Job: Future<Output = anyhow::Result<()>> + Send + 'static,
+{
     let bar = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("removed {msg}")?);
     let removed = batch::run(jobs, batch::DEFAULT_JOBS, &bar).await;
     bar.finish_and_clear();
-    removed.map(drop)
+    removed
 }
