@@ -192,7 +192,7 @@ class Objects(Case):
         with self.refused(501, "NotImplemented"):
             self.s3.rename_object(**self.at("a"), RenameSource="b")
         with self.refused(501, "NotImplemented"):
-            enabled = {"Status": "Enabled"}
+            enabled = {"Status": "Enabled", "MFADelete": "Enabled"}
             self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration=enabled)
         with self.refused(404, "NoSuchKey"):
             self.read("a")

@@ -112,6 +112,9 @@ impl Access {
         } else if parameters(&head.uri).any(|(name, _)| name.starts_with("response-")) {
             // They would let a link have any object shown as a page of this site.
             return Err(s3_error!(InvalidRequest, "The response- parameters must be signed."));
+        } else if parameters(&head.uri).any(|(name, id)| name == "versionid" && !id.is_empty()) {
+            // What has been deleted is no longer public, and a URL for a prefix removes nothing for good.
+            return Err(s3_error!(AccessDenied, "A request for a version must be signed."));
         } else if let Some(url) = request.extensions_mut().get::<ByPrefixUrl>() {
             let account = BY_PREFIX_URL.contains(&&*operation).then(|| url.account.clone());
             account.ok_or_else(|| s3_error!(AccessDenied, "The URL does not allow {operation}."))?

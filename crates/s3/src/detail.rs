@@ -25,6 +25,9 @@ pub(crate) struct Detail {
     /// Of an upload that was begun with a condition: how its id ends. See [`crate::upload_id`].
     #[prost(string, tag = "5")]
     pub(crate) id_suffix: String,
+    /// Of an upload that was begun with a retention, and of its object, for a repeated completion.
+    #[prost(uint64, optional, tag = "6")]
+    pub(crate) retain_until_ms: Option<u64>,
 }
 
 /// Neighbouring parts of one size.

@@ -28,6 +28,9 @@ pub(crate) struct Settings {
     pub(crate) has_public_acl: bool,
     pub(crate) cors: CORSConfiguration,
     pub(crate) revoked_urls: HashSet<u64>,
+    /// Whether versioning has ever been on.
+    pub(crate) has_versions: bool,
+    pub(crate) has_object_lock: bool,
 }
 
 impl Settings {
@@ -39,6 +42,8 @@ impl Settings {
             has_public_acl: document(ACL) == Some(PUBLIC_READ.as_bytes()),
             cors: document(CORS).and_then(from_xml).unwrap_or_default(),
             revoked_urls: stored.revoked_urls.iter().map(|url| url.id).collect(),
+            has_versions: stored.versioning.or(stored.pending_versioning).is_some(),
+            has_object_lock: stored.versioning.is_some_and(|it| it.retention_ms.is_some()),
         }
     }
 

@@ -12,7 +12,7 @@ use crate::headers::{self, TAGGING};
 use crate::query::{is_utf8, pairs};
 
 /// No header's name has a colon, so no user metadata can be mistaken for it.
-pub(crate) const ATTRIBUTE: &str = "s3:tagging";
+pub(crate) const ATTRIBUTE: &str = keelhaul_client::TAGS_ATTRIBUTE;
 
 pub(crate) const MAX_OBJECT_TAGS: usize = 10;
 pub(crate) const MAX_BUCKET_TAGS: usize = 50;

@@ -15,7 +15,7 @@ const UNSUPPORTED: &[&str] = &[
     "x-amz-grant-",
     "x-amz-if-match-initiated-time",
     "x-amz-mfa",
-    "x-amz-object-lock-",
+    "x-amz-object-lock-legal-hold",
     "x-amz-rename-source",
     "x-amz-server-side-encryption",
     "x-amz-source-expected-bucket-owner",
@@ -27,7 +27,7 @@ const UNSUPPORTED: &[&str] = &[
 const LIMITED: &[(&str, &[&str])] = &[
     ("transfer-encoding", &["chunked", "identity"]),
     ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read", "public-read"]),
-    ("x-amz-bucket-object-lock-enabled", &["false"]),
+    ("x-amz-bucket-object-lock-enabled", &["false", "true"]),
     ("x-amz-object-ownership", &["BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"]),
     ("x-amz-storage-class", &["STANDARD"]),
 ];
@@ -42,6 +42,7 @@ const NARROWING: &[&str] = &[
     "x-amz-copy-source",
     "x-amz-if-",
     "x-amz-mp-object-size",
+    "x-amz-object-lock-",
     "x-amz-trailer",
 ];
 
@@ -82,6 +83,10 @@ const HEEDED: &[(&[&str], &[&str])] = &[
     ),
     (&["x-amz-copy-source-range"], &["UploadPartCopy"]),
     (&["x-amz-mp-object-size"], &["CompleteMultipartUpload"]),
+    (
+        &["x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date"],
+        &["CopyObject", "CreateMultipartUpload", "PutObject"],
+    ),
     (&["x-amz-trailer"], &["PutObject", "UploadPart"]),
 ];
 
@@ -91,7 +96,8 @@ const DIGESTS: &[&str] =
 
 /// The beginnings of others that a write would not heed in a query, as it would not those that are
 /// [`NARROWING`]. Some SDKs move them there in a presigned URL: a copy would then put an empty object.
-const HEADERS_ONLY: &[&str] = &["x-amz-metadata-directive", "x-amz-tagging"];
+const HEADERS_ONLY: &[&str] =
+    &["x-amz-bucket-object-lock-enabled", "x-amz-metadata-directive", "x-amz-tagging"];
 
 /// What `s3s` takes a write for if it does not know its sub-resource.
 const DEFAULT_WRITES: &[&str] =

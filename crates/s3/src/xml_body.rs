@@ -10,6 +10,7 @@ use quick_xml::events::{BytesStart, Event};
 use s3s::{S3Error, S3Result, s3_error};
 
 /// The elements that each may contain. Any that is not listed on the left contains only text.
+/// A row that names the parent too comes before one that does not.
 const CHILDREN: &[(&str, &[&str])] = &[
     (
         DOCUMENT,
@@ -20,8 +21,11 @@ const CHILDREN: &[(&str, &[&str])] = &[
             "CreateBucketConfiguration",
             "Delete",
             "LifecycleConfiguration",
+            "ObjectLockConfiguration",
             "PublicAccessBlockConfiguration",
+            "Retention",
             "Tagging",
+            "VersioningConfiguration",
         ],
     ),
     ("AccessControlPolicy", &["AccessControlList", "Owner"]),
@@ -51,24 +55,35 @@ const CHILDREN: &[(&str, &[&str])] = &[
     ("Delete", &["Object", "Quiet"]),
     ("Object", &["ETag", "Key", "LastModifiedTime", "Size", "VersionId"]),
     ("LifecycleConfiguration", &["Rule"]),
-    ("Rule", &["Expiration", "Filter", "ID", "NoncurrentVersionExpiration", "Prefix", "Status"]),
+    ("Rule", &["Expiration", "Filter", "ID", "Prefix", "Status"]),
     ("Filter", &["Prefix"]),
-    // What these say about delete markers and earlier versions is true: there never are any.
     ("Expiration", &["Days", "ExpiredObjectDeleteMarker"]),
-    ("NoncurrentVersionExpiration", &["NewerNoncurrentVersions", "NoncurrentDays"]),
+    ("ObjectLockConfiguration", &["ObjectLockEnabled", "Rule"]),
+    ("ObjectLockConfiguration/Rule", &["DefaultRetention"]),
+    ("DefaultRetention", &["Days", "Mode", "Years"]),
     (
         "PublicAccessBlockConfiguration",
         &["BlockPublicAcls", "BlockPublicPolicy", "IgnorePublicAcls", "RestrictPublicBuckets"],
     ),
+    ("Retention", &["Mode", "RetainUntilDate"]),
     ("Tagging", &["TagSet"]),
     ("TagSet", &["Tag"]),
     ("Tag", &["Key", "Value"]),
+    ("VersioningConfiguration", &["MfaDelete", "Status"]),
 ];
 
 /// Stands for what is around the root element.
 const DOCUMENT: &str = "the document";
 
-const NUMBERS: &[&str] = &["Days", "MaxAgeSeconds", "PartNumber", "Size"];
+const NUMBERS: &[&str] = &[
+    "Days",
+    "DaysAfterInitiation",
+    "MaxAgeSeconds",
+    "NoncurrentDays",
+    "PartNumber",
+    "Size",
+    "Years",
+];
 
 /// As many as an upload has parts. An empty element takes far more memory parsed than written.
 const MAX_CHILDREN: u32 = keelhaul_model::limits::MAX_PARTS;
@@ -82,7 +97,7 @@ struct Open {
 }
 
 pub(crate) fn check(xml: &[u8]) -> S3Result<()> {
-    let (mut reader, mut open) = (Reader::from_reader(xml), vec![Open::new(DOCUMENT)]);
+    let (mut reader, mut open) = (Reader::from_reader(xml), vec![Open::new("", DOCUMENT)]);
     reader.config_mut().expand_empty_elements = true;
     loop {
         let event = reader.read_event().map_err(|error| s3_error!(MalformedXML, "{error}"))?;
@@ -104,8 +119,9 @@ pub(crate) fn check(xml: &[u8]) -> S3Result<()> {
 }
 
 impl Open {
-    fn new(name: &'static str) -> Self {
-        let allowed = CHILDREN.iter().find(|(parent, _)| *parent == name);
+    fn new(parent: &str, name: &'static str) -> Self {
+        let allowed = CHILDREN.iter().find(|(it, _)| it.split_once('/') == Some((parent, name)));
+        let allowed = allowed.or_else(|| CHILDREN.iter().find(|(it, _)| *it == name));
         Self { name, allowed: allowed.map_or(&[], |(_, children)| children), children: 0 }
     }
 
@@ -119,7 +135,7 @@ impl Open {
         if self.children > MAX_CHILDREN {
             return Err(self.misplaced("so many elements"));
         }
-        let child = Self::new(name);
+        let child = Self::new(self.name, name);
         for attribute in element.attributes() {
             match attribute.as_ref().map(|it| it.key.as_ref()) {
                 Ok(b"xmlns" | b"xmlns:xsd" | b"xmlns:xsi") => {}

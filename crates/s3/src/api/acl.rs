@@ -9,10 +9,9 @@ use s3s::dto::{
 use s3s::header::X_AMZ_ACL;
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
-use super::arguments::unversioned;
 use super::caller::Caller;
-use super::read::head;
 use super::settings::{document, set_document};
+use super::version_id::Target;
 use crate::error::custom;
 use crate::headers;
 use crate::query::parameters;
@@ -44,8 +43,7 @@ pub(super) async fn get_object_acl(
     request: S3Request<GetObjectAclInput>,
 ) -> S3Result<GetObjectAclOutput> {
     let GetObjectAclInput { bucket, key, version_id, .. } = request.input;
-    unversioned(version_id.as_deref())?;
-    head(caller, &bucket, &key).await?;
+    Target::find(caller, (&bucket, &key), version_id.as_deref()).await?.head(caller).await?;
     let grants = Some(grants(caller, caller.account.settings(&bucket).await?.is_public(&key)));
     Ok(GetObjectAclOutput { grants, owner: Some(caller.owner()), ..Default::default() })
 }
@@ -57,8 +55,7 @@ pub(super) async fn put_object_acl(
 ) -> S3Result<PutObjectAclOutput> {
     let PutObjectAclInput { bucket, key, version_id, acl, access_control_policy, .. } =
         request.input;
-    unversioned(version_id.as_deref())?;
-    head(caller, &bucket, &key).await?;
+    Target::find(caller, (&bucket, &key), version_id.as_deref()).await?.head(caller).await?;
     let acl = canned_form(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
     expect(caller, (&bucket, &key), acl).await.map(|()| Default::default())
 }

@@ -5,14 +5,6 @@ use s3s::{S3Result, s3_error};
 /// The most entries in a page of any list, and the default.
 const MAX_PAGE: usize = 1000;
 
-/// In a bucket that has never had versioning, the only version is called `null`.
-pub(super) fn unversioned(version: Option<&str>) -> S3Result<()> {
-    match version {
-        None | Some("null" | "") => Ok(()),
-        Some(_) => Err(s3_error!(InvalidArgument, "Invalid version id specified")),
-    }
-}
-
 pub(super) fn page_size(wanted: Option<i32>) -> S3Result<usize> {
     let wanted = wanted.map_or(Ok(MAX_PAGE), usize::try_from);
     Ok(wanted.map_err(|_| s3_error!(InvalidArgument, "A page's size is negative."))?.min(MAX_PAGE))

@@ -1,6 +1,6 @@
 //! Buckets.
 
-use keelhaul_client::{BucketOptions, ErrorKind, ListOptions};
+use keelhaul_client::{BucketOptions, ErrorKind, ListOptions, Versioning};
 use s3s::dto::{
     Bucket, CreateBucketInput, CreateBucketOutput, DeleteBucketInput, DeleteBucketOutput,
     HeadBucketInput, HeadBucketOutput, ListBucketsInput, ListBucketsOutput,
@@ -18,7 +18,7 @@ pub(super) async fn create_bucket(
     caller: &Caller,
     request: S3Request<CreateBucketInput>,
 ) -> S3Result<CreateBucketOutput> {
-    let CreateBucketInput { bucket, acl, .. } = request.input;
+    let CreateBucketInput { bucket, acl, object_lock_enabled_for_bucket, .. } = request.input;
     if !s3s::path::check_bucket_name(&bucket) {
         return Err(s3_error!(InvalidBucketName, "The specified bucket is not valid."));
     }
@@ -26,10 +26,25 @@ pub(super) async fn create_bucket(
     if is_public {
         check_may_publish(caller, &bucket).await?;
     }
+    let has_lock = object_lock_enabled_for_bucket == Some(true);
+    // A repeat could lock a later bucket of the same name.
+    if has_lock && caller.key.is_some() {
+        return Err(s3_error!(NotImplemented, "A bucket's object lock takes no Idempotency-Key."));
+    }
     let options = BucketOptions { key: caller.key.clone(), feed: false };
     caller.client.create_bucket_with(&bucket, options).await.map_err(to_s3)?;
+    // From here on, any 4xx would say that nothing had happened.
+    if has_lock {
+        let enable = |it: &mut Versioning| {
+            it.keep_ms = Versioning::FOREVER;
+            it.retention_ms.get_or_insert(0);
+        };
+        let locked = caller.client.set_versioning(&bucket, enable).await;
+        locked.map_err(|it| {
+            s3_error!(InternalError, "The bucket was made, but not its lock: {it}")
+        })?;
+    }
     if is_public {
-        // Any 4xx would say that nothing had happened.
         let published = caller.client.set_document(&bucket, ACL, PUBLIC_READ.into()).await;
         published
             .map_err(|it| s3_error!(InternalError, "The bucket was made, but not its ACL: {it}"))?;

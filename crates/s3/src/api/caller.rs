@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use http::HeaderValue;
 use keelhaul_client::{CompleteOptions, ErrorKind, Key, MultipartId};
+use md5::{Digest, Md5};
 use s3s::dto::{Initiator, Owner};
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 use tokio::time::Instant;
@@ -18,6 +20,8 @@ pub(super) struct Caller {
     pub(super) client: Arc<ClientLease>,
     /// From the `Idempotency-Key` header.
     pub(super) key: Option<Key>,
+    key_header: Option<HeaderValue>,
+    began: std::time::Instant,
 }
 
 impl Caller {
@@ -26,9 +30,16 @@ impl Caller {
         let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
         let arrival = request.extensions.get::<Arrival>();
         let began = arrival.map_or_else(Instant::now, |it| it.sent_by).into();
-        let key = request.headers.get("idempotency-key");
-        let key = key.map(|key| Key::new(key.as_bytes().to_vec()).begun_at(began));
-        Ok(Self { client: Arc::new(account.lease()?), account, key })
+        let key_header = request.headers.get("idempotency-key").cloned();
+        let key = key_header.as_ref().map(|key| Key::new(key.as_bytes().to_vec()).begun_at(began));
+        Ok(Self { client: Arc::new(account.lease()?), account, key, key_header, began })
+    }
+
+    /// The key for removing a version. One request may remove several of a name, and a key has only
+    /// one result for each name.
+    pub(super) fn key_for(&self, version_id: u64) -> Option<Key> {
+        let digest = Md5::new_with_prefix(self.key_header.as_ref()?).finalize();
+        Some(Key::new([&digest[..], &version_id.to_be_bytes()].concat()).begun_at(self.began))
     }
 
     /// Whether the caller's key has given a write of this object its result. The completion of an

@@ -11,13 +11,13 @@ use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource, ETag,
     UploadPartCopyInput, UploadPartCopyOutput,
 };
-use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::acl::check_acl_unless_replayed;
-use super::arguments::unversioned;
 use super::caller::Caller;
 use super::multipart::{prepare_part, store_part, upload};
-use super::read::head;
+use super::retention;
+use super::version_id::{self, Target};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, with_checksum};
 use crate::conditions::{self, Preconditions, Verdict};
@@ -35,11 +35,12 @@ const DIRECTIONS: &[&str] = &["x-amz-checksum-algorithm", "x-amz-copy-source-if-
 struct Original {
     bucket: Box<str>,
     name: Box<str>,
+    version_id: Option<u64>,
     conditions: Preconditions,
 }
 
 impl Original {
-    fn new(headers: &HeaderMap) -> S3Result<Self> {
+    async fn new(caller: &Caller, headers: &HeaderMap) -> S3Result<Self> {
         // To S3, a `+` here is a space. `s3s` has left it as it is, and has made `%2B` the same.
         let header = headers::text(headers, COPY_SOURCE);
         let source = header.and_then(|it| CopySource::parse(&it.replace('+', "%20")).ok());
@@ -48,8 +49,12 @@ impl Original {
         let CopySource::Bucket { bucket, key, version_id } = source else {
             return Err(s3_error!(NotImplemented, "Access points are not supported."));
         };
-        unversioned(version_id.as_deref())?;
-        Ok(Self { bucket, name: key, conditions: Preconditions::of_source(headers)? })
+        let version_id = Target::find(caller, (&bucket, &key), version_id.as_deref()).await?.id;
+        Ok(Self { bucket, name: key, version_id, conditions: Preconditions::of_source(headers)? })
+    }
+
+    fn target(&self) -> Target<'_> {
+        Target { bucket: &self.bucket, name: &self.name, id: self.version_id }
     }
 
     fn is(&self, (bucket, name): (&str, &str)) -> bool {
@@ -76,10 +81,13 @@ pub(super) async fn copy_object(
         false => None,
     };
     check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
+    let until_ms = retention::asked(caller, &input.bucket, &request).await?;
     let (condition, input) = (conditions::for_write(&request.headers)?, request.input);
-    let (from, to) = (Original::new(&request.headers)?, (&*input.bucket, &*input.key));
+    let (from, to) =
+        (Original::new(caller, &request.headers).await?, (&*input.bucket, &*input.key));
     let algorithm = input.checksum_algorithm.map(|it| Algorithm::parse(it.as_str())).transpose()?;
-    if from.is(to) && metadata.is_none() && tags.is_none() && algorithm.is_none() {
+    let changes_nothing = metadata.is_none() && tags.is_none() && algorithm.is_none();
+    if from.is(to) && from.version_id.is_none() && changes_nothing {
         return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
     }
 
@@ -93,10 +101,13 @@ pub(super) async fn copy_object(
     asked.extend(metadata.as_ref().map(Message::encode_to_vec));
     let (key, purpose) = (caller.key.clone(), Some(purpose(&asked)));
     let mut options = CopyOptions { key, condition, metadata, purpose, ..CopyOptions::default() };
+    options.source_version_id = from.version_id;
+    let source = from.target().head(caller).await.map_err(unless_marker);
+    let copy_source_version_id = source.as_ref().ok().and_then(|it| from.target().shown(it));
 
     // The gateway reads the source again, and must find the one that was examined. With a key, a
     // refusal is left to it, so that the key gets a result, or gives the one that it has (O-70).
-    match head(caller, &from.bucket, &from.name).await {
+    match source {
         Ok(source) if from.check(&source).is_ok() => {
             let keeps_some = combine(&mut options.metadata, tags, &source);
             let is_examined = keeps_some || from.conditions.are_given() || algorithm.is_some();
@@ -116,11 +127,22 @@ pub(super) async fn copy_object(
         Err(error) => return Err(error),
     }
     let copy = caller.client.copy_and_describe((&from.bucket, &from.name), to, options).await;
-    Ok(copied(&copy.map_err(to_s3)?))
+    let copy = from.target().explain(caller, copy).await.map_err(unless_marker)?;
+    retention::apply(caller, to, &copy, until_ms).await?;
+    Ok(CopyObjectOutput { copy_source_version_id, ..copied(&copy) })
+}
+
+fn unless_marker(error: S3Error) -> S3Error {
+    match error.code() {
+        S3ErrorCode::MethodNotAllowed => {
+            s3_error!(InvalidRequest, "A delete marker cannot be copied.")
+        }
+        _ => error,
+    }
 }
 
 /// A digest of what a request asks for, which is the same at every front (O-71).
-pub(super) fn purpose(parts: &[Vec<u8>]) -> u64 {
+fn purpose(parts: &[Vec<u8>]) -> u64 {
     let mut md5 = Md5::new();
     for part in parts {
         md5.update((part.len() as u64).to_be_bytes());
@@ -159,14 +181,16 @@ pub(super) async fn upload_part_copy(
     let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
     let mut claims = Claims::none(None);
     prepare_part(caller, &upload, input.part_number, &mut claims).await?;
-    let from = Original::new(&request.headers)?;
+    let from = Original::new(caller, &request.headers).await?;
     let download = open(caller, &from, range.clone().map(Range::Bounded)).await?;
     if range.is_some_and(|range| range != download.range()) {
         let mut error = s3_error!(InvalidRange, "The range runs past the end of the source.");
         error.set_status_code(http::StatusCode::BAD_REQUEST);
         return Err(error);
     }
-    let based_on = from.is((&input.bucket, &input.key)).then_some(download.info().version);
+    let is_of_itself = from.is((&input.bucket, &input.key)) && from.version_id.is_none();
+    let based_on = is_of_itself.then_some(download.info().version);
+    let copy_source_version_id = from.target().shown(download.info());
     let mut body = Body::copied(download, claims).based_on(based_on);
     let part = store_part(caller, &upload, input.part_number, &mut body).await?;
     let result = CopyPartResult {
@@ -175,12 +199,17 @@ pub(super) async fn upload_part_copy(
         ..CopyPartResult::default()
     };
     let copy_part_result = Some(with_checksum!(result, body.checksum()));
-    Ok(UploadPartCopyOutput { copy_part_result, ..UploadPartCopyOutput::default() })
+    Ok(UploadPartCopyOutput {
+        copy_part_result,
+        copy_source_version_id,
+        ..UploadPartCopyOutput::default()
+    })
 }
 
 async fn open(caller: &Caller, from: &Original, range: Option<Range>) -> S3Result<Download> {
-    let options = GetOptions { range, ..GetOptions::default() };
-    let download = caller.client.get(&from.bucket, &from.name, options).await.map_err(to_s3)?;
+    let options = GetOptions { range, version_id: from.version_id, ..GetOptions::default() };
+    let download = caller.client.get(&from.bucket, &from.name, options).await;
+    let download = from.target().explain(caller, download).await.map_err(unless_marker)?;
     from.check(download.info())?;
     Ok(download)
 }
@@ -210,8 +239,8 @@ fn combine(metadata: &mut Option<Metadata>, tags: Option<Tags>, source: &ObjectI
     keeps_some
 }
 
-pub(super) fn is_missing(code: &S3ErrorCode) -> bool {
-    matches!(code, S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchBucket)
+fn is_missing(code: &S3ErrorCode) -> bool {
+    matches!(code, S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchBucket | S3ErrorCode::NoSuchVersion)
 }
 
 fn copied(copy: &ObjectInfo) -> CopyObjectOutput {
@@ -223,5 +252,9 @@ fn copied(copy: &ObjectInfo) -> CopyObjectOutput {
         ..CopyObjectResult::default()
     };
     let copy_object_result = Some(with_checksum!(result, Some(checksum)));
-    CopyObjectOutput { copy_object_result, ..CopyObjectOutput::default() }
+    CopyObjectOutput {
+        copy_object_result,
+        version_id: version_id::of(copy),
+        ..CopyObjectOutput::default()
+    }
 }

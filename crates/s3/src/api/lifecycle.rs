@@ -15,7 +15,7 @@ use super::caller::Caller;
 use super::settings::not_set;
 use crate::error::to_s3;
 
-const DAY_MS: u64 = 86_400_000;
+pub(super) const DAY_MS: u64 = 86_400_000;
 const MAX_ID_BYTES: usize = 255;
 
 pub(super) async fn get_bucket_lifecycle_configuration(
@@ -65,6 +65,7 @@ fn from_s3_rule(rule: dto::LifecycleRule) -> S3Result<LifecycleRule> {
     let (prefix, days) = (filter.prefix.take(), expiration.days.take());
     let does_more = filter != LifecycleRuleFilter::default()
         || expiration.date.is_some()
+        || expiration.expired_object_delete_marker == Some(true)
         || rule.abort_incomplete_multipart_upload.is_some()
         || rule.transitions.is_some_and(|it| !it.is_empty());
     let (Some(days), false) = (days, does_more) else {

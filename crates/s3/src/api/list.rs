@@ -1,19 +1,23 @@
 //! The four lists of a bucket. S3 clients expect every page but the last to be full, so a page here
 //! may take several of the cluster's.
 
-use keelhaul_client::{Entry, ListOptions, MultipartId, MultipartInfo};
+use futures::{StreamExt, TryStreamExt};
+use keelhaul_client::{
+    Entry, ListOptions, MultipartId, MultipartInfo, VersionEntry, VersionOptions,
+};
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::{
-    CommonPrefix, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput,
-    ListObjectVersionsInput, ListObjectVersionsOutput, ListObjectsInput, ListObjectsOutput,
-    ListObjectsV2Input, ListObjectsV2Output, MultipartUpload, Object, ObjectStorageClass,
-    ObjectVersion, ObjectVersionStorageClass, StorageClass,
+    CommonPrefix, DeleteMarkerEntry, EncodingType, ListMultipartUploadsInput,
+    ListMultipartUploadsOutput, ListObjectVersionsInput, ListObjectVersionsOutput,
+    ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output, MultipartUpload,
+    Object, ObjectStorageClass, ObjectVersion, ObjectVersionStorageClass, StorageClass,
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::arguments::{page_size, unversioned};
+use super::arguments::page_size;
 use super::caller::Caller;
 use super::multipart::algorithm_name;
+use super::version_id::{self, NULL};
 use crate::checksum::Checksum;
 use crate::detail::{Detail, checksum_of};
 use crate::error::to_s3;
@@ -140,36 +144,74 @@ pub(super) async fn list_objects_v2(
     })
 }
 
-/// As for a bucket that has never had versioning: each object has one version, called `null`.
 pub(super) async fn list_object_versions(
     caller: &Caller,
     request: S3Request<ListObjectVersionsInput>,
 ) -> S3Result<ListObjectVersionsOutput> {
     let input = request.input;
-    unversioned(input.version_id_marker.as_deref())?;
     let (query, marker) = (query!(input, max_keys)?, input.key_marker.unwrap_or_default());
-    let page = page(caller, &query, &marker, true).await?;
-    let versions = page.objects.into_iter().map(|object| ObjectVersion {
-        checksum_algorithm: object.checksum_algorithm,
-        checksum_type: object.checksum_type,
-        e_tag: object.e_tag,
-        is_latest: Some(true),
-        key: object.key,
-        last_modified: object.last_modified,
-        owner: object.owner,
-        restore_status: None,
-        size: object.size,
-        storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
-        version_id: Some("null".into()),
-    });
+    let id_marker = input.version_id_marker.unwrap_or_default();
+    let (mut after_id, mut name_with_null) = (None, None);
+    if !id_marker.is_empty() {
+        if marker.is_empty() {
+            return Err(s3_error!(InvalidArgument, "A version-id-marker needs a key-marker."));
+        }
+        let null = version_id::find_null(caller, &query.bucket, &marker).await?;
+        after_id = Some(match &*id_marker {
+            // If it is gone, so is its place. The name's other versions must not be missed.
+            NULL => null.unwrap_or(u64::MAX),
+            id => version_id::parse(id)?,
+        });
+        name_with_null = (null >= after_id).then(|| marker.clone());
+    }
+    let mut entries = versions(caller, &query, (&marker, after_id)).await?;
+    let more = entries.len() > query.limit;
+    entries.truncate(query.limit);
+    let last = entries.last().filter(|_| more);
+    let next_key_marker = last.map(|it| query.show(&it.name));
+    // A number even for `null`, so that it keeps its place if the client deletes what it has listed.
+    let next_version_id_marker = last.and_then(|it| Some(it.object.as_ref()?.id().to_string()));
+
+    let (mut versions, mut markers, mut folders) = (Vec::new(), Vec::new(), Vec::new());
+    for VersionEntry { name, object, marker: is_marker, replaced_ms } in entries {
+        let key = Some(query.show(&name));
+        let Some(object) = object else {
+            folders.push(CommonPrefix { prefix: key });
+            continue;
+        };
+        // Only a name's newest version with no id is `null`. S3 would have dropped the others.
+        let is_null = !object.versioned && name_with_null.replace(name.clone()) != Some(name);
+        let version_id = Some(if is_null { NULL.into() } else { object.id().to_string() });
+        let (is_latest, owner) = (Some(replaced_ms.is_none()), Some(caller.owner()));
+        let last_modified = Some(timestamp(object.modified_ms));
+        if is_marker {
+            markers.push(DeleteMarkerEntry { is_latest, key, last_modified, owner, version_id });
+            continue;
+        }
+        let checksum = checksum_of(&object);
+        versions.push(ObjectVersion {
+            checksum_algorithm: Some(vec![algorithm_name(&checksum)]),
+            checksum_type: Some(checksum.kind()),
+            e_tag: Some(etag::of(&object)),
+            is_latest,
+            key,
+            last_modified,
+            owner,
+            restore_status: None,
+            size: Some(object.size as i64),
+            storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
+            version_id,
+        });
+    }
     Ok(ListObjectVersionsOutput {
-        versions: Some(versions.collect()),
-        common_prefixes: Some(page.folders),
-        is_truncated: Some(page.next.is_some()),
-        next_version_id_marker: page.next.as_ref().map(|_| "null".into()),
-        next_key_marker: page.next.map(|name| query.show(&name)),
+        versions: Some(versions),
+        delete_markers: Some(markers),
+        common_prefixes: Some(folders),
+        is_truncated: Some(next_key_marker.is_some()),
+        next_key_marker,
+        next_version_id_marker,
         key_marker: Some(query.show(&marker)),
-        version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
+        version_id_marker: Some(id_marker),
         max_keys: Some(query.limit as i32),
         prefix: Some(query.show(&query.prefix)),
         delimiter: query.show_delimiter(),
@@ -177,6 +219,24 @@ pub(super) async fn list_object_versions(
         encoding_type: query.encoding,
         ..ListObjectVersionsOutput::default()
     })
+}
+
+/// More entries than the limit, if there are so many.
+async fn versions(
+    caller: &Caller,
+    query: &Query,
+    (after, after_id): (&str, Option<u64>),
+) -> S3Result<Vec<VersionEntry>> {
+    let options = VersionOptions {
+        prefix: query.prefix.clone(),
+        delimiter: query.delimiter.clone().unwrap_or_default(),
+        start_after: after.to_owned(),
+        after_id,
+        limit: query.limit as u32 + 1,
+        ..VersionOptions::default()
+    };
+    let entries = caller.client.list_versions(&query.bucket, options).take(query.limit + 1);
+    entries.try_collect().await.map_err(to_s3)
 }
 
 async fn page(caller: &Caller, query: &Query, after: &str, with_owner: bool) -> S3Result<Page> {

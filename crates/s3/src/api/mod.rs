@@ -5,13 +5,17 @@ mod arguments;
 mod buckets;
 mod caller;
 mod copy;
+mod delete;
 mod form;
 mod lifecycle;
 mod list;
 mod multipart;
 mod read;
+mod retention;
 mod settings;
 mod tagging;
+mod version_id;
+mod versioning;
 mod write;
 
 use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, dto};
@@ -78,6 +82,8 @@ operations! {
         buckets::list_buckets: ListBucketsInput => ListBucketsOutput,
         copy::copy_object: CopyObjectInput => CopyObjectOutput,
         copy::upload_part_copy: UploadPartCopyInput => UploadPartCopyOutput,
+        delete::delete_object: DeleteObjectInput => DeleteObjectOutput,
+        delete::delete_objects: DeleteObjectsInput => DeleteObjectsOutput,
         lifecycle::get_bucket_lifecycle_configuration: GetBucketLifecycleConfigurationInput
             => GetBucketLifecycleConfigurationOutput,
         lifecycle::put_bucket_lifecycle_configuration: PutBucketLifecycleConfigurationInput
@@ -98,8 +104,9 @@ operations! {
         read::get_object: GetObjectInput => GetObjectOutput,
         read::head_object: HeadObjectInput => HeadObjectOutput,
         read::get_object_attributes: GetObjectAttributesInput => GetObjectAttributesOutput,
+        retention::get_object_retention: GetObjectRetentionInput => GetObjectRetentionOutput,
+        retention::put_object_retention: PutObjectRetentionInput => PutObjectRetentionOutput,
         settings::get_bucket_location: GetBucketLocationInput => GetBucketLocationOutput,
-        settings::get_bucket_versioning: GetBucketVersioningInput => GetBucketVersioningOutput,
         settings::get_bucket_policy: GetBucketPolicyInput => GetBucketPolicyOutput,
         settings::put_bucket_policy: PutBucketPolicyInput => PutBucketPolicyOutput,
         settings::delete_bucket_policy: DeleteBucketPolicyInput => DeleteBucketPolicyOutput,
@@ -117,14 +124,16 @@ operations! {
         tagging::delete_bucket_tagging: DeleteBucketTaggingInput => DeleteBucketTaggingOutput,
         tagging::put_object_tagging: PutObjectTaggingInput => PutObjectTaggingOutput,
         tagging::delete_object_tagging: DeleteObjectTaggingInput => DeleteObjectTaggingOutput,
+        versioning::get_bucket_versioning: GetBucketVersioningInput => GetBucketVersioningOutput,
+        versioning::put_bucket_versioning: PutBucketVersioningInput => PutBucketVersioningOutput,
+        versioning::get_object_lock_configuration: GetObjectLockConfigurationInput
+            => GetObjectLockConfigurationOutput,
+        versioning::put_object_lock_configuration: PutObjectLockConfigurationInput
+            => PutObjectLockConfigurationOutput,
         write::put_object: PutObjectInput => PutObjectOutput,
-        write::delete_object: DeleteObjectInput => DeleteObjectOutput,
-        write::delete_objects: DeleteObjectsInput => DeleteObjectsOutput,
     }
     unset {
         get_bucket_encryption: GetBucketEncryptionInput
             => GetBucketEncryptionOutput, ServerSideEncryptionConfigurationNotFoundError;
-        get_object_lock_configuration: GetObjectLockConfigurationInput
-            => GetObjectLockConfigurationOutput, ObjectLockConfigurationNotFoundError;
     }
 }

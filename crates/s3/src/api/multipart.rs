@@ -19,6 +19,8 @@ use tokio::task::spawn_blocking;
 use super::acl::check_acl;
 use super::arguments::page_size;
 use super::caller::Caller;
+use super::retention;
+use super::version_id::Target;
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
 use crate::detail::{Detail, checksum_of};
@@ -37,10 +39,12 @@ pub(super) async fn create_multipart_upload(
 ) -> S3Result<CreateMultipartUploadOutput> {
     let metadata = metadata_in(&request, &request.input.metadata)?;
     check_acl(caller, (&request.input.bucket, &request.input.key), &request).await?;
+    let until_ms = retention::asked(caller, &request.input.bucket, &request).await?;
     let input = request.input;
     let plan = plan_checksum(&input)?;
     let suffix = upload_id::suffix(conditions::for_write(&request.headers)?)?;
     let mut detail = Detail::new(plan.clone(), &[]);
+    detail.retain_until_ms = until_ms;
     detail.id_suffix.clone_from(&suffix);
     let tag = Some(detail.into_tag(String::new()));
     let options = MultipartOptions { key: caller.key.clone(), metadata, tag };
@@ -123,7 +127,8 @@ pub(super) async fn complete_multipart_upload(
     let key = Some(Key::new(request_digest.to_vec()));
     let mut options = CompleteOptions { key, condition, ..CompleteOptions::default() };
 
-    let checksum = match tokio::try_join!(upload.parts_page(0, 0), upload.parts()) {
+    let until_ms;
+    let completed = match tokio::try_join!(upload.parts_page(0, 0), upload.parts()) {
         Ok((page, saved)) => {
             if detail_of(&page).id_suffix != upload_id::suffix(begun_with)? {
                 return Err(upload_id::unknown());
@@ -138,29 +143,34 @@ pub(super) async fn complete_multipart_upload(
             let own = || Checksum::from_crc(Algorithm::Crc64Nvme, whole.checksum);
             let shown = checksum.clone().unwrap_or_else(own);
             check_whole(&input, whole.size, &shown)?;
-            options.tag = Some(Detail::new(checksum, &parts).into_tag(etag.clone()));
+            let mut detail = Detail::new(checksum, &parts);
+            until_ms = detail_of(&page).retain_until_ms;
+            detail.retain_until_ms = until_ms;
+            options.tag = Some(detail.into_tag(etag.clone()));
             // If the parts are of several versions, the oldest is no longer current.
             let versions = parts.iter().filter_map(|it| Detail::of(it.tag.as_ref()).based_on);
             options.based_on = versions.min();
-            upload.complete(&parts, options).await.map(|_| shown)
+            let written = upload.complete(&parts, options).await;
+            written.map(|it| (shown, it.versioned.then_some(it.version)))
         }
         Err(error) if has_ended(&error) => {
             let earlier = upload.earlier_result(options).await.map_err(to_s3)?;
             check_whole(&input, earlier.size, &checksum_of(&earlier))?;
-            Ok(checksum_of(&earlier))
+            until_ms = Detail::of(earlier.tag.as_ref()).retain_until_ms;
+            Ok((checksum_of(&earlier), earlier.versioned.then_some(earlier.id())))
         }
         Err(error) => return Err(to_s3(error)),
     };
-    let checksum = match checksum {
-        Ok(checksum) => checksum,
-        Err(error) if error.kind() == ErrorKind::SourceChanged => {
-            let message = "The object has changed since parts were copied from it.".into();
-            return Err(custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message));
-        }
-        Err(error) => return Err(to_s3(error)),
-    };
+    let (checksum, version_id) = completed.map_err(not_completed)?;
+    if until_ms.is_some() {
+        let (bucket, name) = (&*input.bucket, &*input.key);
+        let new = Target { bucket, name, id: version_id }.head(caller).await;
+        retention::apply(caller, (bucket, name), &new.map_err(retention::not_saved)?, until_ms)
+            .await?;
+    }
     let output = CompleteMultipartUploadOutput {
         location,
+        version_id: version_id.map(|id| id.to_string()),
         bucket: Some(input.bucket),
         key: Some(input.key),
         e_tag: Some(ETag::Strong(etag)),
@@ -168,6 +178,14 @@ pub(super) async fn complete_multipart_upload(
         ..CompleteMultipartUploadOutput::default()
     };
     Ok(with_checksum!(output, Some(checksum)))
+}
+
+fn not_completed(error: keelhaul_client::Error) -> S3Error {
+    if error.kind() != ErrorKind::SourceChanged {
+        return to_s3(error);
+    }
+    let message = "The object has changed since parts were copied from it.".into();
+    custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message)
 }
 
 pub(super) async fn abort_multipart_upload(

@@ -9,15 +9,17 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use keelhaul_client::{ErrorKind, GetOptions, ObjectInfo, Range};
 use s3s::dto::{
     self, ETag, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectAttributesParts,
-    GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, ObjectPart, StorageClass,
-    StreamingBlob,
+    GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, ObjectLockMode, ObjectPart,
+    StorageClass, StreamingBlob,
 };
 use s3s::header::X_AMZ_CHECKSUM_MODE;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 
-use super::arguments::{page_size, unversioned};
+use super::arguments::page_size;
 use super::caller::Caller;
+use super::retention::retained_until;
+use super::version_id::Target;
 use crate::body::PIECE_BYTES;
 use crate::checksum::with_checksum;
 use crate::conditions::{Preconditions, Verdict};
@@ -41,23 +43,25 @@ pub(super) async fn get_object(
     request: S3Request<GetObjectInput>,
 ) -> S3Result<S3Response<GetObjectOutput>> {
     let GetObjectInput { bucket, key: name, part_number, version_id, .. } = &request.input;
-    unversioned(version_id.as_deref())?;
+    let target = Target::find(caller, (bucket, name), version_id.as_deref()).await?;
     let reading = Reading::of(&request, *part_number)?;
-    let mut options = GetOptions { range: reading.range.map(native), ..GetOptions::default() };
+    let (range, version_id) = (reading.range.map(native), target.id);
+    let mut options = GetOptions { range, version_id, ..GetOptions::default() };
     if reading.part.is_some() || reading.if_range.is_some() {
-        let object = head(caller, bucket, name).await?;
+        let object = target.head(caller).await?;
         options.range = reading.select(&object)?.map(Range::Bounded);
-        options.version = Some(object.version);
+        options.version = version_id.is_none().then_some(object.version);
     }
     let download = match caller.client.get(bucket, name, options).await {
         Err(error) if error.kind() == ErrorKind::BadRange => {
             // A condition outranks a range, and a bad range's answer gives the size.
-            reading.select(&head(caller, bucket, name).await?)?;
+            reading.select(&target.head(caller).await?)?;
             return Err(to_s3(error));
         }
-        download => download.map_err(to_s3)?,
+        Err(error) => return target.explain(caller, Err(error)).await,
+        Ok(download) => download,
     };
-    let answer = reading.answer(download.info())?;
+    let answer = reading.answer(target, download.info())?;
     // An error in mid-body closes the connection short of its Content-Length (P4.g).
     let lease = Arc::clone(&caller.client);
     let pieces = download.into_pieces(PIECE_BYTES).inspect(move |_| _ = &lease);
@@ -70,8 +74,9 @@ pub(super) async fn head_object(
     request: S3Request<HeadObjectInput>,
 ) -> S3Result<S3Response<HeadObjectOutput>> {
     let HeadObjectInput { bucket, key, part_number, version_id, .. } = &request.input;
-    unversioned(version_id.as_deref())?;
-    let answer = Reading::of(&request, *part_number)?.answer(&head(caller, bucket, key).await?)?;
+    let target = Target::find(caller, (bucket, key), version_id.as_deref()).await?;
+    let answer =
+        Reading::of(&request, *part_number)?.answer(target, &target.head(caller).await?)?;
     Ok(answer.map_output(|get| HeadObjectOutput {
         accept_ranges: get.accept_ranges,
         checksum_crc32: get.checksum_crc32,
@@ -84,7 +89,10 @@ pub(super) async fn head_object(
         content_range: get.content_range,
         metadata: get.metadata,
         missing_meta: get.missing_meta,
+        object_lock_mode: get.object_lock_mode,
+        object_lock_retain_until_date: get.object_lock_retain_until_date,
         parts_count: get.parts_count,
+        version_id: get.version_id,
         ..HeadObjectOutput::default()
     }))
 }
@@ -94,8 +102,9 @@ pub(super) async fn get_object_attributes(
     request: S3Request<GetObjectAttributesInput>,
 ) -> S3Result<GetObjectAttributesOutput> {
     let input = request.input;
-    unversioned(input.version_id.as_deref())?;
-    let object = head(caller, &input.bucket, &input.key).await?;
+    let target =
+        Target::find(caller, (&input.bucket, &input.key), input.version_id.as_deref()).await?;
+    let object = target.head(caller).await?;
     let names = || input.object_attributes.iter().flat_map(|names| names.as_str().split(','));
     let wants = |attribute| names().any(|name| name.trim() == attribute);
     let checksum = checksum_of(&object);
@@ -126,12 +135,9 @@ pub(super) async fn get_object_attributes(
         object_parts: (wants("ObjectParts") && detail.parts > 0).then_some(parts),
         object_size: wants("ObjectSize").then_some(object.size as i64),
         storage_class: wants("StorageClass").then(|| StorageClass::from_static("STANDARD")),
+        version_id: target.shown(&object),
         ..GetObjectAttributesOutput::default()
     })
-}
-
-pub(super) async fn head(caller: &Caller, bucket: &str, name: &str) -> S3Result<ObjectInfo> {
-    caller.client.head(bucket, name, None).await.map_err(to_s3)
 }
 
 impl Reading {
@@ -152,7 +158,11 @@ impl Reading {
     }
 
     /// The answer, but for its body.
-    fn answer(&self, object: &ObjectInfo) -> S3Result<S3Response<GetObjectOutput>> {
+    fn answer(
+        &self,
+        target: Target<'_>,
+        object: &ObjectInfo,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
         let (range, size) = (self.select(object)?, object.size);
         let ops::Range { start, end } = range.clone().unwrap_or(0..size);
         let parts = Detail::of(object.tag.as_ref()).parts as i32;
@@ -161,7 +171,12 @@ impl Reading {
         let checksum =
             (self.wants_checksum && (is_whole || self.part.is_some())).then(|| checksum_of(object));
         let (headers, output) = self.describe(object);
+        let retained_until = retained_until(object);
+        let mode = || ObjectLockMode::from_static(ObjectLockMode::COMPLIANCE);
         let output = GetObjectOutput {
+            version_id: target.shown(object),
+            object_lock_mode: retained_until.is_some().then(mode),
+            object_lock_retain_until_date: retained_until,
             content_length: Some((end - start) as i64),
             content_range: range.map(|_| format!("bytes {start}-{}/{size}", end - 1)),
             parts_count: (self.part.is_some() && parts > 0).then_some(parts),

@@ -5,9 +5,9 @@ use s3s::dto::{
     DeleteBucketPolicyOutput, DeletePublicAccessBlockInput, DeletePublicAccessBlockOutput,
     GetBucketCorsInput, GetBucketCorsOutput, GetBucketLocationInput, GetBucketLocationOutput,
     GetBucketPolicyInput, GetBucketPolicyOutput, GetBucketPolicyStatusInput,
-    GetBucketPolicyStatusOutput, GetBucketVersioningInput, GetBucketVersioningOutput, PolicyStatus,
-    PutBucketCorsInput, PutBucketCorsOutput, PutBucketPolicyInput, PutBucketPolicyOutput,
-    PutPublicAccessBlockInput, PutPublicAccessBlockOutput,
+    GetBucketPolicyStatusOutput, PolicyStatus, PutBucketCorsInput, PutBucketCorsOutput,
+    PutBucketPolicyInput, PutBucketPolicyOutput, PutPublicAccessBlockInput,
+    PutPublicAccessBlockOutput,
 };
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
@@ -23,13 +23,6 @@ pub(super) async fn get_bucket_location(
     caller: &Caller,
     request: S3Request<GetBucketLocationInput>,
 ) -> S3Result<GetBucketLocationOutput> {
-    find_bucket(caller, &request.input.bucket).await.map(|()| Default::default())
-}
-
-pub(super) async fn get_bucket_versioning(
-    caller: &Caller,
-    request: S3Request<GetBucketVersioningInput>,
-) -> S3Result<GetBucketVersioningOutput> {
     find_bucket(caller, &request.input.bucket).await.map(|()| Default::default())
 }
 

@@ -1,0 +1,168 @@
+//! Deleting objects, and removing versions for good.
+
+use futures::{StreamExt, stream};
+use keelhaul_client::{Condition, DeleteOptions, ErrorKind, ObjectInfo};
+use s3s::dto::{
+    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
+    DeletedObject, ETag, ObjectIdentifier,
+};
+use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+
+use super::caller::Caller;
+use super::version_id::{self, NULL, Target};
+use crate::error::{condition_failed, to_s3};
+use crate::metadata::timestamp;
+use crate::{conditions, etag};
+
+const MAX_DELETES: usize = 1000;
+const PARALLEL_DELETES: usize = 32;
+
+pub(super) async fn delete_object(
+    caller: &Caller,
+    request: S3Request<DeleteObjectInput>,
+) -> S3Result<DeleteObjectOutput> {
+    let (input, headers) = (request.input, &request.headers);
+    let condition = conditions::for_write(headers)?.filter(|it| *it != Condition::Present);
+    let object = ObjectIdentifier {
+        e_tag: None,
+        key: input.key,
+        last_modified_time: conditions::date(headers, "x-amz-if-match-last-modified-time")?,
+        size: input.if_match_size,
+        version_id: input.version_id,
+    };
+    check_key(caller, &object)?;
+    let marker = delete_one(caller, &input.bucket, &object, condition).await?;
+    Ok(DeleteObjectOutput {
+        delete_marker: marker.is_some().then_some(true),
+        version_id: marker.or(object.version_id),
+        request_charged: None,
+    })
+}
+
+pub(super) async fn delete_objects(
+    caller: &Caller,
+    request: S3Request<DeleteObjectsInput>,
+) -> S3Result<DeleteObjectsOutput> {
+    let DeleteObjectsInput { bucket, mut delete, .. } = request.input;
+    if !(1..=MAX_DELETES).contains(&delete.objects.len()) {
+        return Err(s3_error!(MalformedXML, "A request deletes from 1 to 1000 objects."));
+    }
+    for object in &mut delete.objects {
+        check_key(caller, object)?;
+        object.e_tag.take_if(|etag| etag.value() == "*");
+        if object.e_tag.as_ref().is_some_and(|it| it.as_strong().is_none_or(|it| it.contains('"')))
+        {
+            return Err(s3_error!(InvalidArgument, "An object's ETag is weak, or is a list."));
+        }
+    }
+    let (bucket, count) = (&bucket, delete.objects.len());
+    let deletes = stream::iter(delete.objects).map(|object| async move {
+        let condition = object.e_tag.as_ref().map(ETag::value).map(etag::condition);
+        (delete_one(caller, bucket, &object, condition).await, object)
+    });
+    let mut results = deletes.buffered(PARALLEL_DELETES);
+    let (mut deleted, mut errors) = (Vec::new(), Vec::<dto::Error>::new());
+    while let Some((result, ObjectIdentifier { key, version_id, .. })) = results.next().await {
+        let key = Some(key);
+        match result {
+            Ok(_) if delete.quiet == Some(true) => {}
+            Ok(marker) => deleted.push(DeletedObject {
+                key,
+                version_id,
+                delete_marker: marker.is_some().then_some(true),
+                delete_marker_version_id: marker,
+            }),
+            Err(error) => {
+                let (code, message) = (error.code().as_str(), error.message().map(Into::into));
+                errors.push(dto::Error { code: Some(code.into()), message, key, version_id });
+            }
+        }
+    }
+    // The whole request may fail only if none of it took effect.
+    if errors.iter().filter(|it| it.code.as_deref() == Some("NoSuchBucket")).count() == count {
+        return Err(s3_error!(NoSuchBucket, "The specified bucket does not exist"));
+    }
+    Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
+}
+
+/// The front tests a size or a time itself, so no receipt would record how that went.
+fn check_key(caller: &Caller, object: &ObjectIdentifier) -> S3Result<()> {
+    if caller.key.is_some() && is_described(object) {
+        return Err(s3_error!(
+            NotImplemented,
+            "A delete by size or time takes no Idempotency-Key."
+        ));
+    }
+    Ok(())
+}
+
+/// Returns the id of the delete marker that was made or removed, if one was. Deleting what is not
+/// there succeeds, whatever the conditions.
+async fn delete_one(
+    caller: &Caller,
+    bucket: &str,
+    object: &ObjectIdentifier,
+    condition: Option<Condition>,
+) -> S3Result<Option<String>> {
+    let attempt = async {
+        let id = object.version_id.as_deref();
+        // By the time of a repeat, `null` may be another version.
+        if caller.key.is_some()
+            && id == Some(NULL)
+            && caller.account.settings(bucket).await?.has_versions
+        {
+            return Err(s3_error!(NotImplemented, "The version null takes no Idempotency-Key."));
+        }
+        match Target::find(caller, (bucket, &object.key), id).await?.id {
+            Some(id) => remove_version(caller, bucket, (object, id), condition).await,
+            None => delete_current(caller, bucket, object, condition).await,
+        }
+    };
+    attempt.await.or_else(|error| match error.code() {
+        S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchVersion => Ok(None),
+        _ => Err(error),
+    })
+}
+
+async fn delete_current(
+    caller: &Caller,
+    bucket: &str,
+    object: &ObjectIdentifier,
+    mut condition: Option<Condition>,
+) -> S3Result<Option<String>> {
+    if is_described(object) {
+        let found = caller.client.head(bucket, &object.key, condition).await.map_err(to_s3)?;
+        check_description(object, &found)?;
+        condition = Some(Condition::Version(found.version));
+    }
+    let options = DeleteOptions { key: caller.key.clone(), condition, always_mark: true };
+    let deleted = caller.client.delete_and_describe(bucket, &object.key, options).await;
+    Ok(deleted.map_err(to_s3)?.marker.as_ref().map(version_id::or_null))
+}
+
+/// What the conditions test is the same for all of a version's life, so they need no commit.
+async fn remove_version(
+    caller: &Caller,
+    bucket: &str,
+    (object, id): (&ObjectIdentifier, u64),
+    condition: Option<Condition>,
+) -> S3Result<Option<String>> {
+    if is_described(object) || condition.is_some() {
+        match caller.client.head_version(bucket, &object.key, id, condition).await {
+            Err(error) if matches!(error.kind(), ErrorKind::VersionGone | ErrorKind::NotFound) => {}
+            found => check_description(object, &found.map_err(to_s3)?)?,
+        }
+    }
+    let removed = caller.client.remove_version(bucket, &object.key, id, caller.key_for(id)).await;
+    Ok(if removed.map_err(to_s3)?.was_marker { object.version_id.clone() } else { None })
+}
+
+fn is_described(object: &ObjectIdentifier) -> bool {
+    object.size.is_some() || object.last_modified_time.is_some()
+}
+
+fn check_description(object: &ObjectIdentifier, found: &ObjectInfo) -> S3Result<()> {
+    let holds = object.size.is_none_or(|size| size == found.size as i64)
+        && object.last_modified_time.as_ref().is_none_or(|it| *it == timestamp(found.modified_ms));
+    holds.then_some(()).ok_or_else(condition_failed)
+}
