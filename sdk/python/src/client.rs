@@ -160,13 +160,14 @@ impl Client {
         })
     }
 
-    fn head(&self, py: Python, at: At) -> PyResult<Call> {
+    fn head(&self, py: Python, at: At, version: Option<u64>) -> PyResult<Call> {
         let client = self.pool(py)?;
-        Call::new(
-            py,
-            at.url(),
-            async move { Ok(convert::info(client.head(&at.0, &at.1, None).await?)) },
-        )
+        Call::new(py, at.url(), async move {
+            Ok(convert::info(match version {
+                None => client.head(&at.0, &at.1, None).await?,
+                Some(version) => client.head_version(&at.0, &at.1, version, None).await?,
+            }))
+        })
     }
 
     fn delete(&self, py: Python, at: At, how: Options) -> PyResult<Call> {
@@ -176,11 +177,19 @@ impl Client {
         Call::new(py, at.url(), async move { Ok(client.delete(&at.0, &at.1, options).await?) })
     }
 
-    fn copy(&self, py: Python, from: At, to: At, how: Options) -> PyResult<Call> {
+    fn copy(
+        &self,
+        py: Python,
+        from: At,
+        source_version_id: Option<u64>,
+        to: At,
+        how: Options,
+    ) -> PyResult<Call> {
         let (client, key, condition) = (self.pool(py)?, how.key(), how.condition());
         let subject = how.subject(format!("{} to {}", from.url(), to.url()));
         let metadata = how.metadata();
-        let options = CopyOptions { key, condition, metadata, ..CopyOptions::default() };
+        let options =
+            CopyOptions { key, condition, metadata, source_version_id, ..CopyOptions::default() };
         Call::new(py, subject, async move {
             Ok(convert::written(client.copy(&from.0, &from.1, &to.0, &to.1, options).await?))
         })
@@ -284,6 +293,6 @@ fn seconds(seconds: f64) -> PyResult<Duration> {
     Duration::try_from_secs_f64(seconds.clamp(f64::MIN, u32::MAX.into())).map_err(bad_config)
 }
 
-fn bad_config(error: impl ToString) -> PyErr {
+pub(crate) fn bad_config(error: impl ToString) -> PyErr {
     PyValueError::new_err(error.to_string())
 }

@@ -5,7 +5,8 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use keelhaul_client::{
-    Change, ChangeKind, Condition, Error, Key, Metadata, ObjectInfo, PutOptions, Written,
+    Change, ChangeKind, Condition, Error, Key, Metadata, ObjectInfo, PutOptions, SetOptions,
+    Written,
 };
 use pyo3::prelude::*;
 use tokio::task::JoinError;
@@ -42,6 +43,12 @@ impl Options {
             content_type: self.content_type.unwrap_or_default(),
             attributes: self.attributes.into_iter().flatten().collect(),
         })
+    }
+
+    pub(crate) fn for_set(self) -> SetOptions {
+        let (key, condition) = (self.key(), self.condition());
+        let (content_type, attributes) = (self.content_type, self.attributes.unwrap_or_default());
+        SetOptions { key, condition, content_type, attributes, ..SetOptions::default() }
     }
 
     pub(crate) fn for_put(self) -> PutOptions {

@@ -14,6 +14,7 @@ mod guard;
 mod parts;
 mod process;
 mod streams;
+mod versions;
 
 #[pyo3::pymodule(name = "_native", gil_used = true)]
 mod native {
@@ -29,4 +30,8 @@ mod native {
     use crate::parts::Multipart;
     #[pymodule_export]
     use crate::streams::{Download, Upload};
+    #[pymodule_export]
+    use crate::versions::{
+        Undo, bucket_settings, delete_version, keep_old, set_metadata, versions_page,
+    };
 }

@@ -7,6 +7,7 @@ from ._files import Reader, Writer
 from ._parts import AsyncUpload, Upload
 from ._sync import Client, Watch
 from ._usage import Usage
+from ._versions import BucketSettings, Undone, UndoSummary, Version
 from .errors import (
     AlreadyExists,
     BadRange,
@@ -30,6 +31,7 @@ __all__ = [
     "AsyncWatch",
     "AsyncWriter",
     "BadRange",
+    "BucketSettings",
     "Change",
     "Client",
     "ConditionFailed",
@@ -46,9 +48,12 @@ __all__ = [
     "Reader",
     "TimedOut",
     "Unavailable",
+    "UndoSummary",
+    "Undone",
     "Upload",
     "UploadInfo",
     "Usage",
+    "Version",
     "Watch",
     "WriteOptions",
     "Writer",

@@ -1,11 +1,12 @@
 """The asyncio client."""
 
 import asyncio
-from collections.abc import AsyncIterable, AsyncIterator, Mapping
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Mapping, Sequence
 from contextlib import closing
+from datetime import datetime
 from typing import Self, Unpack
 
-from . import _core
+from . import _core, _native, _versions
 from ._async_files import AsyncReader, AsyncWriter, _Opening, save_all
 from ._core import (
     Buffer,
@@ -21,6 +22,7 @@ from ._core import (
 from ._loop import run
 from ._parts import AsyncUpload
 from ._usage import Usage, usage_from
+from ._versions import BucketSettings, Duration, Undone, UndoSummary, Version
 
 
 class AsyncWatch(_core.BaseWatch):
@@ -142,9 +144,9 @@ class AsyncClient(_core.BaseClient):
 
         return _Opening(opening())
 
-    async def head(self, bucket: str, name: str) -> ObjectInfo:
-        """Describes an object."""
-        return _core.object_info(await run(self._pool.head((bucket, name))))
+    async def head(self, bucket: str, name: str, *, version: int | None = None) -> ObjectInfo:
+        """Describes an object, or a kept `version` of it."""
+        return _core.object_info(await run(self._pool.head((bucket, name), version)))
 
     async def delete(
         self,
@@ -164,11 +166,88 @@ class AsyncClient(_core.BaseClient):
         source_name: str,
         bucket: str,
         name: str,
+        *,
+        source_version: int | None = None,
         **options: Unpack[WriteOptions],
     ) -> Written:
         """Copies inside the cluster. A content type or attributes replace both of the source's."""
-        call = self._pool.copy((source_bucket, source_name), (bucket, name), Options(**options))
+        call = self._pool.copy(
+            (source_bucket, source_name), source_version, (bucket, name), Options(**options)
+        )
         return _core.written(await run(call))
+
+    async def set_metadata(
+        self,
+        bucket: str,
+        name: str,
+        *,
+        remove_attributes: Sequence[str] = (),
+        replace: bool = False,
+        **options: Unpack[WriteOptions],
+    ) -> Written:
+        """Makes a version with the same bytes, in one commit at any size.
+
+        It changes only the content type and the attributes that it is given, unless told to `replace` all.
+        """
+        how = Options(**options)
+        call = _native.set_metadata(self._pool, (bucket, name), remove_attributes, replace, how)
+        return _core.written(await run(call))
+
+    async def list_versions(
+        self, bucket: str, prefix: str = "", *, exact: bool = False, markers: bool = False
+    ) -> AsyncIterator[Version]:
+        """The current and kept versions under `prefix`, or of that `exact` name: by name, newest first.
+
+        With `markers`, those that deletes have left come too.
+        """
+        cursor = b""
+        while True:
+            call = _native.versions_page(self._pool, (bucket, prefix), exact, cursor)
+            page, cursor = await run(call)
+            for version in _versions.versions(page, markers):
+                yield version
+            if not cursor:
+                return
+
+    async def delete_version(self, bucket: str, name: str, version: int) -> bool:
+        """Removes a version for good, and says whether it was there.
+
+        If it was the latest, the one before becomes current.
+        """
+        return await run(_native.delete_version(self._pool, (bucket, name), version))
+
+    async def undo(
+        self,
+        bucket: str,
+        name: str,
+        *,
+        version: int | None = None,
+        since: Duration | datetime | None = None,
+        prefix: bool = False,
+        dry_run: bool = False,
+        progress: Callable[[Undone], object] | None = None,
+    ) -> UndoSummary:
+        """Puts back a `version`, or what was there at a time or so long ago. No bytes are copied.
+
+        With `prefix`, it covers every name that starts with `name`. It deletes no newer name, and
+        leaves alone one that is written meanwhile. `progress` is called for each name.
+        """
+        to, summary = _versions.moment(version, since), UndoSummary()
+        with closing(_native.Undo(self._pool, (bucket, name), to, prefix, dry_run)) as undo:
+            while steps := await run(undo.next()):
+                _versions.report(steps, summary, progress)
+        return summary
+
+    async def keep_old(self, bucket: str, time: Duration, *, lock: bool = False) -> None:
+        """Has a bucket keep replaced and deleted versions: for a time, "forever", or "off".
+
+        A `lock` is for good: the time can then only rise, and nobody can remove a version sooner.
+        """
+        await run(_native.keep_old(self._pool, bucket, _versions.as_text(time), lock))
+
+    async def bucket_settings(self, bucket: str) -> BucketSettings:
+        """What `keep_old` has set."""
+        return _versions.settings(*await run(_native.bucket_settings(self._pool, bucket)))
 
     async def watch(self, bucket: str, prefix: str = "", *, after: str = "now") -> AsyncWatch:
         """Follows the changes to names that start with `prefix`, as `Client.watch` does."""

@@ -125,6 +125,10 @@ class BaseWatch:
         return change
 
 
+def date(unix_ms: int) -> datetime:
+    return _EPOCH + timedelta(milliseconds=unix_ms)
+
+
 def written(raw: RawWritten) -> Written:
     return Written(*raw[:3], _EPOCH + timedelta(milliseconds=raw[3]))
 
@@ -138,7 +142,7 @@ def part(number: int, saved: Written) -> Part:
 
 
 def uploads(page: list[tuple[str, str, int]]) -> Iterator[UploadInfo]:
-    return (UploadInfo(name, it, _EPOCH + timedelta(milliseconds=ms)) for name, it, ms in page)
+    return (UploadInfo(name, it, date(ms)) for name, it, ms in page)
 
 
 def entries(page: list[tuple[str, RawInfo | None]]) -> Iterator[Entry]:

@@ -1,11 +1,12 @@
 """The blocking client."""
 
 import io
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing
+from datetime import datetime
 from typing import IO, Self, Unpack, cast
 
-from . import _core
+from . import _core, _native, _versions
 from ._core import (
     PIECE_BYTES,
     Buffer,
@@ -21,6 +22,7 @@ from ._core import (
 from ._files import Reader, Writer, save_all
 from ._parts import Upload
 from ._usage import Usage, usage_from
+from ._versions import BucketSettings, Duration, Undone, UndoSummary, Version
 
 
 class Watch(_core.BaseWatch):
@@ -126,9 +128,9 @@ class Client(_core.BaseClient):
         at = (bucket, name)
         return Reader(self._pool, at, self._pool.get(at, start, None, version, wait).wait())
 
-    def head(self, bucket: str, name: str) -> ObjectInfo:
-        """Describes an object."""
-        return _core.object_info(self._pool.head((bucket, name)).wait())
+    def head(self, bucket: str, name: str, *, version: int | None = None) -> ObjectInfo:
+        """Describes an object, or a kept `version` of it."""
+        return _core.object_info(self._pool.head((bucket, name), version).wait())
 
     def delete(
         self,
@@ -148,11 +150,87 @@ class Client(_core.BaseClient):
         source_name: str,
         bucket: str,
         name: str,
+        *,
+        source_version: int | None = None,
         **options: Unpack[WriteOptions],
     ) -> Written:
         """Copies inside the cluster. A content type or attributes replace both of the source's."""
-        call = self._pool.copy((source_bucket, source_name), (bucket, name), Options(**options))
+        call = self._pool.copy(
+            (source_bucket, source_name), source_version, (bucket, name), Options(**options)
+        )
         return _core.written(call.wait())
+
+    def set_metadata(
+        self,
+        bucket: str,
+        name: str,
+        *,
+        remove_attributes: Sequence[str] = (),
+        replace: bool = False,
+        **options: Unpack[WriteOptions],
+    ) -> Written:
+        """Makes a version with the same bytes, in one commit at any size.
+
+        It changes only the content type and the attributes that it is given, unless told to `replace` all.
+        """
+        how = Options(**options)
+        call = _native.set_metadata(self._pool, (bucket, name), remove_attributes, replace, how)
+        return _core.written(call.wait())
+
+    def list_versions(
+        self, bucket: str, prefix: str = "", *, exact: bool = False, markers: bool = False
+    ) -> Iterator[Version]:
+        """The current and kept versions under `prefix`, or of that `exact` name: by name, newest first.
+
+        With `markers`, those that deletes have left come too.
+        """
+        cursor = b""
+        while True:
+            call = _native.versions_page(self._pool, (bucket, prefix), exact, cursor)
+            page, cursor = call.wait()
+            yield from _versions.versions(page, markers)
+            if not cursor:
+                return
+
+    def delete_version(self, bucket: str, name: str, version: int) -> bool:
+        """Removes a version for good, and says whether it was there.
+
+        If it was the latest, the one before becomes current.
+        """
+        return _native.delete_version(self._pool, (bucket, name), version).wait()
+
+    def undo(
+        self,
+        bucket: str,
+        name: str,
+        *,
+        version: int | None = None,
+        since: Duration | datetime | None = None,
+        prefix: bool = False,
+        dry_run: bool = False,
+        progress: Callable[[Undone], object] | None = None,
+    ) -> UndoSummary:
+        """Puts back a `version`, or what was there at a time or so long ago. No bytes are copied.
+
+        With `prefix`, it covers every name that starts with `name`. It deletes no newer name, and
+        leaves alone one that is written meanwhile. `progress` is called for each name.
+        """
+        to, summary = _versions.moment(version, since), UndoSummary()
+        with closing(_native.Undo(self._pool, (bucket, name), to, prefix, dry_run)) as undo:
+            while steps := undo.next().wait():
+                _versions.report(steps, summary, progress)
+        return summary
+
+    def keep_old(self, bucket: str, time: Duration, *, lock: bool = False) -> None:
+        """Has a bucket keep replaced and deleted versions: for a time, "forever", or "off".
+
+        A `lock` is for good: the time can then only rise, and nobody can remove a version sooner.
+        """
+        _native.keep_old(self._pool, bucket, _versions.as_text(time), lock).wait()
+
+    def bucket_settings(self, bucket: str) -> BucketSettings:
+        """What `keep_old` has set."""
+        return _versions.settings(*_native.bucket_settings(self._pool, bucket).wait())
 
     def watch(self, bucket: str, prefix: str = "", *, after: str = "now") -> Watch:
         """Follows the changes to names that start with `prefix`, in a bucket that has a feed.

@@ -38,7 +38,7 @@ class CursorExpired(Error):
 
 
 class PermissionDenied(Error, PermissionError):
-    """The token is not valid, or does not allow this."""
+    """The token is not valid, or it or a bucket's lock does not allow this."""
 
 
 class QuotaExceeded(Error):
