@@ -31,6 +31,11 @@ const (
 	saysResult
 )
 
+// isWrite reports whether an attempt can have an effect. A change of settings has no key.
+func (o *operation) isWrite() bool {
+	return o.key != nil || o.request.GetConfigureBucket().GetChange() != nil
+}
+
 // hadNoEffect reports whether an operation that ends with err has definitely failed. It follows
 // docs/spec/vectors/outcomes.json, which gives the reason for each case.
 func (o *operation) hadNoEffect(err error) bool {

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 )
@@ -119,6 +120,29 @@ func ExampleClient_Watch() {
 	// Output:
 	// film.mov false
 	// film.mov true
+}
+
+func ExampleClient_Undo() {
+	ctx, client := connect()
+	defer client.Close()
+	client.CreateBucket(ctx, "vault", nil)
+
+	if err := client.KeepOld(ctx, "vault", 30*24*time.Hour, nil); err != nil {
+		log.Panic(err)
+	}
+	good, _ := client.PutBytes(ctx, "vault", "a.mov", []byte("good"), nil)
+	client.Delete(ctx, "vault", "a.mov", nil)
+
+	// Or for many names: &keelhaul.UndoOptions{Prefix: true, Ago: 10 * time.Minute}
+	counts, err := client.Undo(ctx, "vault", "a.mov", &keelhaul.UndoOptions{Version: good.Version})
+	fmt.Println(counts[keelhaul.Restored], err)
+
+	typed := &keelhaul.SetOptions{Metadata: keelhaul.Metadata{ContentType: "video/quicktime"}}
+	info, err := client.SetMetadata(ctx, "vault", "a.mov", typed)
+	fmt.Println(info.Size, err)
+	// Output:
+	// 1 <nil>
+	// 4 <nil>
 }
 
 func ExampleError() {

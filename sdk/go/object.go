@@ -9,15 +9,21 @@ import (
 // StatOptions may be nil.
 type StatOptions struct {
 	If Condition
+	// Version, unless it is 0, is a current or kept version to describe.
+	Version uint64
 }
 
 // Stat describes an object.
 func (c *Client) Stat(ctx context.Context, bucket, name string, options *StatOptions) (ObjectInfo, error) {
-	head := &pb.Head{Bucket: bucket, Name: name, Condition: orDefault(options).If.wire}
+	options = orDefault(options)
+	head := &pb.Head{Bucket: bucket, Name: name, Condition: options.If.wire, VersionId: optional(options.Version)}
 	request := &pb.Request{Operation: &pb.Request_Head{Head: head}}
 	var info pb.ObjectInfo
 	if err := c.begin(ctx, "stat", bucket, name, request).call(&info); err != nil {
 		return ObjectInfo{}, err
+	}
+	if options.Version != 0 && !answersTo(&info, options.Version) { // the gateway predates versions
+		return ObjectInfo{}, &Error{Op: "stat", Bucket: bucket, Name: name, Err: ErrUnsupported}
 	}
 	return infoFrom(&info), nil
 }
@@ -54,6 +60,8 @@ type CopyOptions struct {
 	Key      Key
 	// Metadata, unless it is nil, takes the place of the source's.
 	Metadata *Metadata
+	// SourceVersion, unless it is 0, is a current or kept version to copy.
+	SourceVersion uint64
 }
 
 // Copy writes bucket/name with the bytes of another object, which never leave the cluster.
@@ -62,6 +70,7 @@ func (c *Client) Copy(ctx context.Context, bucket, name, sourceBucket, sourceNam
 	duplicate := &pb.Copy{
 		Bucket: bucket, Name: name, Key: options.Key.wire(), Condition: options.If.wire,
 		SourceBucket: sourceBucket, SourceName: sourceName, SourceCondition: options.IfSource.wire,
+		SourceVersionId: optional(options.SourceVersion),
 	}
 	if options.Metadata != nil {
 		duplicate.Metadata = options.Metadata.wire()

@@ -133,7 +133,7 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, 
 		o.stay = stay
 		go o.client.pool.leaveForAnother(ctx, o.stream, avoid, opening.Small)
 	}
-	if o.key != nil {
+	if o.isWrite() {
 		o.doubt.attempts++
 	}
 	if opening.Small {
@@ -175,7 +175,7 @@ func (o *operation) hangUp(turnedDown bool) {
 	o.stream.Close()
 	open, end := o.stream.Sent()
 	o.stream = nil
-	if o.key != nil && (turnedDown || !open || (!end && o.request.GetPut() != nil)) {
+	if o.isWrite() && (turnedDown || !open || (!end && o.request.GetPut() != nil)) {
 		o.doubt.attempts--
 	}
 }

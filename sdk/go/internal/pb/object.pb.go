@@ -360,6 +360,9 @@ type Request struct {
 	//	*Request_ListBuckets
 	//	*Request_AdminStatus
 	//	*Request_Watch
+	//	*Request_Set
+	//	*Request_RemoveVersion
+	//	*Request_ListVersions
 	//	*Request_CreateMultipart
 	//	*Request_CompleteMultipart
 	//	*Request_AbortMultipart
@@ -525,6 +528,33 @@ func (x *Request) GetWatch() *Watch {
 	return nil
 }
 
+func (x *Request) GetSet() *Set {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Set); ok {
+			return x.Set
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRemoveVersion() *RemoveVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_RemoveVersion); ok {
+			return x.RemoveVersion
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListVersions() *ListVersions {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListVersions); ok {
+			return x.ListVersions
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateMultipart() *CreateMultipart {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_CreateMultipart); ok {
@@ -663,6 +693,18 @@ type Request_Watch struct {
 	Watch *Watch `protobuf:"bytes,12,opt,name=watch,proto3,oneof"`
 }
 
+type Request_Set struct {
+	Set *Set `protobuf:"bytes,13,opt,name=set,proto3,oneof"`
+}
+
+type Request_RemoveVersion struct {
+	RemoveVersion *RemoveVersion `protobuf:"bytes,14,opt,name=remove_version,json=removeVersion,proto3,oneof"`
+}
+
+type Request_ListVersions struct {
+	ListVersions *ListVersions `protobuf:"bytes,16,opt,name=list_versions,json=listVersions,proto3,oneof"`
+}
+
 type Request_CreateMultipart struct {
 	CreateMultipart *CreateMultipart `protobuf:"bytes,20,opt,name=create_multipart,json=createMultipart,proto3,oneof"`
 }
@@ -724,6 +766,12 @@ func (*Request_ListBuckets) isRequest_Operation() {}
 func (*Request_AdminStatus) isRequest_Operation() {}
 
 func (*Request_Watch) isRequest_Operation() {}
+
+func (*Request_Set) isRequest_Operation() {}
+
+func (*Request_RemoveVersion) isRequest_Operation() {}
+
+func (*Request_ListVersions) isRequest_Operation() {}
 
 func (*Request_CreateMultipart) isRequest_Operation() {}
 
@@ -1075,8 +1123,16 @@ type ObjectInfo struct {
 	// When it was written, by the gateway's clock. It says nothing about order.
 	ModifiedMs uint64 `protobuf:"varint,4,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
 	// Left out of lists.
-	Metadata      *Metadata `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Tag           *Tag      `protobuf:"bytes,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	Metadata *Metadata `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Tag      *Tag      `protobuf:"bytes,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The version's id, which never changes, if that is not `version` (O-131).
+	FirstVersion uint64 `protobuf:"varint,7,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	// Its bucket was keeping versions when it was written.
+	Versioned bool `protobuf:"varint,8,opt,name=versioned,proto3" json:"versioned,omitempty"`
+	// It cannot be removed for this long after it was written (O-136).
+	RetentionMs uint64 `protobuf:"varint,9,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The id of the version that a Set made it from with no change, or 0.
+	RestoredFrom  uint64 `protobuf:"varint,10,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1207,34 @@ func (x *ObjectInfo) GetTag() *Tag {
 		return x.Tag
 	}
 	return nil
+}
+
+func (x *ObjectInfo) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *ObjectInfo) GetVersioned() bool {
+	if x != nil {
+		return x.Versioned
+	}
+	return false
+}
+
+func (x *ObjectInfo) GetRetentionMs() uint64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *ObjectInfo) GetRestoredFrom() uint64 {
+	if x != nil {
+		return x.RestoredFrom
+	}
+	return 0
 }
 
 // Stores the stream's body. The client ends it with PutEnd; the answer is Written.
@@ -1506,6 +1590,7 @@ type Written struct {
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      uint64                 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	ModifiedMs    uint64                 `protobuf:"varint,4,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
+	Versioned     bool                   `protobuf:"varint,8,opt,name=versioned,proto3" json:"versioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1651,13 @@ func (x *Written) GetModifiedMs() uint64 {
 		return x.ModifiedMs
 	}
 	return 0
+}
+
+func (x *Written) GetVersioned() bool {
+	if x != nil {
+		return x.Versioned
+	}
+	return false
 }
 
 // Some of an object's bytes. With no kind, all of them.
@@ -1679,7 +1771,9 @@ type Get struct {
 	// Read this version, which stays readable for a grace time after it is replaced or deleted.
 	Version *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	// If there is no such object, wait up to this long for one (O-100).
-	WaitMs        uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// In place of `version`: only a version that is current or kept will do (O-132).
+	VersionId     *uint64 `protobuf:"varint,7,opt,name=version_id,json=versionId,proto3,oneof" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1846,13 @@ func (x *Get) GetVersion() uint64 {
 func (x *Get) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Get) GetVersionId() uint64 {
+	if x != nil && x.VersionId != nil {
+		return *x.VersionId
 	}
 	return 0
 }
@@ -1838,10 +1939,12 @@ func (x *GetStart) GetSalt() uint64 {
 
 // Describes an object. The answer is ObjectInfo.
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Condition     *Condition             `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Bucket    string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Condition *Condition             `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	// As in Get.
+	VersionId     *uint64 `protobuf:"varint,4,opt,name=version_id,json=versionId,proto3,oneof" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1897,13 +2000,22 @@ func (x *Head) GetCondition() *Condition {
 	return nil
 }
 
+func (x *Head) GetVersionId() uint64 {
+	if x != nil && x.VersionId != nil {
+		return *x.VersionId
+	}
+	return 0
+}
+
 // Removes an object. The answer is Deleted.
 type Delete struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Key           *IdempotencyKey        `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Condition     *Condition             `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Bucket    string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Key       *IdempotencyKey        `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Condition *Condition             `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	// In a bucket with versioning, leave a delete marker even if there is no object.
+	AlwaysMark    bool `protobuf:"varint,5,opt,name=always_mark,json=alwaysMark,proto3" json:"always_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1966,11 +2078,20 @@ func (x *Delete) GetCondition() *Condition {
 	return nil
 }
 
+func (x *Delete) GetAlwaysMark() bool {
+	if x != nil {
+		return x.AlwaysMark
+	}
+	return false
+}
+
 // The answer to Delete.
 type Deleted struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that was removed, if there was one.
-	Version       *uint64 `protobuf:"varint,1,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	Version *uint64 `protobuf:"varint,1,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	// The delete marker that was left, if one was.
+	Marker        *ObjectInfo `protobuf:"bytes,2,opt,name=marker,proto3" json:"marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2133,546 @@ func (x *Deleted) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Deleted) GetMarker() *ObjectInfo {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+// Gives a name a new version with the bytes of one that it has, which are not copied (O-134). The
+// answer is an ObjectInfo with no metadata.
+type Set struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Key    *IdempotencyKey        `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Of the current object.
+	Condition *Condition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	Edit      *Edit      `protobuf:"bytes,5,opt,name=edit,proto3" json:"edit,omitempty"`
+	// As in Copy.
+	BasedOn *uint64 `protobuf:"varint,6,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
+	// Stands for `edit` when attempts are compared (O-71).
+	Purpose       *uint64 `protobuf:"fixed64,7,opt,name=purpose,proto3,oneof" json:"purpose,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Set) Reset() {
+	*x = Set{}
+	mi := &file_object_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Set) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Set) ProtoMessage() {}
+
+func (x *Set) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Set.ProtoReflect.Descriptor instead.
+func (*Set) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Set) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Set) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Set) GetKey() *IdempotencyKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Set) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *Set) GetEdit() *Edit {
+	if x != nil {
+		return x.Edit
+	}
+	return nil
+}
+
+func (x *Set) GetBasedOn() uint64 {
+	if x != nil && x.BasedOn != nil {
+		return *x.BasedOn
+	}
+	return 0
+}
+
+func (x *Set) GetPurpose() uint64 {
+	if x != nil && x.Purpose != nil {
+		return *x.Purpose
+	}
+	return 0
+}
+
+// What a Set does.
+type Edit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Start from this version, and not from the current object.
+	VersionId *uint64 `protobuf:"varint,1,opt,name=version_id,json=versionId,proto3,oneof" json:"version_id,omitempty"`
+	// A condition: the name's object or delete marker has this version, or with 0, it has neither.
+	IfLatest *uint64 `protobuf:"varint,2,opt,name=if_latest,json=ifLatest,proto3,oneof" json:"if_latest,omitempty"`
+	// Start from empty metadata.
+	Clear       bool    `protobuf:"varint,3,opt,name=clear,proto3" json:"clear,omitempty"`
+	ContentType *string `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3,oneof" json:"content_type,omitempty"`
+	// The attributes to remove, and then those to add or replace. Only their attributes count, and of
+	// the first, only the names.
+	Remove *Metadata `protobuf:"bytes,5,opt,name=remove,proto3" json:"remove,omitempty"`
+	Add    *Metadata `protobuf:"bytes,6,opt,name=add,proto3" json:"add,omitempty"`
+	// In place of the version's.
+	Tag *Tag `protobuf:"bytes,7,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Change that version itself, which keeps its id and its time. Only the attribute `s3:tagging` and
+	// the retention can be changed so.
+	InPlace bool `protobuf:"varint,8,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
+	// Raises `ObjectInfo.retention_ms` to this. The bucket must have retention enabled.
+	RetentionMs   *uint64 `protobuf:"varint,9,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edit) Reset() {
+	*x = Edit{}
+	mi := &file_object_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edit) ProtoMessage() {}
+
+func (x *Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edit.ProtoReflect.Descriptor instead.
+func (*Edit) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Edit) GetVersionId() uint64 {
+	if x != nil && x.VersionId != nil {
+		return *x.VersionId
+	}
+	return 0
+}
+
+func (x *Edit) GetIfLatest() uint64 {
+	if x != nil && x.IfLatest != nil {
+		return *x.IfLatest
+	}
+	return 0
+}
+
+func (x *Edit) GetClear() bool {
+	if x != nil {
+		return x.Clear
+	}
+	return false
+}
+
+func (x *Edit) GetContentType() string {
+	if x != nil && x.ContentType != nil {
+		return *x.ContentType
+	}
+	return ""
+}
+
+func (x *Edit) GetRemove() *Metadata {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *Edit) GetAdd() *Metadata {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *Edit) GetTag() *Tag {
+	if x != nil {
+		return x.Tag
+	}
+	return nil
+}
+
+func (x *Edit) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
+}
+
+func (x *Edit) GetRetentionMs() uint64 {
+	if x != nil && x.RetentionMs != nil {
+		return *x.RetentionMs
+	}
+	return 0
+}
+
+// Removes a version or a delete marker for good (O-135). The answer is VersionRemoved.
+type RemoveVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Key           *IdempotencyKey        `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	VersionId     uint64                 `protobuf:"varint,4,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveVersion) Reset() {
+	*x = RemoveVersion{}
+	mi := &file_object_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveVersion) ProtoMessage() {}
+
+func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveVersion.ProtoReflect.Descriptor instead.
+func (*RemoveVersion) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RemoveVersion) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *RemoveVersion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveVersion) GetKey() *IdempotencyKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RemoveVersion) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
+}
+
+type VersionRemoved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	WasMarker     bool                   `protobuf:"varint,2,opt,name=was_marker,json=wasMarker,proto3" json:"was_marker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionRemoved) Reset() {
+	*x = VersionRemoved{}
+	mi := &file_object_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionRemoved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionRemoved) ProtoMessage() {}
+
+func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionRemoved.ProtoReflect.Descriptor instead.
+func (*VersionRemoved) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *VersionRemoved) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *VersionRemoved) GetWasMarker() bool {
+	if x != nil {
+		return x.WasMarker
+	}
+	return false
+}
+
+// Reads one page of versions and delete markers, by name and then newest first (O-133). The body is a
+// VersionPage; the answer is empty.
+type ListVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  *List                  `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	// Only the name that equals the prefix.
+	Exact bool `protobuf:"varint,2,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Also those versions of the name `start_after` whose ids are lower than this.
+	AfterId       *uint64 `protobuf:"varint,3,opt,name=after_id,json=afterId,proto3,oneof" json:"after_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVersions) Reset() {
+	*x = ListVersions{}
+	mi := &file_object_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVersions) ProtoMessage() {}
+
+func (x *ListVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
+func (*ListVersions) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListVersions) GetList() *List {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *ListVersions) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *ListVersions) GetAfterId() uint64 {
+	if x != nil && x.AfterId != nil {
+		return *x.AfterId
+	}
+	return 0
+}
+
+// A version, a delete marker, or with no `object`, a prefix that several names share.
+type VersionEntry struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Object *ObjectInfo            `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	Marker bool                   `protobuf:"varint,3,opt,name=marker,proto3" json:"marker,omitempty"`
+	// When it stopped being the name's latest, by a gateway's clock. Absent if it still is.
+	ReplacedMs    *uint64 `protobuf:"varint,4,opt,name=replaced_ms,json=replacedMs,proto3,oneof" json:"replaced_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionEntry) Reset() {
+	*x = VersionEntry{}
+	mi := &file_object_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionEntry) ProtoMessage() {}
+
+func (x *VersionEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionEntry.ProtoReflect.Descriptor instead.
+func (*VersionEntry) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *VersionEntry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *VersionEntry) GetObject() *ObjectInfo {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *VersionEntry) GetMarker() bool {
+	if x != nil {
+		return x.Marker
+	}
+	return false
+}
+
+func (x *VersionEntry) GetReplacedMs() uint64 {
+	if x != nil && x.ReplacedMs != nil {
+		return *x.ReplacedMs
+	}
+	return 0
+}
+
+// A page may be short, or even empty, without being the last.
+type VersionPage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*VersionEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Where to go on. Empty on the last page.
+	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The gateway's clock, before it read the page.
+	TimeMs        uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionPage) Reset() {
+	*x = VersionPage{}
+	mi := &file_object_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionPage) ProtoMessage() {}
+
+func (x *VersionPage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
+func (*VersionPage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *VersionPage) GetEntries() []*VersionEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *VersionPage) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *VersionPage) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // Reads one page of names, in byte order. The body is a ListPage; the answer is empty.
 type List struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2031,7 +2692,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2704,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2717,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{21}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *List) GetBucket() string {
@@ -2113,7 +2774,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2786,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2799,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListPage) GetEntries() []*ListPage_Entry {
@@ -2176,7 +2837,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2849,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2862,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Watch) GetBucket() string {
@@ -2287,7 +2948,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2960,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2973,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Change) GetName() string {
@@ -2371,7 +3032,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +3044,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +3057,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -2437,14 +3098,16 @@ type Copy struct {
 	// In place of the source's.
 	Tag *Tag `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
 	// Stands for `metadata` and `source_condition` when attempts are compared (O-71).
-	Purpose       *uint64 `protobuf:"fixed64,11,opt,name=purpose,proto3,oneof" json:"purpose,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Purpose *uint64 `protobuf:"fixed64,11,opt,name=purpose,proto3,oneof" json:"purpose,omitempty"`
+	// As `version_id` in Get.
+	SourceVersionId *uint64 `protobuf:"varint,12,opt,name=source_version_id,json=sourceVersionId,proto3,oneof" json:"source_version_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +3119,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +3132,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Copy) GetBucket() string {
@@ -2549,6 +3212,13 @@ func (x *Copy) GetPurpose() uint64 {
 	return 0
 }
 
+func (x *Copy) GetSourceVersionId() uint64 {
+	if x != nil && x.SourceVersionId != nil {
+		return *x.SourceVersionId
+	}
+	return 0
+}
+
 // Begins a multipart upload. The answer is MultipartCreated.
 type CreateMultipart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2567,7 +3237,7 @@ type CreateMultipart struct {
 
 func (x *CreateMultipart) Reset() {
 	*x = CreateMultipart{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +3249,7 @@ func (x *CreateMultipart) String() string {
 func (*CreateMultipart) ProtoMessage() {}
 
 func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +3262,7 @@ func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMultipart.ProtoReflect.Descriptor instead.
 func (*CreateMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateMultipart) GetBucket() string {
@@ -2647,7 +3317,7 @@ type MultipartCreated struct {
 
 func (x *MultipartCreated) Reset() {
 	*x = MultipartCreated{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +3329,7 @@ func (x *MultipartCreated) String() string {
 func (*MultipartCreated) ProtoMessage() {}
 
 func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +3342,7 @@ func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartCreated.ProtoReflect.Descriptor instead.
 func (*MultipartCreated) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MultipartCreated) GetId() []byte {
@@ -2694,7 +3364,7 @@ type PartId struct {
 
 func (x *PartId) Reset() {
 	*x = PartId{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +3376,7 @@ func (x *PartId) String() string {
 func (*PartId) ProtoMessage() {}
 
 func (x *PartId) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +3389,7 @@ func (x *PartId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartId.ProtoReflect.Descriptor instead.
 func (*PartId) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PartId) GetMultipart() []byte {
@@ -2759,7 +3429,7 @@ type CompleteMultipart struct {
 
 func (x *CompleteMultipart) Reset() {
 	*x = CompleteMultipart{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +3441,7 @@ func (x *CompleteMultipart) String() string {
 func (*CompleteMultipart) ProtoMessage() {}
 
 func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +3454,7 @@ func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMultipart.ProtoReflect.Descriptor instead.
 func (*CompleteMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CompleteMultipart) GetBucket() string {
@@ -2870,7 +3540,7 @@ type AbortMultipart struct {
 
 func (x *AbortMultipart) Reset() {
 	*x = AbortMultipart{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3552,7 @@ func (x *AbortMultipart) String() string {
 func (*AbortMultipart) ProtoMessage() {}
 
 func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3565,7 @@ func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMultipart.ProtoReflect.Descriptor instead.
 func (*AbortMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AbortMultipart) GetBucket() string {
@@ -2942,7 +3612,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3624,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3637,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListParts) GetBucket() string {
@@ -3019,7 +3689,7 @@ type PartInfo struct {
 
 func (x *PartInfo) Reset() {
 	*x = PartInfo{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3701,7 @@ func (x *PartInfo) String() string {
 func (*PartInfo) ProtoMessage() {}
 
 func (x *PartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3714,7 @@ func (x *PartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartInfo.ProtoReflect.Descriptor instead.
 func (*PartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PartInfo) GetNumber() uint32 {
@@ -3094,7 +3764,7 @@ type PartPage struct {
 
 func (x *PartPage) Reset() {
 	*x = PartPage{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3776,7 @@ func (x *PartPage) String() string {
 func (*PartPage) ProtoMessage() {}
 
 func (x *PartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3789,7 @@ func (x *PartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartPage.ProtoReflect.Descriptor instead.
 func (*PartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartPage) GetUpload() *MultipartInfo {
@@ -3156,7 +3826,7 @@ type MultipartInfo struct {
 
 func (x *MultipartInfo) Reset() {
 	*x = MultipartInfo{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3838,7 @@ func (x *MultipartInfo) String() string {
 func (*MultipartInfo) ProtoMessage() {}
 
 func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3851,7 @@ func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartInfo.ProtoReflect.Descriptor instead.
 func (*MultipartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MultipartInfo) GetName() string {
@@ -3227,7 +3897,7 @@ type ListMultiparts struct {
 
 func (x *ListMultiparts) Reset() {
 	*x = ListMultiparts{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3909,7 @@ func (x *ListMultiparts) String() string {
 func (*ListMultiparts) ProtoMessage() {}
 
 func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3922,7 @@ func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultiparts.ProtoReflect.Descriptor instead.
 func (*ListMultiparts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListMultiparts) GetBucket() string {
@@ -3295,7 +3965,7 @@ type MultipartPage struct {
 
 func (x *MultipartPage) Reset() {
 	*x = MultipartPage{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3977,7 @@ func (x *MultipartPage) String() string {
 func (*MultipartPage) ProtoMessage() {}
 
 func (x *MultipartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3990,7 @@ func (x *MultipartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartPage.ProtoReflect.Descriptor instead.
 func (*MultipartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MultipartPage) GetUploads() []*MultipartInfo {
@@ -3351,7 +4021,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +4033,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +4046,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CreateBucket) GetBucket() string {
@@ -3412,7 +4082,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +4094,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +4107,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DeleteBucket) GetBucket() string {
@@ -3464,7 +4134,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +4146,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +4159,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListBuckets) GetStartAfter() string {
@@ -3511,7 +4181,7 @@ type BucketInfo struct {
 
 func (x *BucketInfo) Reset() {
 	*x = BucketInfo{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +4193,7 @@ func (x *BucketInfo) String() string {
 func (*BucketInfo) ProtoMessage() {}
 
 func (x *BucketInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +4206,7 @@ func (x *BucketInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketInfo.ProtoReflect.Descriptor instead.
 func (*BucketInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BucketInfo) GetName() string {
@@ -3571,7 +4241,7 @@ type BucketPage struct {
 
 func (x *BucketPage) Reset() {
 	*x = BucketPage{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +4253,7 @@ func (x *BucketPage) String() string {
 func (*BucketPage) ProtoMessage() {}
 
 func (x *BucketPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +4266,7 @@ func (x *BucketPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPage.ProtoReflect.Descriptor instead.
 func (*BucketPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BucketPage) GetBuckets() []*BucketInfo {
@@ -3623,7 +4293,7 @@ type ListUsage struct {
 
 func (x *ListUsage) Reset() {
 	*x = ListUsage{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +4305,7 @@ func (x *ListUsage) String() string {
 func (*ListUsage) ProtoMessage() {}
 
 func (x *ListUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +4318,7 @@ func (x *ListUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsage.ProtoReflect.Descriptor instead.
 func (*ListUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListUsage) GetStartAfter() string {
@@ -3673,7 +4343,7 @@ type UsagePage struct {
 
 func (x *UsagePage) Reset() {
 	*x = UsagePage{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +4355,7 @@ func (x *UsagePage) String() string {
 func (*UsagePage) ProtoMessage() {}
 
 func (x *UsagePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +4368,7 @@ func (x *UsagePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsagePage.ProtoReflect.Descriptor instead.
 func (*UsagePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UsagePage) GetBuckets() []*BucketUsage {
@@ -3740,7 +4410,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +4422,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +4435,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BucketUsage) GetName() string {
@@ -3807,7 +4477,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +4489,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +4502,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Usage) GetObjects() uint64 {
@@ -3890,7 +4560,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +4572,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4585,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Quota) GetSpaceBytes() uint64 {
@@ -3943,6 +4613,7 @@ type ConfigureBucket struct {
 	//	*ConfigureBucket_Document_
 	//	*ConfigureBucket_RevokeUrl
 	//	*ConfigureBucket_Lifecycle_
+	//	*ConfigureBucket_Versioning
 	Change        isConfigureBucket_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3950,7 +4621,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4633,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4646,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48}
+	return file_object_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ConfigureBucket) GetBucket() string {
@@ -4026,6 +4697,15 @@ func (x *ConfigureBucket) GetLifecycle() *ConfigureBucket_Lifecycle {
 	return nil
 }
 
+func (x *ConfigureBucket) GetVersioning() *Versioning {
+	if x != nil {
+		if x, ok := x.Change.(*ConfigureBucket_Versioning); ok {
+			return x.Versioning
+		}
+	}
+	return nil
+}
+
 type isConfigureBucket_Change interface {
 	isConfigureBucket_Change()
 }
@@ -4042,11 +4722,17 @@ type ConfigureBucket_Lifecycle_ struct {
 	Lifecycle *ConfigureBucket_Lifecycle `protobuf:"bytes,5,opt,name=lifecycle,proto3,oneof"`
 }
 
+type ConfigureBucket_Versioning struct {
+	Versioning *Versioning `protobuf:"bytes,6,opt,name=versioning,proto3,oneof"`
+}
+
 func (*ConfigureBucket_Document_) isConfigureBucket_Change() {}
 
 func (*ConfigureBucket_RevokeUrl) isConfigureBucket_Change() {}
 
 func (*ConfigureBucket_Lifecycle_) isConfigureBucket_Change() {}
+
+func (*ConfigureBucket_Versioning) isConfigureBucket_Change() {}
 
 // What a bucket has besides its objects.
 type BucketSettings struct {
@@ -4054,16 +4740,20 @@ type BucketSettings struct {
 	// Rises with every change.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Stored, and never interpreted. The S3 front keeps a policy, an ACL, CORS rules and tags here.
-	Documents     map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RevokedUrls   []*RevokedUrl     `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
-	Lifecycle     []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Documents   map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RevokedUrls []*RevokedUrl     `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
+	Lifecycle   []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	// Absent if the bucket has never kept versions.
+	Versioning *Versioning `protobuf:"bytes,5,opt,name=versioning,proto3" json:"versioning,omitempty"`
+	// A change that is under way or was cut short, and may be in force for some names.
+	PendingVersioning *Versioning `protobuf:"bytes,6,opt,name=pending_versioning,json=pendingVersioning,proto3" json:"pending_versioning,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4765,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4778,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{49}
+	return file_object_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -4119,6 +4809,93 @@ func (x *BucketSettings) GetLifecycle() []*LifecycleRule {
 	return nil
 }
 
+func (x *BucketSettings) GetVersioning() *Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetPendingVersioning() *Versioning {
+	if x != nil {
+		return x.PendingVersioning
+	}
+	return nil
+}
+
+// How a bucket keeps the versions that are replaced or deleted (O-130).
+type Versioning struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For how long, from when each stops being current. Not 0. The largest number means for ever.
+	KeepMs uint64 `protobuf:"varint,1,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
+	// For good: `keep_ms` can only rise, and no version can be removed sooner.
+	Locked bool `protobuf:"varint,2,opt,name=locked,proto3" json:"locked,omitempty"`
+	// What is written from now on is not kept.
+	Suspended bool `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// If present, retention is enabled for good, and each new version gets this much.
+	RetentionMs   *uint64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versioning) Reset() {
+	*x = Versioning{}
+	mi := &file_object_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versioning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versioning) ProtoMessage() {}
+
+func (x *Versioning) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versioning.ProtoReflect.Descriptor instead.
+func (*Versioning) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *Versioning) GetKeepMs() uint64 {
+	if x != nil {
+		return x.KeepMs
+	}
+	return 0
+}
+
+func (x *Versioning) GetLocked() bool {
+	if x != nil {
+		return x.Locked
+	}
+	return false
+}
+
+func (x *Versioning) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *Versioning) GetRetentionMs() uint64 {
+	if x != nil && x.RetentionMs != nil {
+		return *x.RetentionMs
+	}
+	return 0
+}
+
 // A URL for a prefix, which S3 fronts are to refuse.
 type RevokedUrl struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4131,7 +4908,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4920,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4933,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{50}
+	return file_object_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -4187,7 +4964,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4976,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4989,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{51}
+	return file_object_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -4252,7 +5029,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +5041,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +5054,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{52}
+	return file_object_proto_rawDescGZIP(), []int{60}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -4291,7 +5068,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +5080,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +5093,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{53}
+	return file_object_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AdminView) GetText() string {
@@ -4337,7 +5114,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +5126,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +5139,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{54}
+	return file_object_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -4383,7 +5160,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +5172,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +5185,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{55}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -4429,7 +5206,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +5218,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +5259,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +5271,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +5284,7 @@ func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage_Entry.ProtoReflect.Descriptor instead.
 func (*ListPage_Entry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22, 0}
+	return file_object_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *ListPage_Entry) GetName() string {
@@ -4535,7 +5312,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +5324,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +5337,7 @@ func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Document.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Document) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48, 0}
+	return file_object_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *ConfigureBucket_Document) GetName() string {
@@ -4587,7 +5364,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4599,7 +5376,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4612,7 +5389,7 @@ func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Lifecycle.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Lifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48, 1}
+	return file_object_proto_rawDescGZIP(), []int{55, 1}
 }
 
 func (x *ConfigureBucket_Lifecycle) GetRules() []*LifecycleRule {
@@ -4653,8 +5430,7 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"over_quota\x18\x06 \x01(\bR\toverQuotaB\r\n" +
 	"\v_generationB\x13\n" +
-	"\x11_since_refusal_ms\"\xdd\n" +
-	"\n" +
+	"\x11_since_refusal_ms\"\x96\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
@@ -4670,7 +5446,10 @@ const file_object_proto_rawDesc = "" +
 	"\flist_buckets\x18\n" +
 	" \x01(\v2\x1c.keelhaul.object.ListBucketsH\x00R\vlistBuckets\x12A\n" +
 	"\fadmin_status\x18\v \x01(\v2\x1c.keelhaul.object.AdminStatusH\x00R\vadminStatus\x12.\n" +
-	"\x05watch\x18\f \x01(\v2\x16.keelhaul.object.WatchH\x00R\x05watch\x12M\n" +
+	"\x05watch\x18\f \x01(\v2\x16.keelhaul.object.WatchH\x00R\x05watch\x12(\n" +
+	"\x03set\x18\r \x01(\v2\x14.keelhaul.object.SetH\x00R\x03set\x12G\n" +
+	"\x0eremove_version\x18\x0e \x01(\v2\x1e.keelhaul.object.RemoveVersionH\x00R\rremoveVersion\x12D\n" +
+	"\rlist_versions\x18\x10 \x01(\v2\x1d.keelhaul.object.ListVersionsH\x00R\flistVersions\x12M\n" +
 	"\x10create_multipart\x18\x14 \x01(\v2 .keelhaul.object.CreateMultipartH\x00R\x0fcreateMultipart\x12S\n" +
 	"\x12complete_multipart\x18\x15 \x01(\v2\".keelhaul.object.CompleteMultipartH\x00R\x11completeMultipart\x12J\n" +
 	"\x0fabort_multipart\x18\x16 \x01(\v2\x1f.keelhaul.object.AbortMultipartH\x00R\x0eabortMultipart\x12;\n" +
@@ -4713,7 +5492,7 @@ const file_object_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"1\n" +
 	"\x03Tag\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\fR\x06detail\"\xd6\x01\n" +
+	"\x06detail\x18\x02 \x01(\fR\x06detail\"\xe1\x02\n" +
 	"\n" +
 	"ObjectInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -4722,7 +5501,12 @@ const file_object_proto_rawDesc = "" +
 	"\vmodified_ms\x18\x04 \x01(\x04R\n" +
 	"modifiedMs\x125\n" +
 	"\bmetadata\x18\x05 \x01(\v2\x19.keelhaul.object.MetadataR\bmetadata\x12&\n" +
-	"\x03tag\x18\x06 \x01(\v2\x14.keelhaul.object.TagR\x03tag\"\xef\x02\n" +
+	"\x03tag\x18\x06 \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12#\n" +
+	"\rfirst_version\x18\a \x01(\x04R\ffirstVersion\x12\x1c\n" +
+	"\tversioned\x18\b \x01(\bR\tversioned\x12!\n" +
+	"\fretention_ms\x18\t \x01(\x04R\vretentionMs\x12#\n" +
+	"\rrestored_from\x18\n" +
+	" \x01(\x04R\frestoredFrom\"\xef\x02\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -4748,13 +5532,14 @@ const file_object_proto_rawDesc = "" +
 	"\x06PutEnd\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12&\n" +
-	"\x03tag\x18\x03 \x01(\v2\x14.keelhaul.object.TagR\x03tag\"t\n" +
+	"\x03tag\x18\x03 \x01(\v2\x14.keelhaul.object.TagR\x03tag\"\x92\x01\n" +
 	"\aWritten\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x1f\n" +
 	"\vmodified_ms\x18\x04 \x01(\x04R\n" +
-	"modifiedMs\"\xae\x01\n" +
+	"modifiedMs\x12\x1c\n" +
+	"\tversioned\x18\b \x01(\bR\tversioned\"\xae\x01\n" +
 	"\x05Range\x12:\n" +
 	"\abounded\x18\x01 \x01(\v2\x1e.keelhaul.object.Range.BoundedH\x00R\abounded\x12\x14\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x12\x18\n" +
@@ -4762,35 +5547,97 @@ const file_object_proto_rawDesc = "" +
 	"\aBounded\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x06\n" +
-	"\x04kind\"\xdd\x01\n" +
+	"\x04kind\"\x90\x02\n" +
 	"\x03Get\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.keelhaul.object.RangeR\x05range\x128\n" +
 	"\tcondition\x18\x04 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12\x1d\n" +
 	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\rR\x06waitMsB\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\"\n" +
 	"\n" +
-	"\b_version\"\xa9\x01\n" +
+	"version_id\x18\a \x01(\x04H\x01R\tversionId\x88\x01\x01B\n" +
+	"\n" +
+	"\b_versionB\r\n" +
+	"\v_version_id\"\xa9\x01\n" +
 	"\bGetStart\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12,\n" +
 	"\x12first_block_offset\x18\x04 \x01(\x04R\x10firstBlockOffset\x12\x12\n" +
-	"\x04salt\x18\x05 \x01(\x06R\x04salt\"l\n" +
+	"\x04salt\x18\x05 \x01(\x06R\x04salt\"\x9f\x01\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x128\n" +
-	"\tcondition\x18\x03 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\"\xa1\x01\n" +
+	"\tcondition\x18\x03 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12\"\n" +
+	"\n" +
+	"version_id\x18\x04 \x01(\x04H\x00R\tversionId\x88\x01\x01B\r\n" +
+	"\v_version_id\"\xc2\x01\n" +
 	"\x06Delete\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
 	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\x128\n" +
-	"\tcondition\x18\x04 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\"4\n" +
+	"\tcondition\x18\x04 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12\x1f\n" +
+	"\valways_mark\x18\x05 \x01(\bR\n" +
+	"alwaysMark\"i\n" +
 	"\aDeleted\x12\x1d\n" +
-	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x88\x01\x01\x123\n" +
+	"\x06marker\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06markerB\n" +
 	"\n" +
-	"\b_version\"\xa3\x01\n" +
+	"\b_version\"\xa1\x02\n" +
+	"\x03Set\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
+	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\x128\n" +
+	"\tcondition\x18\x04 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12)\n" +
+	"\x04edit\x18\x05 \x01(\v2\x15.keelhaul.object.EditR\x04edit\x12\x1e\n" +
+	"\bbased_on\x18\x06 \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12\x1d\n" +
+	"\apurpose\x18\a \x01(\x06H\x01R\apurpose\x88\x01\x01B\v\n" +
+	"\t_based_onB\n" +
+	"\n" +
+	"\b_purpose\"\x94\x03\n" +
+	"\x04Edit\x12\"\n" +
+	"\n" +
+	"version_id\x18\x01 \x01(\x04H\x00R\tversionId\x88\x01\x01\x12 \n" +
+	"\tif_latest\x18\x02 \x01(\x04H\x01R\bifLatest\x88\x01\x01\x12\x14\n" +
+	"\x05clear\x18\x03 \x01(\bR\x05clear\x12&\n" +
+	"\fcontent_type\x18\x04 \x01(\tH\x02R\vcontentType\x88\x01\x01\x121\n" +
+	"\x06remove\x18\x05 \x01(\v2\x19.keelhaul.object.MetadataR\x06remove\x12+\n" +
+	"\x03add\x18\x06 \x01(\v2\x19.keelhaul.object.MetadataR\x03add\x12&\n" +
+	"\x03tag\x18\a \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x19\n" +
+	"\bin_place\x18\b \x01(\bR\ainPlace\x12&\n" +
+	"\fretention_ms\x18\t \x01(\x04H\x03R\vretentionMs\x88\x01\x01B\r\n" +
+	"\v_version_idB\f\n" +
+	"\n" +
+	"_if_latestB\x0f\n" +
+	"\r_content_typeB\x0f\n" +
+	"\r_retention_ms\"\x8d\x01\n" +
+	"\rRemoveVersion\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
+	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x04 \x01(\x04R\tversionId\"E\n" +
+	"\x0eVersionRemoved\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1d\n" +
+	"\n" +
+	"was_marker\x18\x02 \x01(\bR\twasMarker\"|\n" +
+	"\fListVersions\x12)\n" +
+	"\x04list\x18\x01 \x01(\v2\x15.keelhaul.object.ListR\x04list\x12\x14\n" +
+	"\x05exact\x18\x02 \x01(\bR\x05exact\x12\x1e\n" +
+	"\bafter_id\x18\x03 \x01(\x04H\x00R\aafterId\x88\x01\x01B\v\n" +
+	"\t_after_id\"\xa5\x01\n" +
+	"\fVersionEntry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\x12\x16\n" +
+	"\x06marker\x18\x03 \x01(\bR\x06marker\x12$\n" +
+	"\vreplaced_ms\x18\x04 \x01(\x04H\x00R\n" +
+	"replacedMs\x88\x01\x01B\x0e\n" +
+	"\f_replaced_ms\"s\n" +
+	"\vVersionPage\x127\n" +
+	"\aentries\x18\x01 \x03(\v2\x1d.keelhaul.object.VersionEntryR\aentries\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\"\xa3\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1c\n" +
@@ -4824,7 +5671,7 @@ const file_object_proto_rawDesc = "" +
 	"ChangePage\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.keelhaul.object.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xe3\x03\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xaa\x04\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -4838,10 +5685,12 @@ const file_object_proto_rawDesc = "" +
 	"\bbased_on\x18\t \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12&\n" +
 	"\x03tag\x18\n" +
 	" \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x1d\n" +
-	"\apurpose\x18\v \x01(\x06H\x01R\apurpose\x88\x01\x01B\v\n" +
+	"\apurpose\x18\v \x01(\x06H\x01R\apurpose\x88\x01\x01\x12/\n" +
+	"\x11source_version_id\x18\f \x01(\x04H\x02R\x0fsourceVersionId\x88\x01\x01B\v\n" +
 	"\t_based_onB\n" +
 	"\n" +
-	"\b_purpose\"\xe8\x01\n" +
+	"\b_purposeB\x14\n" +
+	"\x12_source_version_id\"\xe8\x01\n" +
 	"\x0fCreateMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -4949,29 +5798,43 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\xb1\x03\n" +
+	"\b_objects\"\xf0\x03\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
 	"\bdocument\x18\x03 \x01(\v2).keelhaul.object.ConfigureBucket.DocumentH\x00R\bdocument\x12<\n" +
 	"\n" +
 	"revoke_url\x18\x04 \x01(\v2\x1b.keelhaul.object.RevokedUrlH\x00R\trevokeUrl\x12J\n" +
-	"\tlifecycle\x18\x05 \x01(\v2*.keelhaul.object.ConfigureBucket.LifecycleH\x00R\tlifecycle\x1a8\n" +
+	"\tlifecycle\x18\x05 \x01(\v2*.keelhaul.object.ConfigureBucket.LifecycleH\x00R\tlifecycle\x12=\n" +
+	"\n" +
+	"versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningH\x00R\n" +
+	"versioning\x1a8\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x1aA\n" +
 	"\tLifecycle\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
 	"\x06changeB\v\n" +
-	"\t_revision\"\xb6\x02\n" +
+	"\t_revision\"\xbf\x03\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
 	"\frevoked_urls\x18\x03 \x03(\v2\x1b.keelhaul.object.RevokedUrlR\vrevokedUrls\x12<\n" +
-	"\tlifecycle\x18\x04 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\tlifecycle\x1a<\n" +
+	"\tlifecycle\x18\x04 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\tlifecycle\x12;\n" +
+	"\n" +
+	"versioning\x18\x05 \x01(\v2\x1b.keelhaul.object.VersioningR\n" +
+	"versioning\x12J\n" +
+	"\x12pending_versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningR\x11pendingVersioning\x1a<\n" +
 	"\x0eDocumentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"6\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x94\x01\n" +
+	"\n" +
+	"Versioning\x12\x17\n" +
+	"\akeep_ms\x18\x01 \x01(\x04R\x06keepMs\x12\x16\n" +
+	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x1c\n" +
+	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12&\n" +
+	"\fretention_ms\x18\x04 \x01(\x04H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
+	"\r_retention_ms\"6\n" +
 	"\n" +
 	"RevokedUrl\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -5008,7 +5871,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -5032,129 +5895,154 @@ var file_object_proto_goTypes = []any{
 	(*Head)(nil),                      // 19: keelhaul.object.Head
 	(*Delete)(nil),                    // 20: keelhaul.object.Delete
 	(*Deleted)(nil),                   // 21: keelhaul.object.Deleted
-	(*List)(nil),                      // 22: keelhaul.object.List
-	(*ListPage)(nil),                  // 23: keelhaul.object.ListPage
-	(*Watch)(nil),                     // 24: keelhaul.object.Watch
-	(*Change)(nil),                    // 25: keelhaul.object.Change
-	(*ChangePage)(nil),                // 26: keelhaul.object.ChangePage
-	(*Copy)(nil),                      // 27: keelhaul.object.Copy
-	(*CreateMultipart)(nil),           // 28: keelhaul.object.CreateMultipart
-	(*MultipartCreated)(nil),          // 29: keelhaul.object.MultipartCreated
-	(*PartId)(nil),                    // 30: keelhaul.object.PartId
-	(*CompleteMultipart)(nil),         // 31: keelhaul.object.CompleteMultipart
-	(*AbortMultipart)(nil),            // 32: keelhaul.object.AbortMultipart
-	(*ListParts)(nil),                 // 33: keelhaul.object.ListParts
-	(*PartInfo)(nil),                  // 34: keelhaul.object.PartInfo
-	(*PartPage)(nil),                  // 35: keelhaul.object.PartPage
-	(*MultipartInfo)(nil),             // 36: keelhaul.object.MultipartInfo
-	(*ListMultiparts)(nil),            // 37: keelhaul.object.ListMultiparts
-	(*MultipartPage)(nil),             // 38: keelhaul.object.MultipartPage
-	(*CreateBucket)(nil),              // 39: keelhaul.object.CreateBucket
-	(*DeleteBucket)(nil),              // 40: keelhaul.object.DeleteBucket
-	(*ListBuckets)(nil),               // 41: keelhaul.object.ListBuckets
-	(*BucketInfo)(nil),                // 42: keelhaul.object.BucketInfo
-	(*BucketPage)(nil),                // 43: keelhaul.object.BucketPage
-	(*ListUsage)(nil),                 // 44: keelhaul.object.ListUsage
-	(*UsagePage)(nil),                 // 45: keelhaul.object.UsagePage
-	(*BucketUsage)(nil),               // 46: keelhaul.object.BucketUsage
-	(*Usage)(nil),                     // 47: keelhaul.object.Usage
-	(*Quota)(nil),                     // 48: keelhaul.object.Quota
-	(*ConfigureBucket)(nil),           // 49: keelhaul.object.ConfigureBucket
-	(*BucketSettings)(nil),            // 50: keelhaul.object.BucketSettings
-	(*RevokedUrl)(nil),                // 51: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 52: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 53: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 54: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 55: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 56: keelhaul.object.AdminPolicy
-	nil,                               // 57: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),             // 58: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 59: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 60: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 61: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 62: keelhaul.object.BucketSettings.DocumentsEntry
+	(*Set)(nil),                       // 22: keelhaul.object.Set
+	(*Edit)(nil),                      // 23: keelhaul.object.Edit
+	(*RemoveVersion)(nil),             // 24: keelhaul.object.RemoveVersion
+	(*VersionRemoved)(nil),            // 25: keelhaul.object.VersionRemoved
+	(*ListVersions)(nil),              // 26: keelhaul.object.ListVersions
+	(*VersionEntry)(nil),              // 27: keelhaul.object.VersionEntry
+	(*VersionPage)(nil),               // 28: keelhaul.object.VersionPage
+	(*List)(nil),                      // 29: keelhaul.object.List
+	(*ListPage)(nil),                  // 30: keelhaul.object.ListPage
+	(*Watch)(nil),                     // 31: keelhaul.object.Watch
+	(*Change)(nil),                    // 32: keelhaul.object.Change
+	(*ChangePage)(nil),                // 33: keelhaul.object.ChangePage
+	(*Copy)(nil),                      // 34: keelhaul.object.Copy
+	(*CreateMultipart)(nil),           // 35: keelhaul.object.CreateMultipart
+	(*MultipartCreated)(nil),          // 36: keelhaul.object.MultipartCreated
+	(*PartId)(nil),                    // 37: keelhaul.object.PartId
+	(*CompleteMultipart)(nil),         // 38: keelhaul.object.CompleteMultipart
+	(*AbortMultipart)(nil),            // 39: keelhaul.object.AbortMultipart
+	(*ListParts)(nil),                 // 40: keelhaul.object.ListParts
+	(*PartInfo)(nil),                  // 41: keelhaul.object.PartInfo
+	(*PartPage)(nil),                  // 42: keelhaul.object.PartPage
+	(*MultipartInfo)(nil),             // 43: keelhaul.object.MultipartInfo
+	(*ListMultiparts)(nil),            // 44: keelhaul.object.ListMultiparts
+	(*MultipartPage)(nil),             // 45: keelhaul.object.MultipartPage
+	(*CreateBucket)(nil),              // 46: keelhaul.object.CreateBucket
+	(*DeleteBucket)(nil),              // 47: keelhaul.object.DeleteBucket
+	(*ListBuckets)(nil),               // 48: keelhaul.object.ListBuckets
+	(*BucketInfo)(nil),                // 49: keelhaul.object.BucketInfo
+	(*BucketPage)(nil),                // 50: keelhaul.object.BucketPage
+	(*ListUsage)(nil),                 // 51: keelhaul.object.ListUsage
+	(*UsagePage)(nil),                 // 52: keelhaul.object.UsagePage
+	(*BucketUsage)(nil),               // 53: keelhaul.object.BucketUsage
+	(*Usage)(nil),                     // 54: keelhaul.object.Usage
+	(*Quota)(nil),                     // 55: keelhaul.object.Quota
+	(*ConfigureBucket)(nil),           // 56: keelhaul.object.ConfigureBucket
+	(*BucketSettings)(nil),            // 57: keelhaul.object.BucketSettings
+	(*Versioning)(nil),                // 58: keelhaul.object.Versioning
+	(*RevokedUrl)(nil),                // 59: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 60: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 61: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 62: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 63: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 64: keelhaul.object.AdminPolicy
+	nil,                               // 65: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),             // 66: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 67: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 68: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 69: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 70: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
 	10, // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
 	17, // 1: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
 	19, // 2: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
 	20, // 3: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
-	22, // 4: keelhaul.object.Request.list:type_name -> keelhaul.object.List
-	27, // 5: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
-	39, // 6: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
-	40, // 7: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
-	41, // 8: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	53, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
-	24, // 10: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
-	28, // 11: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
-	31, // 12: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
-	32, // 13: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
-	33, // 14: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
-	37, // 15: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	55, // 16: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	54, // 17: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	56, // 18: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	44, // 19: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
-	49, // 20: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	57, // 21: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	7,  // 22: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 23: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	5,  // 24: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 25: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,  // 26: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	30, // 27: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	12, // 28: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,  // 29: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	58, // 30: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	16, // 31: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,  // 32: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,  // 33: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,  // 34: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	5,  // 35: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 36: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	59, // 37: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,  // 38: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	25, // 39: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,  // 40: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 41: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,  // 42: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,  // 43: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,  // 44: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	5,  // 45: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 46: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 47: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 48: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 49: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,  // 50: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	12, // 51: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,  // 52: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 53: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,  // 54: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	36, // 55: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	34, // 56: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,  // 57: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	36, // 58: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	36, // 59: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,  // 60: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 61: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	42, // 62: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	46, // 63: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	48, // 64: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	47, // 65: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	48, // 66: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	60, // 67: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	51, // 68: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	61, // 69: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	62, // 70: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	51, // 71: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	52, // 72: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	9,  // 73: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	52, // 74: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	29, // 4: keelhaul.object.Request.list:type_name -> keelhaul.object.List
+	34, // 5: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
+	46, // 6: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
+	47, // 7: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
+	48, // 8: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
+	61, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	31, // 10: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
+	22, // 11: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
+	24, // 12: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
+	26, // 13: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
+	35, // 14: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
+	38, // 15: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
+	39, // 16: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
+	40, // 17: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
+	44, // 18: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
+	63, // 19: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	62, // 20: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	64, // 21: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	51, // 22: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
+	56, // 23: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	65, // 24: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	7,  // 25: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 26: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	5,  // 27: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 28: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,  // 29: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	37, // 30: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	12, // 31: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,  // 32: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	66, // 33: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	16, // 34: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,  // 35: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,  // 36: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,  // 37: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	5,  // 38: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 39: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,  // 40: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,  // 41: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 42: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	23, // 43: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	7,  // 44: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,  // 45: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,  // 46: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,  // 47: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	29, // 48: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,  // 49: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	27, // 50: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	67, // 51: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,  // 52: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	32, // 53: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,  // 54: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 55: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,  // 56: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,  // 57: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,  // 58: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	5,  // 59: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 60: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 61: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 62: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 63: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,  // 64: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	12, // 65: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,  // 66: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 67: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,  // 68: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	43, // 69: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	41, // 70: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,  // 71: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	43, // 72: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	43, // 73: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,  // 74: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 75: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	49, // 76: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	53, // 77: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	55, // 78: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	54, // 79: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	55, // 80: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	68, // 81: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	59, // 82: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	69, // 83: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	58, // 84: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	70, // 85: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	59, // 86: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	60, // 87: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	58, // 88: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	58, // 89: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	9,  // 90: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	60, // 91: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -5176,6 +6064,9 @@ func file_object_proto_init() {
 		(*Request_ListBuckets)(nil),
 		(*Request_AdminStatus)(nil),
 		(*Request_Watch)(nil),
+		(*Request_Set)(nil),
+		(*Request_RemoveVersion)(nil),
+		(*Request_ListVersions)(nil),
 		(*Request_CreateMultipart)(nil),
 		(*Request_CompleteMultipart)(nil),
 		(*Request_AbortMultipart)(nil),
@@ -5202,26 +6093,33 @@ func file_object_proto_init() {
 		(*Range_Suffix)(nil),
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
+	file_object_proto_msgTypes[18].OneofWrappers = []any{}
 	file_object_proto_msgTypes[20].OneofWrappers = []any{}
-	file_object_proto_msgTypes[23].OneofWrappers = []any{
+	file_object_proto_msgTypes[21].OneofWrappers = []any{}
+	file_object_proto_msgTypes[22].OneofWrappers = []any{}
+	file_object_proto_msgTypes[25].OneofWrappers = []any{}
+	file_object_proto_msgTypes[26].OneofWrappers = []any{}
+	file_object_proto_msgTypes[30].OneofWrappers = []any{
 		(*Watch_Cursor)(nil),
 		(*Watch_Start)(nil),
 	}
-	file_object_proto_msgTypes[26].OneofWrappers = []any{}
-	file_object_proto_msgTypes[30].OneofWrappers = []any{}
-	file_object_proto_msgTypes[47].OneofWrappers = []any{}
-	file_object_proto_msgTypes[48].OneofWrappers = []any{
+	file_object_proto_msgTypes[33].OneofWrappers = []any{}
+	file_object_proto_msgTypes[37].OneofWrappers = []any{}
+	file_object_proto_msgTypes[54].OneofWrappers = []any{}
+	file_object_proto_msgTypes[55].OneofWrappers = []any{
 		(*ConfigureBucket_Document_)(nil),
 		(*ConfigureBucket_RevokeUrl)(nil),
 		(*ConfigureBucket_Lifecycle_)(nil),
+		(*ConfigureBucket_Versioning)(nil),
 	}
+	file_object_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   62,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,184 @@
+package keelhaul
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
+)
+
+const (
+	// parallelSets share their shards' syncs, so many cost little more than one.
+	parallelSets = 256
+	// plannedNames are listed before any is changed. Until a name has been listed, only the gateways'
+	// clocks can show that it was written after the undo began.
+	plannedNames = 1 << 20
+)
+
+// UndoOptions says what to go back to: exactly one of Version, Ago and Time.
+type UndoOptions struct {
+	Version uint64
+	// Ago is measured on the gateways' clocks.
+	Ago  time.Duration
+	Time time.Time
+	// Prefix covers every name that begins with the one given. It does not go with Version.
+	Prefix bool
+	// DryRun reports what would be done, and changes nothing.
+	DryRun bool
+	// Progress, unless it is nil, is called for each name, by one goroutine at a time.
+	Progress func(Undone)
+}
+
+// UndoOutcome says whether a version was put back.
+type UndoOutcome string
+
+// The outcomes of an undo for one name.
+const (
+	Restored         UndoOutcome = "restored"
+	Unchanged        UndoOutcome = "unchanged"         // the name has that version already
+	WrittenMeanwhile UndoOutcome = "written meanwhile" // so it was left alone
+	GoneMeanwhile    UndoOutcome = "gone meanwhile"    // the version expired, or was removed
+)
+
+// Undone is what an undo did about one name.
+type Undone struct {
+	Name string
+	// Version and Size are those that the name had then.
+	Version uint64
+	Size    int64
+	Outcome UndoOutcome
+}
+
+// Undo puts a name, or a prefix, back as it was, and counts the names by outcome (O-137). It copies no
+// bytes, deletes no newer name, and may safely be repeated. After an error, some names may be done.
+func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOptions) (map[UndoOutcome]int, error) {
+	u := &undo{client: c, bucket: bucket, UndoOptions: *orDefault(options), counts: map[UndoOutcome]int{}}
+	refuse := func(code Code, reason string) (map[UndoOutcome]int, error) {
+		return nil, &Error{Op: "undo", Bucket: bucket, Name: name, Err: fmt.Errorf("%w: %s", code, reason)}
+	}
+	hasAgo, hasTime := u.Ago != 0, !u.Time.IsZero()
+	if u.Ago < 0 || hasAgo && hasTime || (hasAgo || hasTime) == (u.Version != 0) || u.Prefix && u.Version != 0 {
+		return refuse(ErrInvalid, "it takes a positive Ago, a Time, or for one name a Version")
+	}
+	settings, err := c.configure(ctx, &pb.ConfigureBucket{Bucket: bucket})
+	if err != nil {
+		return nil, err
+	}
+	if cmp.Or(settings.PendingVersioning, settings.Versioning) == nil {
+		return refuse(ErrInvalid, "the bucket keeps no old versions")
+	}
+	for page, err := range c.versionPages(ctx, bucket, name, !u.Prefix) {
+		if err == nil {
+			if u.plan(page); len(u.steps) >= plannedNames || len(page.Next) == 0 {
+				err = u.takeSteps(ctx)
+			}
+		}
+		if err != nil {
+			return u.counts, err
+		}
+	}
+	if u.Version != 0 && len(u.counts) == 0 {
+		return refuse(ErrVersionGone, "the name has no such version")
+	}
+	return u.counts, nil
+}
+
+type undo struct {
+	UndoOptions
+	client *Client
+	bucket string
+	counts map[UndoOutcome]int
+	steps  []undoStep
+	// beganMs is the gateway's clock at the first page.
+	beganMs uint64
+	// name is being listed. latest is its object or marker, until the wanted version has been found.
+	name   string
+	latest *pb.ObjectInfo
+}
+
+type undoStep struct {
+	Undone
+	// latest is the version of the name's object or marker, when it was listed.
+	latest uint64
+}
+
+func (u *undo) plan(page *pb.VersionPage) {
+	if u.beganMs = cmp.Or(u.beganMs, page.TimeMs); u.Ago != 0 {
+		u.Time = time.UnixMilli(int64(u.beganMs)).Add(-u.Ago)
+	}
+	for _, entry := range page.Entries {
+		if entry.Name != u.name {
+			if u.name, u.latest = entry.Name, entry.Object; entry.ReplacedMs != nil {
+				u.latest = &pb.ObjectInfo{}
+			}
+		}
+		latest, info := u.latest, entry.Object
+		if latest == nil || !u.wants(entry) {
+			continue
+		}
+		if u.latest = nil; entry.Marker {
+			continue
+		}
+		outcome := Restored
+		if id := cmp.Or(info.GetFirstVersion(), info.GetVersion()); answersTo(latest, id) || latest.RestoredFrom == id {
+			outcome = Unchanged
+		} else if latest.ModifiedMs > u.beganMs {
+			outcome = WrittenMeanwhile
+		}
+		u.steps = append(u.steps, undoStep{Undone{entry.Name, info.GetVersion(), int64(info.GetSize()), outcome}, latest.Version})
+	}
+}
+
+func (u *undo) wants(entry *pb.VersionEntry) bool {
+	if u.Version != 0 {
+		return answersTo(entry.Object, u.Version)
+	}
+	then := u.Time.UnixMilli()
+	return int64(entry.Object.GetModifiedMs()) <= then && (entry.ReplacedMs == nil || then < int64(*entry.ReplacedMs))
+}
+
+// takeSteps starts no more steps after an error, but lets those under way end, so that all are counted.
+func (u *undo) takeSteps(ctx context.Context) (failure error) {
+	var workers sync.WaitGroup
+	var reporting sync.Mutex
+	var taken atomic.Int64
+	count := int64(len(u.steps))
+	for range min(count, parallelSets) {
+		workers.Go(func() {
+			for next := taken.Add(1); next <= count; next = taken.Add(1) {
+				done, err := u.take(ctx, u.steps[next-1])
+				reporting.Lock()
+				if err != nil {
+					failure = cmp.Or(failure, err)
+					taken.Store(count)
+				} else if u.counts[done.Outcome]++; u.Progress != nil {
+					u.Progress(done)
+				}
+				reporting.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	u.steps = u.steps[:0]
+	return failure
+}
+
+func (u *undo) take(ctx context.Context, step undoStep) (Undone, error) {
+	if u.DryRun || step.Outcome != Restored {
+		return step.Undone, nil
+	}
+	edit := &pb.Edit{VersionId: &step.Version, IfLatest: &step.latest}
+	_, err := u.client.set(ctx, "undo", &pb.Set{Bucket: u.bucket, Name: step.Name, Key: Key{}.wire(), Edit: edit})
+	switch {
+	case errors.Is(err, ErrConditionFailed):
+		step.Outcome, err = WrittenMeanwhile, nil
+	case errors.Is(err, ErrVersionGone):
+		step.Outcome, err = GoneMeanwhile, nil
+	}
+	return step.Undone, err
+}
