@@ -1,0 +1,1 @@
+"""Times undo, changes of metadata and the joining of parts, through each interface."""
