@@ -73,13 +73,18 @@ func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOpt
 		return refuse(ErrInvalid, "the bucket keeps no old versions")
 	}
 	for page, err := range c.versionPages(ctx, bucket, name, !u.Prefix) {
-		if err == nil {
-			if u.plan(page); len(u.steps) >= plannedNames || len(page.Next) == 0 {
-				err = u.takeSteps(ctx)
-			}
-		}
 		if err != nil {
 			return u.counts, err
+		}
+		u.plan(page)
+		isLast := len(page.Next) == 0 || !u.Prefix && len(u.steps) > 0
+		if isLast || len(u.steps) >= plannedNames {
+			if err := u.takeSteps(ctx); err != nil {
+				return u.counts, err
+			}
+		}
+		if isLast {
+			break
 		}
 	}
 	if u.Version != 0 && len(u.counts) == 0 {

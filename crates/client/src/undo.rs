@@ -126,6 +126,7 @@ struct Planner {
     /// Its object or marker, until a step has been made for it or none is to be.
     latest: Option<ObjectInfo>,
     has_planned: bool,
+    recursive: bool,
 }
 
 impl Planner {
@@ -150,20 +151,22 @@ impl Planner {
             name: String::new(),
             latest: None,
             has_planned: false,
+            recursive,
         })
     }
 
     async fn next_steps(mut self) -> Result<Option<(Vec<Step>, Self)>> {
         let mut steps = Vec::new();
         while steps.len() < PLANNED_NAMES
+            && (self.recursive || !self.has_planned)
             && let Some(page) = self.pages.try_next().await?
         {
             let began_ms = *self.began_ms.get_or_insert(page.time_ms);
             steps.extend(
                 page.entries.into_iter().filter_map(|entry| self.consider(entry, began_ms)),
             );
+            self.has_planned |= !steps.is_empty();
         }
-        self.has_planned |= !steps.is_empty();
         if !self.has_planned && matches!(self.to, UndoTo::Version(_)) {
             return Err(Error::new(ErrorKind::VersionGone, "the name has no such version"));
         }

@@ -151,20 +151,21 @@ pub(super) async fn list_object_versions(
     let input = request.input;
     let (query, marker) = (query!(input, max_keys)?, input.key_marker.unwrap_or_default());
     let id_marker = input.version_id_marker.unwrap_or_default();
-    let (mut after_id, mut name_with_null) = (None, None);
-    if !id_marker.is_empty() {
-        if marker.is_empty() {
+    let null = || version_id::find_null(caller, &query.bucket, &marker);
+    let after_id = match &*id_marker {
+        "" => None,
+        _ if marker.is_empty() => {
             return Err(s3_error!(InvalidArgument, "A version-id-marker needs a key-marker."));
         }
-        let null = version_id::find_null(caller, &query.bucket, &marker).await?;
-        after_id = Some(match &*id_marker {
-            // If it is gone, so is its place. The name's other versions must not be missed.
-            NULL => null.unwrap_or(u64::MAX),
-            id => version_id::parse(id)?,
-        });
-        name_with_null = (null >= after_id).then(|| marker.clone());
-    }
+        // If it is gone, so is its place. The name's other versions must not be missed.
+        NULL => Some(null().await?.unwrap_or(u64::MAX)),
+        id => Some(version_id::parse(id)?),
+    };
     let mut entries = versions(caller, &query, (&marker, after_id)).await?;
+    // An earlier page may have had this name's `null`. Finding out reads its newer versions again.
+    let lacks_id = |it: &VersionEntry| it.object.as_ref().is_some_and(|it| !it.versioned);
+    let is_in_doubt = entries.iter().any(|it| it.name == marker && lacks_id(it));
+    let mut name_with_null = (is_in_doubt && null().await? >= after_id).then(|| marker.clone());
     let more = entries.len() > query.limit;
     entries.truncate(query.limit);
     let last = entries.last().filter(|_| more);
