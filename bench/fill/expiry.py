@@ -57,14 +57,17 @@ class Cluster:
         firsts: dict[str, Path] = {}
         for member in self.nodes("catalog"):
             words = [f"--config=nodes/{member['name']}/config.toml", "--roster=roster.json", flag]
-            command = [program, f"--objects={self.args.objects}", *words]
+            shard = member["name"].rsplit("-", 1)[0]
+            command = [program, f"--objects={0 if shard in firsts else self.args.objects}", *words]
             subprocess.run(command, cwd=self.folder, check=True, stdout=2)
             [current] = Path(member["data_dir"]).glob("*/CURRENT")
-            first = firsts.setdefault(member["name"].rsplit("-", 1)[0], current.parent)
+            first = firsts.setdefault(shard, current.parent)
             if first != current.parent:
                 shutil.rmtree(current.parent)
                 shutil.copytree(first, current.parent, copy_function=link_or_copy)
+        began = time.monotonic()
         self.run("cluster", "up", self.folder, "--detach")
+        print(json.dumps({"start_s": round(time.monotonic() - began, 1)}), flush=True)
 
     def meter(self, role: str, name: str) -> Callable[[], float]:
         urls = [node["metrics"] for node in self.nodes(role)]
@@ -118,15 +121,10 @@ def churn(cluster: Cluster) -> None:
     cluster.run("admin", "expire", "kh://churn", "--after=30d")
     cluster.run("bench", workload, "--bucket=churn")
     expired = cluster.meter("keeper", EXPIRED)
-    purged = cluster.meter("keeper", "keelhaul_keeper_purged_records_total")
     chunks = cluster.meter("storage", "keelhaul_storage_chunks")
     assert chunks() >= 2 * count
     cluster.run("admin", "expire", "kh://churn", "--after=1s")
-    cluster.time(
-        expired_s=lambda: expired() >= count,
-        freed_s=lambda: chunks() == 0,
-        purged_s=lambda: purged() >= count,
-    )
+    cluster.time(expired_s=lambda: expired() >= count, freed_s=lambda: chunks() == 0)
 
 
 def upgrade(cluster: Cluster) -> None:

@@ -226,6 +226,32 @@ class Versioning(VersionedCase):
         self.assertGreater(full - empty, 8 * MIB)
         self.assert_holds("a", body)
 
+    def test_lifecycle_rules_for_old_versions_markers_and_uploads(self):
+        def set_rules(*actions):
+            rules = [
+                {"ID": str(n), "Status": "Enabled", "Filter": {"Prefix": ""}} | action
+                for n, action in enumerate(actions)
+            ]
+            self.s3.put_bucket_lifecycle_configuration(
+                Bucket=self.bucket, LifecycleConfiguration={"Rules": rules}
+            )
+            return rules
+
+        old = {"NoncurrentVersionExpiration": {"NoncurrentDays": 30}}
+        uploads = {"AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 2}}
+        rules = set_rules(old | uploads, {"Expiration": {"ExpiredObjectDeleteMarker": True}})
+        for status, code, action in [
+            (501, "NotImplemented", {"NoncurrentDays": 1, "NewerNoncurrentVersions": 3}),
+            (400, "InvalidArgument", {"NoncurrentDays": 0}),
+        ]:
+            with self.refused(status, code):
+                set_rules({"NoncurrentVersionExpiration": action})
+        with self.refused(400, "InvalidRequest"):
+            set_rules({})
+        self.assertEqual(
+            self.s3.get_bucket_lifecycle_configuration(Bucket=self.bucket)["Rules"], rules
+        )
+
 
 class ObjectLock(VersionedCase):
     def set_lock(self, **retention):

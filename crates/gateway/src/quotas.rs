@@ -3,7 +3,7 @@
 use keelhaul_catalog::Write;
 use keelhaul_model::cluster::QuotaRule;
 use keelhaul_model::limits::MAX_NAME_BYTES;
-use keelhaul_model::object::{ListUsage, Quota};
+use keelhaul_model::object::ListUsage;
 use keelhaul_model::{Error, ErrorKind};
 use prost::Message;
 

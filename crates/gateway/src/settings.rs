@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Catalog};
-use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
+use keelhaul_model::cluster::{ClusterMap, ExpiryRule, ExpiryTarget};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
 use keelhaul_model::object::configure_bucket::{Change, Document};
-use keelhaul_model::object::{ConfigureBucket, LifecycleRule};
+use keelhaul_model::object::{ConfigureBucket, LifecycleRule, Versioning};
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
 use keelhaul_queue::{Permit, overloaded};
@@ -50,10 +50,14 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         (None, None) => send_settings(call, &catalog, bucket).await,
         (Some(revision), Some(change)) => {
             call.hold(WORKING_BYTES)?;
-            let permit = match change {
-                Change::Lifecycle(_) => Some(queue_for_lifecycle(call).await?),
-                _ => None,
+            let is_of_rules = match change {
+                Change::Lifecycle(_) => true,
+                Change::Versioning(next) => {
+                    next.keep_ms != Versioning::FOREVER || has_rules(&catalog, bucket).await?
+                }
+                _ => false,
             };
+            let permit = if is_of_rules { Some(queue_for_lifecycle(call).await?) } else { None };
             let is_of_versioning = matches!(change, Change::Versioning(_));
             commit(&catalog, bucket, revision, change).await?;
             let rest = async {
@@ -79,9 +83,16 @@ async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>
     body::send_report(call, (&call.gateway.memory.lists, WORKING_BYTES), async {
         let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
-        settings
-            .lifecycle
-            .retain(|rule| map.policy.expiry_rules.contains(&bucket.expiry_rule(rule)));
+        // An operator's rule for the same prefix takes the place of the owner's.
+        let is_replaced = |it: &ExpiryRule| {
+            it.target() == ExpiryTarget::Objects && !map.policy.expiry_rules.contains(it)
+        };
+        settings.lifecycle.retain_mut(|rule| {
+            if bucket.entries_for(rule).iter().any(is_replaced) {
+                rule.after_ms = 0;
+            }
+            !bucket.entries_for(rule).is_empty()
+        });
         Ok(settings.encode_to_vec())
     })
     .await
@@ -127,14 +138,7 @@ async fn end_turn(permit: Option<Permit>) {
 /// Takes a deleted bucket's lifecycle rules out of the map. That is a change like any other.
 pub(crate) async fn forget_rules(call: Call<'_>, bucket: BucketName<'_>) -> Result<(), Error> {
     let catalog = call.catalog();
-    if catalog
-        .refresh_map()
-        .await?
-        .policy
-        .expiry_rules
-        .iter()
-        .any(|rule| is_lifecycle_of(bucket, rule))
-    {
+    if has_rules(&catalog, bucket).await? {
         let permit = queue_for_lifecycle(call).await?;
         copy_rules_to_map(&catalog, bucket, &[]).await?;
         end_turn(Some(permit)).await;
@@ -155,7 +159,7 @@ async fn commit(
     }
     let past = (now_ms() / 1000).saturating_sub(policy::CLOCK_SLACK_SECONDS);
     settings.revoked_urls.retain(|url| url.expires >= past);
-    let is_of_lifecycle = matches!(change, Change::Lifecycle(_));
+    let is_of_rules = matches!(change, Change::Lifecycle(_) | Change::Versioning(_));
     match change {
         Change::Lifecycle(it) => settings.lifecycle = it.rules,
         Change::Versioning(next) => {
@@ -177,15 +181,15 @@ async fn commit(
         Change::RevokeUrl(url) => settings.revoked_urls.push(url),
     }
     validate::at_most("the settings", settings.encoded_len(), MAX_RECORD_BYTES)?;
-    if is_of_lifecycle {
-        settings.lifecycle.iter().try_for_each(check_rule)?;
-        copy_rules_to_map(catalog, bucket, &settings.lifecycle).await?;
+    if is_of_rules {
+        settings.lifecycle.iter().try_for_each(|rule| check_rule(bucket, rule))?;
+        copy_rules_to_map(catalog, bucket, &bucket.expiry_rules(&settings)).await?;
     }
     Ok(catalog.buckets().replace_settings(bucket, settings).await?)
 }
 
-fn check_rule(rule: &LifecycleRule) -> Result<(), Error> {
-    if rule.id.is_empty() || rule.after_ms == 0 {
+fn check_rule(bucket: BucketName<'_>, rule: &LifecycleRule) -> Result<(), Error> {
+    if rule.id.is_empty() || bucket.entries_for(rule).is_empty() {
         return Err(invalid("a lifecycle rule needs an id and a time"));
     }
     validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)
@@ -196,14 +200,14 @@ fn check_rule(rule: &LifecycleRule) -> Result<(), Error> {
 async fn copy_rules_to_map(
     catalog: &Catalog,
     bucket: BucketName<'_>,
-    proposed: &[LifecycleRule],
+    proposed: &[ExpiryRule],
 ) -> Result<(), Error> {
     let edit = |mut map: ClusterMap| async move {
         // Read after the map, so that a later change of both makes this edit begin again.
         let mut current = catalog.buckets().expiry_rules(bucket).await?;
         let (before, rules) = (map.policy.expiry_rules.clone(), &mut map.policy.expiry_rules);
         rules.retain(|rule| !is_lifecycle_of(bucket, rule));
-        rules.extend(proposed.iter().map(|rule| bucket.expiry_rule(rule)));
+        rules.extend_from_slice(proposed);
         if !proposed.is_empty() {
             let own = rules.iter().filter(|it| it.tenant == bucket.tenant && !it.id.is_empty());
             let bytes = own.map(Message::encoded_len).sum();
@@ -217,6 +221,11 @@ async fn copy_rules_to_map(
         Ok(map)
     };
     policy::edit(catalog, MAX_POLICY_BYTES, edit).await.map(drop)
+}
+
+async fn has_rules(catalog: &Catalog, bucket: BucketName<'_>) -> Result<bool, Error> {
+    let map = catalog.refresh_map().await?;
+    Ok(map.policy.expiry_rules.iter().any(|rule| is_lifecycle_of(bucket, rule)))
 }
 
 fn is_lifecycle_of(bucket: BucketName<'_>, rule: &ExpiryRule) -> bool {

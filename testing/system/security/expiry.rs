@@ -119,6 +119,7 @@ async fn o_123_an_owners_lifecycle_rule_deletes_unless_it_is_disabled() {
         prefix: prefix.into(),
         after_ms,
         disabled,
+        ..Default::default()
     };
     let owner = farm.client_with(&farm.token(&["--grant=manage,delete:farm"]));
     let rules = vec![rule("kept/", 1, true), rule("tmp/", 1000, false)];
@@ -128,7 +129,7 @@ async fn o_123_an_owners_lifecycle_rule_deletes_unless_it_is_disabled() {
 }
 
 fn lifecycle_rule(prefix: &str, after_ms: u64) -> LifecycleRule {
-    LifecycleRule { id: "rule".into(), prefix: prefix.into(), after_ms, disabled: false }
+    LifecycleRule { id: "rule".into(), prefix: prefix.into(), after_ms, ..Default::default() }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -231,4 +232,69 @@ async fn p2_e_a_change_of_settings_whose_answer_is_late_is_not_a_definite_failur
     let error = hasty.set_lifecycle(BUCKET, vec![lifecycle_rule("tmp/", 1000)]).await.unwrap_err();
     let rules = farm.client.bucket_settings(BUCKET).await.unwrap().lifecycle;
     assert!(error.is_outcome_unknown() || rules.is_empty(), "{error}, but it has {rules:?}");
+}
+
+async fn versions(farm: &Farm) -> usize {
+    farm.client.list_versions_page(BUCKET, &Default::default()).await.unwrap().entries.len()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_123_kept_versions_count_and_then_go_with_their_marker_unless_their_time_is_raised() {
+    let points = tempfile::tempdir().unwrap();
+    let cluster = keelhaul_lab::Cluster::builder().gateways(1).storage(3).set("keeper.grace=1s");
+    let cluster = cluster.env("KEELHAUL_CRASH_POINTS", points.path().to_str().unwrap()).start();
+    let (farm, hold) = (Farm::on(cluster, |_| {}).await, points.path().join("ExpiryListed"));
+    let keep = async |keep_ms| {
+        farm.client.set_versioning(BUCKET, |it| it.keep_ms = keep_ms).await.unwrap()
+    };
+    std::fs::write(&hold, "").unwrap();
+    keep(1000).await;
+    for body in ["first", "second"] {
+        farm.put("a", &body.into()).await;
+    }
+    farm.client.delete(BUCKET, "a", Default::default()).await.unwrap();
+    let held = farm.client.usage().await.unwrap().usage;
+    assert_eq!((held.objects, held.count(), held.space_bytes()), (0, 2, 11));
+
+    eventually("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
+    keep(u64::MAX).await;
+    let passes = || crate::passes(&farm.cluster, "expiry_rules");
+    let before = passes();
+    std::fs::remove_file(hold).unwrap();
+    eventually("the pass has ended", async || passes() > before).await;
+    assert_eq!((versions(&farm).await, &*farm.admin(&["policy"])), (3, ""));
+
+    keep(1000).await;
+    eventually("they go", async || versions(&farm).await == 0).await;
+    farm.cluster.wait_status("their chunks are freed", |status| status["chunks"] == 0);
+    assert!(farm.put("a", &"third".into()).await.version > 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_123_a_lifecycle_rule_ends_uploads_and_waits_for_the_lock_on_old_versions() {
+    const LOCK: Duration = Duration::from_secs(5);
+    let farm = Farm::single().await;
+    let lock = farm.client.set_versioning(BUCKET, |it| {
+        (it.keep_ms, it.retention_ms) = (u64::MAX, Some(LOCK.as_millis() as u64));
+    });
+    lock.await.unwrap();
+    let rules = vec![LifecycleRule {
+        old_after_ms: 1,
+        uploads_after_ms: 1,
+        lone_markers: true,
+        ..lifecycle_rule("tmp/", 0)
+    }];
+    farm.client.set_lifecycle(BUCKET, rules.clone()).await.unwrap();
+    assert_eq!(farm.client.bucket_settings(BUCKET).await.unwrap().lifecycle, rules);
+    let began = Instant::now();
+    for name in ["kept", "tmp/a"] {
+        farm.put(name, &"frames".into()).await;
+        farm.client.delete(BUCKET, name, Default::default()).await.unwrap();
+        farm.client.create_multipart(BUCKET, name, Default::default()).await.unwrap();
+    }
+    eventually("one goes", async || versions(&farm).await < 4).await;
+    assert!(began.elapsed() >= LOCK, "after {:?}", began.elapsed());
+    eventually("its marker goes", async || versions(&farm).await == 2).await;
+    let held = farm.client.usage().await.unwrap().usage;
+    assert_eq!((held.old_versions, held.uploads), (1, 1));
 }

@@ -10,11 +10,12 @@ use keelhaul_model::cluster::{ExpiryRule, ExpiryTarget, KeyRange};
 
 use super::buckets::{BucketName, Known};
 use super::handle::Catalog;
-use crate::format::commands::Action;
+use super::purge::Retention;
+use crate::format::commands::{Action, PurgeLimits};
 use crate::format::footprint::Footprint;
 use crate::format::index::{Expire, Index, IndexKeys, IndexList, Indexed, Reindex};
 use crate::format::keys::{self, KeySpan, NamePosition, Space};
-use crate::format::records::Counter;
+use crate::format::records::{BucketState, Counter};
 use crate::format::replies::Reply;
 use crate::map::routes::Range;
 use crate::transport::{Answer, Proof, Query};
@@ -38,6 +39,8 @@ pub struct Indexes<'a> {
     range: Arc<Range>,
     bucket: Known,
     list: IndexList,
+    /// Of the bucket's state.
+    revision: u64,
     /// The range's time.
     now_ms: u64,
 }
@@ -90,10 +93,15 @@ impl<'a> Indexes<'a> {
         let (router, buckets) = (&catalog.router, catalog.buckets());
         let bucket = buckets.resolve_ever(bucket, Proof::Confirmed, &mut router.retry()).await?;
         let range = router.pin(range).await?;
-        let query = Query::keys([IndexKeys(&range.start).list(bucket.id)]);
+        let query = Query::keys([
+            IndexKeys(&range.start).list(bucket.id),
+            keys::bucket_state(&range.start, bucket.id),
+        ]);
         let (guard, answer) = router.read_in(&range, query).await?;
         let list = format::decode_value(&answer.values[0])?.unwrap_or_default();
-        Ok(Self { catalog, range, bucket, list, now_ms: guard.now_ms(answer.clock) })
+        let BucketState { revision, .. } =
+            format::decode_value(&answer.values[1])?.unwrap_or_default();
+        Ok(Self { catalog, range, bucket, list, revision, now_ms: guard.now_ms(answer.clock) })
     }
 
     /// Whether they are those that `rules` need, or will be once they are [built](Self::build).
@@ -253,7 +261,7 @@ impl<'a> Indexes<'a> {
 
     /// Deletes the records of `entries`. It spares those that have been written again,
     /// versions that are locked, and markers that still hide a version.
-    pub async fn expire(&self, entries: Vec<Aged>) -> Result<Expired> {
+    pub async fn expire(&self, entries: Vec<Aged>, retention: Retention) -> Result<Expired> {
         let (own, entries): (Vec<_>, Vec<_>) =
             entries.into_iter().map(|it| it.key).partition(|key| self.own(key).is_some());
         if !entries.is_empty() {
@@ -265,7 +273,8 @@ impl<'a> Indexes<'a> {
         let markers = stream::iter(markers).map(|key| self.if_lone(key)).buffered(PARALLEL_READS);
         own.extend(markers.try_collect::<Vec<_>>().await?.into_iter().flatten());
         let batches = stream::iter(own).chunks(DELETES_PER_COMMAND);
-        let counts = batches.map(|batch| self.delete(batch)).buffer_unordered(PARALLEL_COMMANDS);
+        let counts =
+            batches.map(|batch| self.delete(batch, retention)).buffer_unordered(PARALLEL_COMMANDS);
         let deleted = counts.try_fold(0, async |sum, count| Ok(sum + count as u32)).await?;
         Ok(Expired { deleted, spared: count.saturating_sub(deleted) })
     }
@@ -277,13 +286,16 @@ impl<'a> Indexes<'a> {
         Ok(kept.next.is_none().then_some(key))
     }
 
-    async fn delete(&self, entries: Vec<Bytes>) -> Result<u64> {
-        let (router, Known { id: bucket_id, has_feed, .. }) = (&self.catalog.router, &self.bucket);
+    async fn delete(&self, entries: Vec<Bytes>, retention: Retention) -> Result<u64> {
+        let (router, &Known { id: bucket_id, has_feed, .. }) = (&self.catalog.router, &self.bucket);
         let first = entries.first().and_then(|key| self.own(key));
         let name = NamePosition::within(first.map_or(&[], |it| it.position));
-        let expire = Expire { bucket_id: *bucket_id, has_feed: *has_feed, entries };
+        let (PurgeLimits { brief_ms, lasting_ms, .. }, revision) =
+            (retention.limits(), self.revision);
+        let expire = Expire { bucket_id, has_feed, entries, revision, brief_ms, lasting_ms };
         match router.execute_in(&self.range, Action::Expire(expire)).await? {
             Reply::Removed(count) => Ok(count),
+            Reply::Declined(()) => Err(Error::Conflict),
             Reply::Closed(()) => {
                 let (buckets, retry) = (self.catalog.buckets(), router.retry());
                 buckets.settle(&self.bucket, &name, &retry).await.map(|()| 0)

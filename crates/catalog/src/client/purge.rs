@@ -33,6 +33,14 @@ pub struct Retention {
     pub lasting: Duration,
 }
 
+impl Retention {
+    pub(super) fn limits(self) -> PurgeLimits {
+        let [brief_ms, lasting_ms] = [self.brief.min(self.lasting), self.lasting]
+            .map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
+        PurgeLimits { brief_ms, lasting_ms, oldest_upload_ms: None }
+    }
+}
+
 /// How many records a pass removed, and how many it left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Purged {
@@ -64,9 +72,7 @@ impl Purged {
 }
 
 pub(super) async fn purge(router: &Router, retention: Retention) -> Result<Purged> {
-    let [brief_ms, lasting_ms] = [retention.brief.min(retention.lasting), retention.lasting]
-        .map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
-    let limits = PurgeLimits { brief_ms, lasting_ms, oldest_upload_ms: None };
+    let limits = retention.limits();
     let ranges = Scanner(router).cursors().await?;
     let mut parts = vec![(Space::BucketReceipt, Cursor::default())];
     for space in [Space::Receipt, Space::Fence, Space::Tombstone] {

@@ -1,8 +1,8 @@
 //! A bucket's settings: one record in the root shard, which is replaced by compare-and-swap.
 
 use bytes::Bytes;
-use keelhaul_model::cluster::ExpiryRule;
-use keelhaul_model::object::{BucketSettings, LifecycleRule};
+use keelhaul_model::cluster::{ExpiryRule, ExpiryTarget};
+use keelhaul_model::object::{BucketSettings, LifecycleRule, Versioning};
 use prost::Message;
 
 use super::buckets::{BucketName, Buckets};
@@ -15,11 +15,40 @@ use crate::transport::Proof;
 use crate::{Error, Result, format};
 
 impl BucketName<'_> {
-    /// The entry in the cluster map by which the keeper finds one of the bucket's lifecycle rules.
-    pub fn expiry_rule(self, rule: &LifecycleRule) -> ExpiryRule {
-        let LifecycleRule { id, prefix, after_ms, disabled } = rule.clone();
-        let (tenant, bucket) = (self.tenant.to_owned(), self.name.to_owned());
-        ExpiryRule { tenant, bucket, prefix, after_ms, id, disabled, ..ExpiryRule::default() }
+    /// The entries in the cluster map by which the keeper finds what the bucket's settings have it delete.
+    pub fn expiry_rules(self, settings: &BucketSettings) -> Vec<ExpiryRule> {
+        // While the time of keeping is being changed, the longer one holds.
+        let times = settings.versioning.iter().chain(&settings.pending_versioning);
+        let keep_ms = times.map(|it| it.keep_ms).max().filter(|time| *time != Versioning::FOREVER);
+        let keeping = keep_ms.map(|old_after_ms| LifecycleRule {
+            id: "keep-old".into(),
+            old_after_ms,
+            lone_markers: true,
+            ..LifecycleRule::default()
+        });
+        settings.lifecycle.iter().chain(&keeping).flat_map(|it| self.entries_for(it)).collect()
+    }
+
+    /// Those of them that are for one lifecycle rule.
+    pub fn entries_for(self, rule: &LifecycleRule) -> Vec<ExpiryRule> {
+        const DAY_MS: u64 = 86_400_000;
+        let markers_ms = if rule.old_after_ms > 0 { rule.old_after_ms } else { DAY_MS };
+        let times = [
+            (ExpiryTarget::Objects, rule.after_ms),
+            (ExpiryTarget::OldVersions, rule.old_after_ms),
+            (ExpiryTarget::Uploads, rule.uploads_after_ms),
+            (ExpiryTarget::Markers, if rule.lone_markers { markers_ms } else { 0 }),
+        ];
+        let entry = |(target, after_ms): (ExpiryTarget, u64)| ExpiryRule {
+            tenant: self.tenant.to_owned(),
+            bucket: self.name.to_owned(),
+            prefix: rule.prefix.clone(),
+            after_ms,
+            id: rule.id.clone(),
+            disabled: rule.disabled,
+            target: target.into(),
+        };
+        times.into_iter().filter(|(_, after_ms)| *after_ms > 0).map(entry).collect()
     }
 }
 
@@ -31,7 +60,7 @@ impl Buckets<'_> {
             Err(Error::BucketNotFound) => return Ok(Vec::new()),
             settings => settings?,
         };
-        Ok(settings.lifecycle.iter().map(|rule| bucket.expiry_rule(rule)).collect())
+        Ok(bucket.expiry_rules(&settings))
     }
 
     /// The bucket's documents, revoked URLs and lifecycle rules.

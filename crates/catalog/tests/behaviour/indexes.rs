@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use keelhaul_catalog::{Due, Error, FeedReader, Indexes, Step};
+use keelhaul_catalog::{Due, Error, FeedReader, Indexes, Retention, Step};
 use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::cluster::{ExpiryRule, ExpiryTarget};
 use keelhaul_model::object::watch::From;
@@ -16,6 +16,7 @@ use crate::moves::{advance_to, begin, finish, names};
 use crate::multipart::{create_as, part};
 
 const DAY_MS: u64 = 86_400_000;
+const RETENTION: Retention = Retention { brief: Duration::from_secs(1), lasting: Duration::MAX };
 
 fn rule(prefix: &str, after_ms: u64) -> ExpiryRule {
     ExpiryRule { prefix: prefix.into(), after_ms, ..ExpiryRule::default() }
@@ -33,7 +34,7 @@ async fn apply(world: &World, keeper: &Gateway, rules: &[ExpiryRule]) -> u32 {
         while indexes.build(rules).await.unwrap() {}
         for rule in rules {
             if let Due::Now(entries, _) = indexes.due(rule, None).await.unwrap() {
-                deleted += indexes.expire(entries).await.unwrap().deleted;
+                deleted += indexes.expire(entries, RETENTION).await.unwrap().deleted;
             }
         }
     }
@@ -86,9 +87,9 @@ async fn p3_a_late_batch_spares_what_was_written_again_and_the_feed_has_each_del
     let Ok(Due::Now(entries, None)) = indexes.due(&rule("", 1), None).await else { panic!() };
 
     put_all(&keeper, &names[1..2]).await;
-    assert_eq!(indexes.expire(entries.clone()).await.unwrap().deleted, 39);
+    assert_eq!(indexes.expire(entries.clone(), RETENTION).await.unwrap().deleted, 39);
     put_all(&keeper, &names[2..3]).await;
-    assert_eq!(indexes.expire(entries).await.unwrap().deleted, 0);
+    assert_eq!(indexes.expire(entries, RETENTION).await.unwrap().deleted, 0);
     assert_eq!(keeper.put(&names[0], key("first"), "x").await, Ok(first));
     let versions = join_all(names[..4].iter().map(|name| keeper.version(name))).await;
     assert_eq!(versions, [None, Some(2), Some(2), None]);
@@ -147,4 +148,16 @@ async fn an_upload_expires_by_its_beginning_however_busy_it_is() {
     send().await.unwrap();
     assert_eq!(apply(&world, &keeper, &rules).await, 1);
     assert_eq!((send().await, keeper.version("a").await), (Err(Error::UploadNotFound), Some(1)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_an_old_object_leaves_no_receipt_or_tombstone_and_its_put_is_not_applied_again() {
+    let world = World::on(Shards::start(1, 1)).await;
+    let (keeper, old_key) = (world.gateway(), new_key());
+    keeper.put("a", old_key, "x").await.unwrap();
+    world.pass(RETENTION.brief).await;
+    assert_eq!(apply(&world, &keeper, &[rule("", 1)]).await, 1);
+    assert_eq!(world.rows(0, b'r'..b'u').await.len(), 0);
+    assert_eq!(keeper.put("a", old_key, "x").await, Err(Error::KeyExpired));
+    assert_eq!(keeper.put("a", new_key(), "x").await.unwrap().version, 2);
 }

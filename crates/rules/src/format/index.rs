@@ -178,4 +178,13 @@ pub struct Expire {
     pub has_feed: bool,
     #[prost(bytes = "bytes", repeated, tag = "3")]
     pub entries: Vec<Bytes>,
+    /// That of the bucket's state, as of before the sender read the rule. The time for which versions are
+    /// kept may have been raised with any other, so the command is then declined.
+    #[prost(uint64, tag = "4")]
+    pub revision: u64,
+    /// These two are as in [`PurgeLimits`](super::commands::PurgeLimits).
+    #[prost(uint64, tag = "5")]
+    pub brief_ms: u64,
+    #[prost(uint64, tag = "6")]
+    pub lasting_ms: u64,
 }

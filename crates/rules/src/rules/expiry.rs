@@ -2,21 +2,25 @@
 
 use keelhaul_model::cluster::ExpiryTarget;
 
+use super::versions::Versions;
 use super::view::View;
-use super::{multipart, write};
-use crate::format::commands::ExpireMultipart;
+use super::{multipart, purge, write};
+use crate::format::commands::{ExpireMultipart, PurgeLimits};
 use crate::format::decode;
 use crate::format::footprint::Footprint;
 use crate::format::index::{Expire, Indexed};
 use crate::format::keys::NamePosition;
-use crate::format::records::Multipart;
+use crate::format::records::{Kept, Multipart};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
 
 pub(super) fn expire(view: &mut View<'_>, command: Expire) -> Result<Reply> {
-    let Expire { bucket_id, has_feed, entries } = command;
-    if view.bucket_state(bucket_id, has_feed)?.is_closed() {
+    let Expire { bucket_id, has_feed, entries, revision, brief_ms, lasting_ms } = command;
+    let state = view.bucket_state(bucket_id, has_feed)?;
+    if state.is_closed() {
         return Ok(Reply::CLOSED);
+    } else if state.revision != revision {
+        return Ok(Reply::DECLINED);
     }
     let mut removed = 0;
     view.one_by_one(entries, |view, entry| {
@@ -33,7 +37,21 @@ pub(super) fn expire(view: &mut View<'_>, command: Expire) -> Result<Reply> {
                     let bucket = view.bucket_state(bucket_id, has_feed)?;
                     write::remove_current(view, &at, decode(&value)?, bucket)?;
                 }
-                ExpiryTarget::OldVersions | ExpiryTarget::Markers => return Ok(()),
+                ExpiryTarget::OldVersions | ExpiryTarget::Markers => {
+                    let (versions, kept) = (
+                        Versions { at: &at, versioning: state.versioning },
+                        decode::<Kept>(&value)?,
+                    );
+                    if versions.is_locked(view, &kept) {
+                        return Ok(());
+                    } else if kept.replaced.is_some() {
+                        versions.discard(view, kept);
+                    } else {
+                        versions.bury(view, kept.record.info.version);
+                        let marker = versions.vacate(view, kept);
+                        versions.discard(view, marker);
+                    }
+                }
                 ExpiryTarget::Uploads => {
                     let Multipart { id, stamp_ms, .. } = decode(&value)?;
                     multipart::expire(view, &ExpireMultipart { position: at, id, stamp_ms })?;
@@ -44,5 +62,6 @@ pub(super) fn expire(view: &mut View<'_>, command: Expire) -> Result<Reply> {
         view.remove(entry);
         Ok(())
     })?;
+    purge::forestall(view, &PurgeLimits { brief_ms, lasting_ms, oldest_upload_ms: None })?;
     Ok(Reply::Removed(removed))
 }

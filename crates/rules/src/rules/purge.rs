@@ -14,6 +14,7 @@ use bytes::Bytes;
 use keelhaul_model::Stamp;
 
 use super::view::View;
+use crate::context::Effect;
 use crate::format::clock::Clock;
 use crate::format::commands::{Entry, Purge, PurgeLimits};
 use crate::format::decode;
@@ -130,4 +131,28 @@ pub(super) fn purge(view: &mut View<'_>, Purge { limits, rows }: Purge) -> Resul
         view.save_guard();
     }
     Ok(Reply::Removed(removed))
+}
+
+/// Purges, before they are written, the command's tombstones and those of its receipts that are due.
+///
+/// A tombstone waits only so that its name's next version is the next number, which the guard does not give.
+pub(super) fn forestall(view: &mut View<'_>, limits: &PurgeLimits) -> Result<()> {
+    let (clock, wall_ms) = (view.context.clock, view.context.wall_ms.min(view.sent_ms));
+    let (count, spaces) = (view.effects.len(), [Space::Receipt, Space::Tombstone]);
+    for effect in std::mem::take(&mut view.effects) {
+        if let Effect::Put(key, value) = &effect
+            && spaces.iter().any(|space| key.starts_with(&[*space as u8]))
+            && let record = Purgeable::decode(key, value)?
+            && (matches!(record, Purgeable::Tombstone(_))
+                || record.is_due(limits, record.age(&view.guard, clock), wall_ms))
+        {
+            record.hand_over(&mut view.guard, wall_ms);
+        } else {
+            view.effects.push(effect);
+        }
+    }
+    if view.effects.len() < count {
+        view.save_guard();
+    }
+    Ok(())
 }

@@ -4954,10 +4954,17 @@ func (x *RevokedUrl) GetExpires() uint64 {
 type LifecycleRule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not empty.
-	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	AfterMs       uint64 `protobuf:"varint,3,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
-	Disabled      bool   `protobuf:"varint,4,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	Id     string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Each of the three times may be 0, for never.
+	AfterMs  uint64 `protobuf:"varint,3,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	Disabled bool   `protobuf:"varint,4,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// Kept versions go this long after they were replaced or deleted, unless they are locked.
+	OldAfterMs uint64 `protobuf:"varint,5,opt,name=old_after_ms,json=oldAfterMs,proto3" json:"old_after_ms,omitempty"`
+	// Multipart uploads are aborted this long after they began.
+	UploadsAfterMs uint64 `protobuf:"varint,6,opt,name=uploads_after_ms,json=uploadsAfterMs,proto3" json:"uploads_after_ms,omitempty"`
+	// A delete marker goes once it is all that is left of its name, and is `old_after_ms` old, or a day.
+	LoneMarkers   bool `protobuf:"varint,7,opt,name=lone_markers,json=loneMarkers,proto3" json:"lone_markers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5016,6 +5023,27 @@ func (x *LifecycleRule) GetAfterMs() uint64 {
 func (x *LifecycleRule) GetDisabled() bool {
 	if x != nil {
 		return x.Disabled
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetOldAfterMs() uint64 {
+	if x != nil {
+		return x.OldAfterMs
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetUploadsAfterMs() uint64 {
+	if x != nil {
+		return x.UploadsAfterMs
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetLoneMarkers() bool {
+	if x != nil {
+		return x.LoneMarkers
 	}
 	return false
 }
@@ -5838,12 +5866,16 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"RevokedUrl\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aexpires\x18\x02 \x01(\x04R\aexpires\"n\n" +
+	"\aexpires\x18\x02 \x01(\x04R\aexpires\"\xdd\x01\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x19\n" +
 	"\bafter_ms\x18\x03 \x01(\x04R\aafterMs\x12\x1a\n" +
-	"\bdisabled\x18\x04 \x01(\bR\bdisabled\"\r\n" +
+	"\bdisabled\x18\x04 \x01(\bR\bdisabled\x12 \n" +
+	"\fold_after_ms\x18\x05 \x01(\x04R\n" +
+	"oldAfterMs\x12(\n" +
+	"\x10uploads_after_ms\x18\x06 \x01(\x04R\x0euploadsAfterMs\x12!\n" +
+	"\flone_markers\x18\a \x01(\bR\vloneMarkers\"\r\n" +
 	"\vAdminStatus\"\x1f\n" +
 	"\tAdminView\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\"+\n" +

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::{Aged, BucketName, Due, Error, Indexes};
+use keelhaul_catalog::{Aged, BucketName, Due, Error, Indexes, Retention};
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule, KeyRange};
 use keelhaul_model::now_ms;
 use tokio::time::Instant;
@@ -126,7 +126,9 @@ async fn expire(
     if !old.is_empty() {
         keeper.catalog.confirm_map().await?;
     }
-    let expired = indexes.expire(old).await?;
+    let retention =
+        Retention { brief: keeper.config.retry_window.0, lasting: keeper.config.retention.0 };
+    let expired = indexes.expire(old, retention).await?;
     keeper.metrics.expired(rule.target()).inc_by(expired.deleted.into());
     Ok(young.len() as u32 + expired.spared)
 }
