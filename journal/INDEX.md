@@ -14,6 +14,7 @@
 - [The S3 front escapes the ETags that other clients have stored](escaping-etags.md). One odd ETag had spoiled the listing of a whole bucket.
 - [The S3 front sends an ETag at the end of the body, and the catalog tests it](etags-at-the-commit.md). The front then keeps no state.
 - [The S3 front allows for ffmpeg, which never waits for an answer](ffmpeg-puts.md). It had reported success for streams that were incomplete.
+- [Finishing an upload takes a count, and refuses any other set of parts](finishing-an-upload.md). Joining whatever is there would cut a film short unnoticed.
 - [The S3 front is a role of the cluster, but has only a client's rights](front-as-a-role.md). It is the one process that anybody can reach.
 - [The Go client is written from the specification, in pure Go](go-client.md). It is about as fast as the Rust command line.
 - [`cp` dies at once on Ctrl-C, unless it has files to remove](interrupting-cp.md). A signal handler could save half of a piped upload.
@@ -22,6 +23,7 @@
 - [A URL for a prefix carries an HMAC in its path](prefix-urls.md). A presigned URL covers only one name.
 - [Python's own thread drives each operation of the Python client](python.md). No thread of the library then needs the interpreter's lock.
 - [The S3 front refuses a write that has a parameter which it does not know](refusing-unknown-parameters.md). Ignoring one had turned the delete of a part into that of the object.
+- [S3's versions are the cluster's own, and only a signed request may name one](s3-version-ids.md). A public bucket would otherwise serve what had been withdrawn.
 - [The specification was tested by writing a client from it alone](specification-gaps.md). That found thirteen gaps, none in the rules for credit.
 - [A stalled HTTP client costs the S3 front little, and holds back no other](stalled-http-clients.md). 520 stalled puts had blocked an access key.
 - [`sync` compares checksums, and not times](sync-checksums.md). Times would be faster, but can miss an edit for ever.
@@ -48,11 +50,16 @@
 - [Nodes call a gateway with ordinary requests](nodes-call-gateways.md). A refusal cannot wait, and should not mean success.
 - [A shard's leader proves that it has every confirmed write](notes.md). An old shard had served until somebody objected, and each put paid a third sync.
 - [A storage node paces its own repairs, and gives way to clients](pacing-repair.md). Repair had multiplied the wait of small puts.
+- [Interrupted transfers resume in turn](pacing-resumed-transfers.md). Resuming all at once kept the network full.
 - [Clients and gateways judge their peers with one measure of health](peer-health.md). Work leaves a slow peer at once, and a connection only when the trouble lasts.
+- [A client pings fast only while a small operation is waiting](pinging-on-demand.md). Faster routine pings would have cost every parked connection.
+- [Groups follow capacities, and writes follow free room](placing-by-bytes.md). Mixed disks had been unhealthy from half full.
 - [A node stops when its files are removed, and takes only an empty folder for a new disk](removed-files.md). Writes had been saved into files that no start would find.
 - [A fence is removed within minutes, unless an older upload is still running](removing-old-fences.md). They had piled up for a day.
 - [The keeper finds what to repair by comparing nodes, and keeps no queue](repair.md). A queue is wrong after a wiped disk or a lost message.
 - [A resumed upload is verified with one running checksum](resuming-uploads.md). Reading the saved bytes again is the cost that resuming is meant to save.
+- [A node that returns gets its groups back](returning-nodes.md). A reboot had copied a machine's data twice.
+- [A large disk is rebuilt by about as many disks as there are](spreading-repair.md). An emptied disk would have taken eleven days.
 - [A storage node answers for its status on threads of their own](status-threads.md). Busy nodes had been taken for dead.
 - [A report that is true in both directions](true-health-report.md). Lost means known to be gone, and garbage is never taken for a lack of copies.
 - [A write's outcome is unknown only if an attempt sent its whole body](unknown-outcomes.md). Otherwise the application can rely on its having failed.
@@ -96,6 +103,7 @@
 - [A gateway starts work only as fast as its cores can run it](pacing-the-cpu.md). A modest tenant had waited for a core, and not in any queue.
 - [A stream that waits for its client costs a gateway 4 KiB](parked-streams.md). It was charged 12 KiB, and nobody had measured it.
 - [Each connection can reserve four slots for small operations](reserved-slots.md). Slow streams had taken every slot, and 1.3% of small gets were served.
+- [Links to 4,000 disks in a gateway of 1 GiB](resting-links.md). A quiet storage link stays open for a fifth of its charge.
 - [A client's retries are limited by a budget that its successes refill](retry-budget.md). Backoff alone sends over a hundred times as many retries.
 - [New streams are sent first, in writes of half a millisecond](sending-order.md). A thumbnail must not wait for 127 large transfers.
 - [Spare memory is shared in proportion to what is still free](sharing-spare-memory.md). Equal shares cannot be taken back from a stream that has stalled.
@@ -114,6 +122,8 @@
 - [A gateway keeps its shard busy, and sends it fewer batches of commands](catalog-round-trips.md). Small gets had slowed down by waiting for the catalog. About a third of the loss is back.
 - [We did not halve the cost of a small operation, and kept its hops](cost-of-small-operations.md). Every aim was missed, and this says why.
 - [The gateway has one work-stealing runtime, with threads to spare](gateway-threads.md). Fewer threads are cheaper, but make small requests wait.
+- [Small work first in the kernel](kernel-priorities.md). Servers ask for short turns on a core, and bulk threads interrupt nobody.
+- [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.
 - [The thread that has synced writes the replies](replies-after-a-sync.md). It saves waking another thread.
 - [A catalog member gives Raft one thread, clients a pool, and its log's syncs another](shard-threads.md). It had the highest peak, and keeps heartbeats away from the disk.
 - [A task runs on the thread that woke it](tasks-run-where-woken.md). Waking threads is most of a small operation's cost.
@@ -192,6 +202,7 @@
 - [Most writes' results are kept for 15 minutes, and not for a day](short-lived-receipts.md). A day of them would have been 1.2 billion keys.
 - [Gateways skip the refused dates that are still to come](skipping-dates.md). After clocks had been ahead, writes were refused when that time really came.
 - [A catalog leader that is slow hands over to a faster member](slow-leader.md). Raft replaces only a leader that is silent.
+- [Followers suspect a leader early, by what they have measured](suspecting-a-leader.md). A short Raft timeout would also have applied to syncs.
 
 ### The servers' code
 
@@ -295,6 +306,7 @@
 - [After the override two cluster maps had one epoch](bugs/override-forks-the-cluster-map.md).
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bugs/queued-write-crosses-an-era.md).
 - [A range move took a catalog member past its budget](bugs/range-move-outgrows-a-members-budget.md).
+- [A recovery's plan said that a new shard may lack confirmed writes](bugs/recover-doubts-a-shard-that-is-new.md).
 - [A member whose store took half of its disk could not come back](bugs/refill-needs-room-for-two-stores.md).
 - [Under steady load a refill never ended](bugs/refill-never-ends-under-load.md).
 - [A bucket's record forgot a refusal whose stamp was zero](bugs/refusal-at-time-zero-is-forgotten.md).
@@ -306,6 +318,8 @@
 - [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
 - [`keelhaul serve` silently lost the end of its log](bugs/serve-loses-the-end-of-its-log.md).
 - [The Rust library reported a change of settings as failed, and it was in force](bugs/settings-change-reported-as-failed-takes-effect.md).
+- [A shard that every other disk had forgotten went on confirming puts](bugs/shard-forgotten-by-every-disk.md). A shard that gets a range records the root's mark, and storage nodes hold the root to it.
+- [A gateway gave up writes that were only slow, and their repeats fared worse](bugs/slow-commit-is-given-up-and-sent-again.md).
 - [A short stall of a member's disk stopped its scrub for a long time](bugs/stall-stops-a-members-scrub.md).
 - [Storage nodes vouched for an era that had ended, if the root went back twice](bugs/storage-vouches-for-an-era-that-has-ended.md).
 - [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
