@@ -6,7 +6,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::Core;
-use super::files::FileId;
+use super::files::{FileId, Kind};
 use super::record;
 use super::salvage::Salvage;
 use super::sealed::{Listed, Sealed};
@@ -53,9 +53,13 @@ impl Core {
             file.sync().or_else(|_| file.sync()).map_err(io::Error::other)?;
         }
         let (size, reader) = (file.size()?, &mut Salvage::new(file));
+        // The last batch may have failed its sync, and be whole only in the cache. Small chunks are
+        // worth keeping there, at the price of reading their table twice if that is in doubt.
+        if id.kind == Kind::Large {
+            file.evict()?;
+        }
         let mut table = Table::read(reader, self.disk_id, id.number)?;
-        if table.chunks.last().is_some_and(|(_, sealed)| sealed.entry >= table.synced) {
-            // The last batch may have failed its sync, and be whole only in the cache.
+        if table.chunks.last().is_some_and(|(_, it)| it.is_small() && it.entry >= table.synced) {
             file.evict()?;
             table = Table::read(reader, self.disk_id, id.number)?;
         }

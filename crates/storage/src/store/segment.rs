@@ -47,7 +47,7 @@ const TYPE_CHUNK: u16 = 1;
 const TYPE_CLOSING: u16 = 2;
 
 /// Recovery reads a table in pieces that double from the one size to the other.
-const SCAN_BYTES: (u64, u64) = (4 << 10, 1 << 20);
+const SCAN_BYTES: (u64, u64) = (4 << 10, 4 << 20);
 
 /// The kernel sizes its folios by the write that makes them, and a commit pays for the size of
 /// each folio that it touches.

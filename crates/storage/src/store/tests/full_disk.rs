@@ -52,7 +52,7 @@ async fn a_full_disk_starts_from_a_tenth_of_its_records_bytes() {
     delete_some(&store, pieces).await;
     let digests = store.upkeep().digests([].into(), 0..0).await.unwrap();
     let (live_bytes, _) = store.core.heap.usage();
-    drop(store);
+    leave_as_a_crash_would(store, path);
 
     let throttle = Throttle {
         operations: 120.try_into().unwrap(),
@@ -80,14 +80,28 @@ async fn a_full_disk_starts_from_a_tenth_of_its_records_bytes() {
     Sample::new(1, 900 * KIB).put(&store, Epoch(1)).await.unwrap();
 }
 
+/// At worst, a whole segment has no summary yet, and its spare is all zeros.
+fn leave_as_a_crash_would(store: Store, path: &Path) {
+    let segments = store.core.index.read().segments.clone();
+    let (id, usage) = segments.into_iter().max_by_key(|(_, usage)| usage.live).unwrap();
+    fs::remove_file(path.join(id.summary().name())).unwrap();
+    let spare = fs::File::create(path.join(store.core.files.next_id(Kind::Large).name()));
+    spare.unwrap().set_len(usage.size).unwrap();
+}
+
 fn column(group: u32) -> ColumnId {
     Column { group: GroupId(group), position: Some(0) }.id()
 }
 
 fn fill(store: &Store, path: &Path, pieces: u64) {
     let (core, random) = (&store.core, &mut SmallRng::seed_from_u64(0));
-    let sum = |number| POSITION.advance(number * SLOT_BYTES).checksum(&[0; BLOCK_SIZE]);
-    let checksums = Vec::from_iter((0..64).map(sum));
+    // By the page that a block ends with, since sizes are whole pages.
+    let sum = |page: usize| {
+        POSITION
+            .advance(page as u64 / 4 * SLOT_BYTES)
+            .checksum(&[0; BLOCK_SIZE][..(page % 4 + 1) * 4096])
+    };
+    let checksums = Vec::from_iter((0..256).map(sum));
     let heap_files = std::iter::repeat_with(|| core.files.next_id(Kind::Heap));
     let mut slots = heap_files.flat_map(|id| {
         let bytes = u64::from(FILE_SLOTS) * SLOT_BYTES;
@@ -97,7 +111,8 @@ fn fill(store: &Store, path: &Path, pieces: u64) {
     });
     let records = (0..pieces).map(|number| {
         let label = piece(number, random);
-        let rows = checksums[..block_count(label.size) as usize].iter().zip(&mut slots);
+        let rows =
+            checksums[..label.size as usize / 4096].chunks(4).flat_map(<[_]>::last).zip(&mut slots);
         Record::new(&label, rows.map(|(&checksum, slot)| Row { checksum, slot }), Vec::new())
     });
     let (mut records, mut size) = (records.peekable(), core.tuning.first_segment_bytes);
@@ -122,7 +137,7 @@ fn fill(store: &Store, path: &Path, pieces: u64) {
 /// Of a video segment whose size is log-normal, and which was uploaded at 50 KB/s.
 fn piece(number: u64, random: &mut SmallRng) -> Label {
     let normal = (0..3).map(|_| random.random_range(-1.0..1.0)).sum::<f64>();
-    let chunk_size = (900e3 * (0.8 * normal).exp()).clamp(270e3, 6e6) as u32;
+    let chunk_size = (900e3 * (0.8 * normal).exp()).clamp(270e3, 6e6) as u32 / 4096 * 4096 + 4096;
     let role = PieceRole::new(Scheme::Rs6Plus3.into(), random.random_range(0..9)).unwrap();
     let started_ms = (1 << 40) + number * PIECE_EVERY_MS - u64::from(chunk_size) / 50;
     let (chunk_checksum, row_sums) = (random.random(), vec![0; role.row_sums(chunk_size)]);
@@ -132,10 +147,7 @@ fn piece(number: u64, random: &mut SmallRng) -> Label {
         size: role.stored_size(chunk_size),
         checksum: 0,
         position: POSITION,
-        owner: Owner {
-            bucket_id: BucketId(1),
-            name: format!("output/1080p/segment-{number:012}.m4s"),
-        },
+        owner: Owner { bucket_id: BucketId(1), name: format!("output/{number:012}") },
         piece: Some(PieceLabel { role, chunk_size, chunk_checksum, row_sums }),
     }
 }
