@@ -19,6 +19,9 @@ from pathlib import Path
 from typing import Any
 
 DISKS = [f"storage-{number}" for number in range(10)]
+# As on a full disk of 16 TB.
+SCRUBBING = 'scrub_rate = "13MB/s"\nscrub_pause = "1s"'
+OPERATION = r'call="(\w+)" file="[\d.]*([a-z]+)\S* operations=(\d+)'
 
 
 def options() -> argparse.Namespace:
@@ -59,7 +62,7 @@ class Cluster:
     def throttle(self, setting: str) -> None:
         for node in self.disks():
             path = self.folder / "nodes" / node["name"] / "config.toml"
-            path.write_text(f"throttle = {setting}\n{path.read_text()}")
+            path.write_text(f"throttle = {setting}\n{SCRUBBING}\n{path.read_text()}")
             os.kill(node["pid"], signal.SIGKILL)
             time.sleep(0.3)
             self.run("start", node["name"])
@@ -72,6 +75,9 @@ class Cluster:
                 text = reply.read().decode()
             for name, value in re.findall(r"\nkeelhaul_storage_(\w+)_total (\S+)", text):
                 means[name] += float(value) / len(DISKS)
+            calls = re.findall(OPERATION, Path(node["log"]).read_text())
+            for call, kind, count in calls:
+                means[f"operations to {call} {kind}"] += int(count) / len(DISKS)
         return means
 
 
@@ -90,12 +96,14 @@ def measure(cluster: Cluster, chosen: argparse.Namespace) -> None:
     print(f"Each disk was busy for {rate['disk_busy_seconds']:.0%} of the time. In a second it had:")
     for name in "received", "sent", "scrubbed", "fetched":
         print(f"{rate[f'{name}_bytes'] / 1e6:7.2f} MB {name}")
-    for name in "sealed_chunks", "reads", "cache_misses":
+    operations = sorted(name for name in rate if name.startswith("operations"))
+    for name in "sealed_chunks", "reads", "cache_misses", *operations:
         print(f"{rate[name]:7.1f} {name.replace('_', ' ')}")
 
 
 def main() -> None:
     chosen = options()
+    os.environ["KEELHAUL_LOG"] = "info,keelhaul_storage::disk=debug"
     with tempfile.TemporaryDirectory(prefix="spinning-", dir="/dev/shm") as scratch:
         cluster = Cluster(chosen.keelhaul, Path(scratch) / "cluster")
         try:

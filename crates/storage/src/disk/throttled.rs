@@ -73,7 +73,8 @@ struct Device {
 }
 
 impl Device {
-    fn work(&self, operations: usize, bytes: u64) {
+    fn work(&self, (call, file): (&str, &str), operations: usize, bytes: u64) {
+        tracing::debug!(call, file, operations, bytes, "the throttled disk works");
         let Throttle { operations: per_second, rate, .. } = self.throttle;
         let seeking = Duration::from_secs(operations as u64) / per_second.get();
         let moving = Duration::from_nanos((bytes * 1_000_000_000).checked_div(rate.0).unwrap_or(0));
@@ -105,6 +106,7 @@ impl Disk for ThrottledDisk {
         Ok(Arc::new(ThrottledFile {
             unsynced: Mutex::new(None),
             file,
+            name: name.to_owned(),
             number: FxBuildHasher.hash_one(name),
             is_direct: mode == Mode::CreateDirect,
             device: Arc::clone(&self.device),
@@ -112,12 +114,12 @@ impl Disk for ThrottledDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.device.work(1, 0);
+        self.device.work(("remove", name), 1, 0);
         self.disk.remove(name)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.device.work(2, 0);
+        self.device.work(("sync", "folder"), 2, 0);
         self.disk.sync()
     }
 
@@ -144,6 +146,7 @@ impl Disk for ThrottledDisk {
 
 struct ThrottledFile {
     file: Arc<dyn File>,
+    name: String,
     /// Names it in the cache.
     number: u64,
     is_direct: bool,
@@ -169,7 +172,8 @@ impl File for ThrottledFile {
             _ if length == 0 => {}
             Reach::Cache | Reach::Device | Reach::Once if is_cached() => {}
             Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
-            _ => self.device.work(1, length),
+            Reach::PastCache => self.device.work(("reread", &self.name), 1, length),
+            Reach::Device | Reach::Once => self.device.work(("read", &self.name), 1, length),
         }
         if reach != Reach::Once {
             self.device.keep(self.number, pages(offset, length));
@@ -181,7 +185,7 @@ impl File for ThrottledFile {
         let length: u64 = buffers.iter().map(|buffer| buffer.len() as u64).sum();
         let grows = offset + length > self.file.size()?;
         let dirtied = if self.is_direct {
-            self.device.work(1, length);
+            self.device.work(("write", &self.name), 1, length);
             0..0
         } else {
             pages(offset, length)
@@ -199,13 +203,17 @@ impl File for ThrottledFile {
         if let Some(Unsynced { dirty_pages, has_grown }) = unsynced {
             let ends = dirty_pages.iter().filter(|&page| !dirty_pages.contains(&(page + 1)));
             let bytes = dirty_pages.len() as u64 * PAGE_BYTES;
-            self.device.work(ends.count() + usize::from(has_grown) + 1, bytes);
+            self.device.work(
+                ("sync", &self.name),
+                ends.count() + usize::from(has_grown) + 1,
+                bytes,
+            );
         }
         self.file.sync()
     }
 
     fn punch(&self, range: Range<u64>) -> io::Result<()> {
-        self.device.work(1, 0);
+        self.device.work(("punch", &self.name), 1, 0);
         self.file.punch(range)
     }
 

@@ -1,6 +1,7 @@
 //! Appends and reads.
 
 use bytes::Bytes;
+use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::{Append, Appended, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
@@ -10,7 +11,7 @@ use keelhaul_queue::RequestContext;
 use prost::Message;
 
 use super::{StorageService, cancelled};
-use crate::store::{ChunkKey, Draft, Label, block_count};
+use crate::store::{Blocks, ChunkKey, Draft, Label, Staged, block_count};
 
 /// Comes after each wait and before each use of the disk, so that the disk does no work whose
 /// result nobody wants (P6.d).
@@ -60,17 +61,45 @@ impl StorageService {
         // Whatever has arrived is written and let go before more is waited for (P5.g).
         let mut next_block = append.first_block;
         while !blocks.is_empty() {
-            let count = blocks.len() as u32;
+            let first = next_block;
             check_deadline(context)?;
-            self.store.append(draft, position, next_block, blocks, context).await?;
-            next_block += count;
-            blocks = self.receive(stream).await?;
+            if let Some(cell) = self.store.stage_cell(context) {
+                let cell = Box::pin(self.gather(cell, &mut blocks, stream)).await?;
+                next_block = first.saturating_add(cell.count() as u32);
+                self.store.append(draft, position, first, cell, context).await?;
+            } else {
+                next_block = first.saturating_add(blocks.len() as u32);
+                self.store
+                    .append(draft, position, first, std::mem::take(&mut blocks), context)
+                    .await?;
+            }
+            if blocks.is_empty() {
+                blocks = self.receive(stream).await?;
+            }
         }
         if let Some((label, epoch)) = &seal {
             check_deadline(context)?;
             self.store.seal(draft, label, *epoch, context).await?;
         }
         Ok(())
+    }
+
+    /// Copies `blocks` into `cell`, and then those that follow, until it is full or the body has ended.
+    async fn gather(
+        &self,
+        mut cell: Staged,
+        blocks: &mut Vec<Block>,
+        stream: &ServerStream,
+    ) -> Result<Staged, Error> {
+        while !blocks.is_empty() {
+            let count = blocks.len().min(CELL_BLOCKS as usize - cell.count());
+            blocks.drain(..count).try_for_each(|block| cell.push(&block, block.checksum()))?;
+            if cell.count() == CELL_BLOCKS as usize {
+                break;
+            }
+            *blocks = self.receive(stream).await?;
+        }
+        Ok(cell)
     }
 
     /// The answer to an append that has succeeded.

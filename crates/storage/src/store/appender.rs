@@ -32,13 +32,15 @@ use crate::disk::{File, Mode};
 /// The heap is synced at this much even if no seal is waiting, so that a small chunk's sync never
 /// finds much more than this in the device's cache.
 const SYNC_AFTER_BYTES: u64 = 4 << 20;
+/// On a spinning disk a sync takes as long as writing those would.
+const SPINNING_SYNC_AFTER_BYTES: u64 = 32 << 20;
 
 /// So many waiting runs go in one write, unless small requests would have to wait behind it.
 const MAX_JOINED_RUNS: usize = 4;
 
 /// A write and its seals cost a spinning disk six seeks. So beside reads or repair, it is given them no more
 /// often than this, unless the buffer is filling. Longer leaves more seeks for reads, and delays seals.
-const SPINNING_ROUND: Duration = Duration::from_millis(300);
+const SPINNING_ROUND: Duration = Duration::from_millis(400);
 
 pub(super) struct Appender {
     core: Arc<Core>,
@@ -265,17 +267,17 @@ impl Writer {
         let (core, mut misses) = (&appender.core, 0);
         while let Some((mut waiting, wanted)) = appender.await_work(self.synced) {
             let started = Instant::now();
-            let most = match (core.is_spinning(), core.small_traffic.is_present()) {
-                (true, _) => usize::MAX,
-                (false, true) => 1,
-                (false, false) => MAX_JOINED_RUNS,
+            let (most, sync_after) = match (core.is_spinning(), core.small_traffic.is_present()) {
+                (true, _) => (usize::MAX, SPINNING_SYNC_AFTER_BYTES),
+                (false, true) => (1, SYNC_AFTER_BYTES),
+                (false, false) => (MAX_JOINED_RUNS, SYNC_AFTER_BYTES),
             };
             while waiting > 0 {
                 // A long write must not carry the heap further past its sync than a single run would.
-                let until_sync = (SYNC_AFTER_BYTES - self.unsynced_bytes) as usize;
+                let until_sync = sync_after.saturating_sub(self.unsynced_bytes).max(1) as usize;
                 let most = most.min(waiting).min(until_sync.div_ceil(RUN_BYTES));
                 waiting -= appender.retire_runs(most, |runs| self.write(runs));
-                if self.unsynced_bytes >= SYNC_AFTER_BYTES {
+                if self.unsynced_bytes >= sync_after {
                     self.sync();
                 }
             }

@@ -107,6 +107,7 @@ use self::small_traffic::SmallTraffic;
 use self::space::Space;
 pub(crate) use self::superblock::NAME as SUPERBLOCK;
 use self::superblock::Superblock;
+pub(crate) use self::write::Staged;
 use self::write_buffers::WriteBuffers;
 use crate::disk::{Activity, Disk, Mode, ReadOnlyDisk, TimedDisk};
 use crate::timers::HUNG_AFTER;

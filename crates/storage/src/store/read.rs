@@ -61,7 +61,8 @@ impl Store {
         context: &RequestContext,
     ) -> Result<impl Iterator<Item = (B, Filled)> + use<B>, Error> {
         let core = Arc::clone(&self.core);
-        let count = buffers.len() as u32;
+        // What it reads ahead counts too, or so many would queue at a spinning disk that writes starved.
+        let count = (buffers.len() as u32).max(AHEAD_BLOCKS * u32::from(core.is_spinning()));
         let read = move |buffers: &mut Vec<B>, reach| {
             core.with_chunk(column, key, |sealed| core.read(sealed, first_block, buffers, reach))
         };

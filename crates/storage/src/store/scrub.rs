@@ -207,10 +207,6 @@ impl Scrub {
             }
             checked += u64::from(length);
         }
-        if core.is_spinning() {
-            // There each miss costs a seek, so a pass must not push all else out of the cache.
-            let _ = core.files.reader(id, Reach::Device).and_then(|file| file.evict());
-        }
         core.metrics.scrubbed_bytes.inc_by(checked);
         Ok(checked)
     }

@@ -3,6 +3,7 @@
 use std::io::IoSliceMut;
 use std::sync::Arc;
 
+use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Epoch, Priority};
@@ -16,7 +17,7 @@ use super::open::{self, Draft, HeapBlock};
 use super::record::{Record, Row};
 use super::{Error, Store};
 
-/// The blocks of a small chunk that comes with its seal, copied end to end.
+/// The blocks of a small chunk that comes with its seal, or of a cell, copied end to end.
 ///
 /// The copy lets the blocks' own memory go at once, so nobody holds pages while waiting for more
 /// (P5.g), and it is the very buffer that is written.
@@ -98,6 +99,12 @@ impl Store {
             size,
             memory,
         })
+    }
+
+    /// Room in which to gather a cell's blocks, if they must lie together in the heap. They arrive
+    /// mixed with those of other cells, and on a spinning disk each part would cost every reader a seek.
+    pub(crate) fn stage_cell(&self, context: &RequestContext) -> Option<Staged> {
+        self.core.is_spinning().then(|| self.stage(CELL_BLOCKS * BLOCK_SIZE as u32, context))?
     }
 
     /// The same as appending `staged` at block 0 and then sealing, but if it is the whole chunk

@@ -193,6 +193,33 @@ impl Caller {
         self.exchange(Operation::Append(append), body, Credit::None).await.map(drop)
     }
 
+    /// Appends the first blocks of several chunks, in one request each, a block from each in turn.
+    pub(crate) async fn append_by_turns(&self, samples: &[Sample], blocks: u32) {
+        let mut streams = Vec::new();
+        for Chunk { id, salt, origin, .. } in samples.iter().map(|sample| sample.chunk) {
+            let append = Append { id, salt, origin, ..Append::default() };
+            let request =
+                Request { operation: Some(Operation::Append(append)), ..Request::default() };
+            streams.push(self.link.open(Open::new(request.encode_to_vec())).await.unwrap());
+        }
+        for number in 0..blocks {
+            for (sample, stream) in samples.iter().zip(&streams) {
+                let (bytes, checksum) = sample.block(number);
+                let mut page = self.account.child().lease(1).await.page().unwrap();
+                page.extend(bytes);
+                while stream.room(1).await.unwrap() == 0 {
+                    stream.flushed().await.unwrap();
+                }
+                stream.send(page.into_block(checksum)).unwrap();
+                self.status().await;
+            }
+        }
+        for stream in streams {
+            stream.end(Bytes::new());
+            stream.answer().await.unwrap();
+        }
+    }
+
     /// Writes a chunk, with its seal on the last append.
     pub(crate) async fn put(&self, sample: &Sample) -> Result<(), ErrorKind> {
         let last = sample.blocks().saturating_sub(1) / 64 * 64;

@@ -350,3 +350,27 @@ async fn p1_e_a_full_node_refuses_and_gets_real_space_back_by_deleting() {
     try_join_all(kept.iter().map(|sample| keeper.get(sample))).await.unwrap();
     keeper.put(&Sample::new(1000, 5 << 20)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_spinning_disk_keeps_each_cell_in_one_place_though_its_blocks_arrive_among_others() {
+    let site = Site::new();
+    let node = site.start(site.config("storage-0")).await;
+    site.map.send_modify(|map| {
+        let map = std::sync::Arc::make_mut(map);
+        (map.epoch, map.storage_nodes[0].spinning) = (Epoch(9), true);
+    });
+    let caller = site.call(Role::Keeper, &node).await;
+    while caller.status().await.map_epoch < Epoch(9) {}
+    let samples = [1, 2].map(|number| Sample::new(number, 600_000));
+    caller.append_by_turns(&samples, 20).await;
+    for sample in &samples {
+        caller.append(sample, 20..sample.blocks(), Some(Epoch(9))).await.unwrap();
+        caller.get(sample).await.unwrap();
+    }
+    let mut files = keelhaul_lab::files_under(&node.data_dir).into_iter();
+    let heap = files.find(|file| file.extension().is_some_and(|it| it == "heap"));
+    let heap = std::fs::read(heap.unwrap()).unwrap();
+    for sample in &samples {
+        assert!(heap.chunks(256 << 10).any(|cell| cell == &sample.bytes[..256 << 10]));
+    }
+}

@@ -6,6 +6,7 @@ mod full_disk;
 mod scrubbing;
 mod sealing;
 mod space;
+mod spinning;
 mod summaries;
 
 use std::sync::{Arc, LazyLock};
