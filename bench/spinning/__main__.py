@@ -29,7 +29,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--keelhaul", default="target/release/keelhaul")
     parser.add_argument("--workload", type=Path, default="bench/workloads/spinning.toml")
     parser.add_argument("--operations", type=int, default=120)
-    parser.add_argument("--cache", default="192MiB", help="each node's page cache")
+    parser.add_argument("--cache", default="256MiB", help="each node's page cache")
     parser.add_argument("--class", dest="kind", choices=["hdd", "ssd"], default="hdd")
     parser.add_argument("--ssds", type=int, default=3, help="further nodes, which keep the notes")
     return parser.parse_args()

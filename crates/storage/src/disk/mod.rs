@@ -118,6 +118,9 @@ pub trait File: Send + Sync {
     /// Drops the file's clean pages from the cache.
     fn evict(&self) -> io::Result<()>;
 
+    /// Advises that the cache need not keep a range. Nothing but speed depends on it.
+    fn forget(&self, _range: Range<u64>) {}
+
     /// Its length in bytes.
     fn size(&self) -> io::Result<u64>;
 

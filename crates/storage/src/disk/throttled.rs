@@ -223,6 +223,12 @@ impl File for ThrottledFile {
         self.file.evict()
     }
 
+    fn forget(&self, Range { start, end }: Range<u64>) {
+        for half in self.device.cache.lock().iter_mut() {
+            pages(start, end - start).for_each(|page| _ = half.remove(&(self.number, page)));
+        }
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.file.size()
     }

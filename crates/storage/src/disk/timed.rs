@@ -138,6 +138,10 @@ impl File for TimedFile {
         self.file.evict()
     }
 
+    fn forget(&self, range: Range<u64>) {
+        self.file.forget(range);
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.file.size()
     }

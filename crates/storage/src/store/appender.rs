@@ -40,7 +40,7 @@ const MAX_JOINED_RUNS: usize = 4;
 
 /// A write and its seals cost a spinning disk six seeks. So beside reads or repair, it is given them no more
 /// often than this, unless the buffer is filling. Longer leaves more seeks for reads, and delays seals.
-const SPINNING_ROUND: Duration = Duration::from_millis(400);
+const SPINNING_ROUND: Duration = Duration::from_millis(500);
 
 pub(super) struct Appender {
     core: Arc<Core>,

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keelhaul_mux::task;
 use keelhaul_queue::Permit;
@@ -26,6 +26,10 @@ const MAX_BATCH_BYTES: u64 = 2 << 20;
 
 /// Each record is two buffers, and one write takes at most 1,024.
 const MAX_BATCH_RECORDS: usize = 512;
+
+/// The seals that shared a sync of the heap come within a moment. If the first went alone, they would
+/// cost a spinning disk two commits.
+const SPINNING_GATHER: Duration = Duration::from_millis(10);
 
 /// What a record needs until it is in the index or has failed. It travels with the record, so a
 /// caller that gives up releases nothing early.
@@ -127,6 +131,9 @@ struct Committer {
 impl Committer {
     fn run(mut self, commits: &CommitQueue) {
         while let Some(footprint) = commits.wait() {
+            if self.kind == Kind::Large && self.core.is_spinning() {
+                thread::sleep(SPINNING_GATHER);
+            }
             match self.segment_for(footprint) {
                 Ok(mut segment) => {
                     let batch = commits.take(segment.room().min(MAX_BATCH_BYTES));

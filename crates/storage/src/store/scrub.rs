@@ -207,6 +207,12 @@ impl Scrub {
             }
             checked += u64::from(length);
         }
+        if core.is_spinning()
+            && let Ok(file) = core.files.reader(id, Reach::Device)
+        {
+            // There each miss costs a seek, so a pass must not push all else out of the cache.
+            file.forget(start..end);
+        }
         core.metrics.scrubbed_bytes.inc_by(checked);
         Ok(checked)
     }

@@ -46,7 +46,7 @@ async fn beside_reads_seals_share_a_few_syncs_a_second() {
         sample.put(&store, Epoch(1)).await
     };
     futures::future::try_join_all(samples.iter().zip(0..).map(put)).await.unwrap();
-    let rounds = started.elapsed().as_millis() as u64 / 400 + 2;
+    let rounds = started.elapsed().as_millis() as u64 / 500 + 2;
     assert!(disk.syncs() - before <= 10 + rounds, "the heap is synced once a round");
 }
 
