@@ -4,7 +4,7 @@ A storage node keeps in memory where each of its chunks is. That index is made o
 which are short sorted vectors, each split in two when it is full. They take half the memory of a
 B-tree, and never pause to grow as a hash table does.
 
-**Status:** decided in the first version, and still in force. The set-up is that of [the entry on
+**Status:** decided in the first version, and still in force, but the runs are now [packed](segment-summaries.md). The set-up is that of [the entry on
 the disk's layout](storage-layout.md).
 
 ## The options

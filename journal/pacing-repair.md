@@ -5,7 +5,7 @@ on that node leaves of the setting `repair_rate`, and at least a quarter of it. 
 cluster, data has only two copies for up to four times as long; a chunk that is down to one copy
 gives way to nobody.
 
-**Status:** decided in the first version, and still in force. The figures are from when the catalog
+**Status:** decided in the first version, and still in force beside [pacing by idle time](idle-time-repair.md). The figures are from when the catalog
 was etcd.
 
 ## The problem

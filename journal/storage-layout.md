@@ -6,7 +6,7 @@ thread or buffer of its own, and costs almost nothing. The price is that a slow 
 scattered, which suits only solid-state disks.
 
 **Status:** decided in the first version, and still in force. Heap writes are now
-[direct](direct-writes.md). [Placement](../docs/design/placement.md#on-a-storage-node) describes the
+[direct](direct-writes.md). [The chapter](../docs/design/storage.md#the-files) describes the
 result. Other entries cover [the files of records](segment-tables.md), [the index in
 memory](chunk-index.md), [cached reads](cached-reads.md) and [failed syncs](failed-syncs.md).
 

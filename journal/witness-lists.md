@@ -1,10 +1,21 @@
 # The keeper chooses a shard's witnesses, and a lone gateway stops
 
-Each shard's witnesses are all the storage nodes that are meant to stay, less the dead ones while three
+Each shard's witnesses are twelve of the storage nodes that are meant to stay, less the dead ones while three
 failure domains remain. Only an operator's `--give-up` changes the list without telling the old one.
 A gateway serves only while it hears the root, or half of the storage nodes in two domains.
 
 **Status:** in force. [The chapter](../docs/design/rollback.md) has the whole design.
+
+## How many
+
+At first the list had every node. By arithmetic, 80 shards and 4,000 disks then make 320,000 links, each node rewrites 80
+notes at every save, and a cold leader waits for all of 334 machines but one. Twelve make 960 links. Each shard ranks the
+nodes by a hash, so a node's death changes only the lists that have it. In a test with 334 solid-state disks among 4,000, none
+is in more than twelve lists. The proof needs nothing of a list but its domains, and a cluster of up to twelve nodes is as before.
+
+Leaving spinning disks out altogether looked simpler. But with three solid-state domains, the loss of two would then stop every
+write until an operator gave them up. So spinning disks fill the list, and the leader prefers the others. In
+`python3 -m bench.spinning` notes cost each of them 0.2 operations a second.
 
 ## Dead nodes
 

@@ -48,13 +48,17 @@ class Cluster:
         return subprocess.Popen([self.program, "bench", "--config", config, *arguments])
 
     def disks(self) -> list[dict[str, Any]]:
-        return [it for it in json.loads(self.run("status", "--json"))["nodes"] if it["name"] in DISKS]
+        return [
+            it for it in json.loads(self.run("status", "--json"))["nodes"] if it["name"] in DISKS
+        ]
 
     def classify(self, kind: str) -> None:
         self.run("down")
         path = self.folder / "topology.toml"
         names = "|".join(DISKS)
-        path.write_text(re.sub(f'name = "({names})"', rf'\g<0>\nclass = "{kind}"', path.read_text()))
+        path.write_text(
+            re.sub(f'name = "({names})"', rf'\g<0>\nclass = "{kind}"', path.read_text())
+        )
         self.run("up", "--detach")
         # Groups, all empty, move to the nodes of their class.
         time.sleep(8)
@@ -93,7 +97,9 @@ def measure(cluster: Cluster, chosen: argparse.Namespace) -> None:
         time.sleep(duration - 1)
         after, seconds = cluster.counts(), time.monotonic() - began
     rate = {name: (after[name] - before[name]) / seconds for name in after}
-    print(f"Each disk was busy for {rate['disk_busy_seconds']:.0%} of the time. In a second it had:")
+    print(
+        f"Each disk was busy for {rate['disk_busy_seconds']:.0%} of the time. In a second it had:"
+    )
     for name in "received", "sent", "scrubbed", "fetched":
         print(f"{rate[f'{name}_bytes'] / 1e6:7.2f} MB {name}")
     operations = sorted(name for name in rate if name.startswith("operations"))
