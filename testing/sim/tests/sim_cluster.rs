@@ -11,7 +11,7 @@ const FIXED: [u64; 6] = [0, 1, 2, 3, 4, 5];
 /// of those bugs also has a mutant.
 const ONCE_FAILED: &[u64] = &[19, 50, 88, 115, 1115, 1393, 31001936, 47001794];
 
-fn simulate(seed: u64, level: &str, defect: &str) -> Output {
+fn build_checker() {
     let builder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-checker");
     assert!(
         Command::new(builder)
@@ -20,6 +20,10 @@ fn simulate(seed: u64, level: &str, defect: &str) -> Output {
             .expect("a shell")
             .success()
     );
+}
+
+fn simulate(seed: u64, level: &str, defect: &str) -> Output {
+    build_checker();
     let mut command = Command::new(PROGRAM);
     command.args(["history", &seed.to_string(), "--trace", level]);
     command.env("KEELHAUL_DEFECT", defect).output().expect("the simulator")
@@ -85,5 +89,21 @@ fn p1_h_restarts_in_turn_cost_no_pass_and_hasty_ones_hide_no_loss() {
     };
     for_each_seed(0..2, 2, run, |seed, report| {
         assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
+    });
+}
+
+#[test]
+fn v_kept_versions_outlast_faults_and_all_others_are_freed() {
+    build_checker();
+    let run = |seed: u64| {
+        let arguments = ["history", &seed.to_string(), "--only-versions"];
+        report(&Command::new(PROGRAM).args(arguments).output().expect("the simulator"))
+    };
+    for_each_seed(0..2, 2, run, |seed, report| {
+        assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
+        assert!(
+            report["counts"]["versions: undo ok"].as_u64() > Some(0),
+            "seed {seed} undid nothing"
+        );
     });
 }

@@ -92,6 +92,7 @@ func Judge(h *history.History, options Options) Report {
 	j.gather()
 	j.gatherFeed()
 	j.checkKeys()
+	j.checkKeptVersions()
 	j.checkAvailability()
 	j.checkReadBacks()
 

@@ -49,12 +49,16 @@ pub(crate) struct Focus {
     /// Has only restarts of storage nodes, in turn and in haste, on wiped and old disks.
     #[arg(long)]
     only_restarts: bool,
+    /// Has buckets that keep versions, beside one ordinary client.
+    #[arg(long)]
+    only_versions: bool,
 }
 
 impl Focus {
     pub(crate) fn flag(self) -> Option<&'static str> {
         let rollbacks = self.only_rollbacks.then_some("--only-rollbacks");
-        rollbacks.or(self.only_restarts.then_some("--only-restarts"))
+        let versions = self.only_versions.then_some("--only-versions");
+        rollbacks.or(versions).or(self.only_restarts.then_some("--only-restarts"))
     }
 }
 
@@ -92,6 +96,8 @@ pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
 pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
     if focus.only_restarts {
         return restarts::EVENTS.map(String::from).into();
+    } else if focus.only_versions {
+        return load::versions::EVENTS.map(String::from).into();
     }
     let faults = Kind::PASSING.into_iter().chain(Kind::DESTRUCTIVE).map(Kind::counted_as);
     let events = faults

@@ -166,6 +166,9 @@ impl Plan {
             self.settings.max_chunk_age = Duration::from_millis(50);
             self.settings.abandon_after = Duration::from_secs(20);
         }
+        if focus.only_versions {
+            (self.faults.repeats_parts, self.rollbacks) = (false, self.rollbacks.min(1));
+        }
         if focus.only_rollbacks { self.only_rollbacks() } else { self }
     }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join, join3};
+use futures::future::{join, join_all, join3};
 use keelhaul_node::Role;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -12,7 +12,7 @@ use super::absence;
 use super::ending::Ending;
 use super::faults::{self, Kind};
 use super::ledger;
-use super::load::{self, Application, Phase};
+use super::load::{self, Application, Phase, versions};
 use super::machine::Machine;
 use super::network::{Link, network};
 use super::operator::{self, Change, Operator, PATIENCE};
@@ -39,6 +39,9 @@ pub(super) async fn play(world: &World) {
         let operator = Operator::new(world);
         match world.plan.focus.only_restarts {
             true => restarts::play(world, &operator).await,
+            false if world.plan.focus.only_versions => {
+                Scenario { world, operator }.play_versions().await
+            }
             false => Scenario { world, operator }.play().await,
         }
     };
@@ -127,6 +130,53 @@ impl Scenario<'_> {
         } else {
             Ending { world, operator }.check_garbage_goes().await;
         }
+    }
+
+    async fn play_versions(&self) {
+        let Self { world, operator } = self;
+        operator.await_healthy().await;
+        load::make_buckets(&operator.client()).await;
+        versions::make_buckets(&operator.client()).await;
+        let config = world.client_config(load::TENANT, "client-0".into());
+        world.add_client(Application::new(0, config, &world.plan));
+        let writers = JoinSet::from_iter((0..6).map(|it| versions::write(operator.client(), it)));
+        let mut has_damage = false;
+        for round in 0..world.plan.faults.rounds {
+            tracing::info!("ROUND {round}");
+            if round == 1 {
+                operator.make(Change::AddShard).await;
+            }
+            has_damage = self.round(has_damage).await;
+        }
+
+        tracing::info!("CALM");
+        operator.await_settled().await;
+        self.check_service().await;
+        for _ in 0..2 {
+            load::read_back(&operator.client()).await;
+        }
+        let names = Vec::from_iter(writers.join_all().await.into_iter().flatten());
+        let read_back = async || {
+            let client = operator.client();
+            join_all(names.iter().map(|name| name.read_back(&client))).await;
+            load::judge(&world.credentials.path("history.jsonl"));
+            ledger::recount(world).await;
+        };
+        read_back().await;
+        if world.plan.rollbacks > 0 {
+            // A recovery that gives writes up could bring back a version that has just expired.
+            versions::await_expiry(&operator.client()).await;
+            self.await_repair(has_damage).await;
+            operator.await_settled().await;
+            if !rollback::play(world, operator).await {
+                return;
+            }
+            operator.resume_collection().await;
+            read_back().await;
+        }
+        versions::empty_buckets(&operator.client(), &names).await;
+        load::judge(&world.credentials.path("history.jsonl"));
+        Ending { world, operator }.check_garbage_goes().await;
     }
 
     /// Takes and returns whether a disk may have damage that nobody has found.

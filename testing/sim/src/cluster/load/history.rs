@@ -147,6 +147,12 @@ impl History {
     }
 }
 
+/// Adds a line that is no attempt.
+pub(super) fn add_line(line: &Value) {
+    tracing::debug!("LINE {line}");
+    history().lines.extend(format!("{line}\n").bytes());
+}
+
 /// Ends the calls of a process that has died.
 pub(crate) fn end_calls_of(process: Pid) {
     let mut history = history();
@@ -164,7 +170,7 @@ pub(super) fn written_names() -> BTreeSet<String> {
 
 /// Writes the history to `path`, and runs the checker on it, which must be beside this program.
 pub(crate) fn judge(path: &Path) {
-    let lines = std::mem::take(&mut history().lines);
+    let lines = history().lines.clone();
     let start = json!({"type": "start", "format": 1, "bucket": BUCKET, "new_bucket": true});
     let text = [format!("{start}\n").as_bytes(), &lines, b"{\"type\":\"end\"}\n"].concat();
     std::fs::write(path, text).expect("a temporary file");
@@ -182,7 +188,7 @@ fn is_write(request: &Value) -> bool {
     request["op"] == "put" || request["op"] == "delete"
 }
 
-fn now_ns() -> u64 {
+pub(super) fn now_ns() -> u64 {
     kernel::now().as_nanos() as u64
 }
 

@@ -6,6 +6,7 @@
 //! - `front` has scripts that go through an S3 front.
 //! - `facts` takes the place of all these while shards go back in time.
 //! - `at_risk` does so in a history of restarts.
+//! - `versions` writes, undoes and removes the versions that buckets keep.
 //! - `neighbours` are rude on purpose.
 //! - `body` makes and checks the bytes.
 
@@ -18,6 +19,7 @@ mod front;
 mod history;
 mod neighbours;
 mod scripts;
+pub(super) mod versions;
 
 use std::collections::BTreeSet;
 use std::error::Error;
