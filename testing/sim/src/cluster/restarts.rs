@@ -147,8 +147,8 @@ impl Scenes<'_> {
         ]);
         let upload = kernel::pick(&[Upload::Small, Upload::Stalling, Upload::Stripe]);
         tracing::info!("HASTE with {twist:?} and {upload:?}");
-        let [mut nodes, gateways, members] =
-            [Role::Storage, Role::Gateway, Role::Catalog].map(|it| world.with_role(Some(it)));
+        let [mut nodes, gateways] =
+            [Role::Storage, Role::Gateway].map(|it| world.with_role(Some(it)));
         nodes.sort_by_cached_key(|_| kernel::fraction().to_bits());
         faults::remember_disks(world);
         let client = load::client_at(world, &gateways[0]);
@@ -174,15 +174,10 @@ impl Scenes<'_> {
         } else {
             objects.put(&client, upload).await;
         }
-        let slow_catalog =
-            |delay| members.iter().for_each(|it| network().link(it.ip).delay = delay);
         match twist {
             SlowSeal | SlowSealAtFormerGateway => {}
             Twist::None => lose_disk(&victims[0]),
-            SlowCatalog => {
-                slow_catalog(POLL / kernel::pick(&[5, 10, 20]));
-                lose_disk(&victims[0]);
-            }
+            SlowCatalog => cuts.extend(self.lose_in_a_count(&victims[0], &victims[1]).await),
             Move => cuts.extend(self.lose_in_a_move(&victims[0], &victims[1]).await),
         }
         for victim in &victims[1..] {
@@ -190,13 +185,36 @@ impl Scenes<'_> {
             lose_disk(victim);
         }
         sleep(POLL.mul_f64(4.0 * kernel::fraction())).await;
-        slow_catalog(Duration::ZERO);
         network().mend(&cuts);
         if twist == SlowSealAtFormerGateway {
             let (name, address) = (gateways[0].name.into(), gateways[0].address().to_string());
             world.roster.borrow_mut().gateways.insert(name, address);
             self.apply().await;
         }
+    }
+
+    /// Gives the paths that it has left cut, so that no pass ends before the keepers do.
+    async fn lose_in_a_count(
+        &self,
+        first: &Rc<Machine>,
+        second: &Rc<Machine>,
+    ) -> Vec<(IpAddr, IpAddr)> {
+        let [keepers, gateways, members] =
+            [Role::Keeper, Role::Gateway, Role::Catalog].map(|it| self.world.with_role(Some(it)));
+        lose_disk(first);
+        sleep(POLL.mul_f64(4.0 + kernel::fraction())).await;
+        let members = Vec::from_iter(members.iter().filter_map(|it| it.process()));
+        members.iter().for_each(|member| member.pause());
+        sleep(POLL).await;
+        let unasked = paths(&keepers, &gateways);
+        network().cut(&unasked);
+        lose_disk(second);
+        second.revive();
+        sleep(POLL / 2).await;
+        members.iter().for_each(|member| member.resume());
+        sleep(POLL * 3 / 2).await;
+        keepers.iter().for_each(|keeper| keeper.kill());
+        unasked
     }
 
     /// Gives the paths that it has left cut.
