@@ -6,7 +6,8 @@ cluster is healthy only while those same processes run. So any start of a storag
 removal of one, makes the cluster unhealthy until a fast pass has ended.
 
 **Status:** decided in the second version, and still in force. We call this check the *audit*. It
-replaces [a rule that compared the ids of disks](health-report.md).
+replaces [a rule that compared the ids of disks](health-report.md). Most starts
+[no longer need a pass](restarts-without-a-pass.md).
 
 ## The problem
 
