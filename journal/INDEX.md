@@ -45,6 +45,7 @@
 - [A storage node that is removed while it is dead counts as an empty disk](giving-up-dead-nodes.md). Two dead nodes could never be removed.
 - [The health report reads every key range, and compares storage nodes' epochs with the map](health-by-observation.md). A shard that had been made anew passed for healthy.
 - [The health report is made afresh for each request](health-report.md). Scripts wipe the next node as soon as they see "healthy".
+- [Repair goes by the idle time of each disk that it uses](idle-time-repair.md). One rate was too fast for a spinning disk, and too slow for an idle one.
 - [A pipe's bytes stay in memory until they are durable](keeping-a-pipes-bytes.md). Asking for a checkpoint early keeps a slow link busy.
 - [Moving a placement group is a repair](moving-a-group.md). So there is no progress to record or recover.
 - [Nodes call a gateway with ordinary requests](nodes-call-gateways.md). A refusal cannot wait, and should not mean success.
@@ -57,10 +58,13 @@
 - [A node stops when its files are removed, and takes only an empty folder for a new disk](removed-files.md). Writes had been saved into files that no start would find.
 - [A fence is removed within minutes, unless an older upload is still running](removing-old-fences.md). They had piled up for a day.
 - [The keeper finds what to repair by comparing nodes, and keeps no queue](repair.md). A queue is wrong after a wiped disk or a lost message.
+- [A restart audits only the node's groups, if their other members have kept their disks](restarts-without-a-pass.md). One restart of a storage node would have meant a day of ill health at ten billion objects.
 - [A resumed upload is verified with one running checksum](resuming-uploads.md). Reading the saved bytes again is the cost that resuming is meant to save.
 - [A node that returns gets its groups back](returning-nodes.md). A reboot had copied a machine's data twice.
 - [A large disk is rebuilt by about as many disks as there are](spreading-repair.md). An emptied disk would have taken eleven days.
 - [A storage node answers for its status on threads of their own](status-threads.md). Busy nodes had been taken for dead.
+- [The keeper is sent, and looks into, only the groups that have changed](surveys-of-what-changed.md). Each second's survey cost as much as the cluster was large.
+- [The sweep goes by windows of groups that fit its filter](sweep-in-windows.md). The sweep's filter had to hold every chunk of the cluster.
 - [A report that is true in both directions](true-health-report.md). Lost means known to be gone, and garbage is never taken for a lack of copies.
 - [A write's outcome is unknown only if an attempt sent its whole body](unknown-outcomes.md). Otherwise the application can rely on its having failed.
 - [The keeper asks every storage node itself](watching-storage-nodes.md). Letting nodes ask each other was cheaper, and hid those that the keeper could not reach.
@@ -76,6 +80,7 @@
 - [A bucket that is made again keeps its id](bucket-ids.md). A write that is resent after the delete is still recognised.
 - [Any writer finishes the delete of a bucket](deleting-a-bucket.md). It then needs no lock and no timeout.
 - [A bucket's feed is one log in each range of the catalog](feed.md). A write commits its entry on its own shard, and a split copies the log whole.
+- [Versions of one name share a layout, which one record counts](kept-versions.md). A delete or an overwrite can be undone, and no bytes move.
 - [A part is an ordinary write, and completing an upload moves no bytes](multipart.md). A transaction cannot check 10,000 parts.
 - [A copy of an object onto itself commits only over the version that it read](self-copies.md). It could undo a write that came in between.
 - [A waiting request is told only that a key may have changed](waiting-for-a-write.md). Polling costs too much, and a pushed value could be stale.
@@ -144,7 +149,9 @@
 - [Direct writes are made from huge pages, and kept short beside small puts](huge-pages-for-writes.md). The memory that a write came from mattered more than the number in flight.
 - [A write does not wait long for its third copy](late-third-copy.md). A long wait hid slow nodes, and dropping them at once failed writes.
 - [The wait before a read goes to a second node grows with the load](limiting-hedges.md). A fixed limit multiplied an overload.
+- [A full disk starts from summaries of its segments, into a packed index](segment-summaries.md). A start had read every record, and a full disk was given up for dead first.
 - [A storage node's records have a table at the front, and no log to replay](segment-tables.md). In a log, damage looks like the end, and a delete needs space.
+- [A spinning disk gathers cells, reads ahead, and commits twice a second](spinning-disks.md). A cell that was sent in one append had been written in several places.
 - [A storage node writes all uploads' blocks in the order of their arrival](storage-layout.md). A file for each chunk, and a sparse file, cost more CPU.
 - [A stripe takes over the pages that its blocks arrived in](stripe-memory.md). Granting a stripe as credit would have needed a second kind of window.
 - [A gateway has two connections to each storage node](two-links.md). Small requests should not queue behind bulk. The measurement was inconclusive.
