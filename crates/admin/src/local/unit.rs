@@ -251,11 +251,19 @@ impl Unit {
 
     /// Whether it runs, and has yet to accept its data folder.
     pub(super) fn is_opening(&self) -> bool {
-        matches!(self.role, Role::Storage | Role::Catalog)
-            && self.listens_at(&self.address) == Some(false)
+        match self.role {
+            Role::Catalog => self.listens_at(&self.address) == Some(false),
+            // It listens meanwhile, to say that it is starting. It has no metrics of its store yet.
+            Role::Storage => {
+                let metrics = keelhaul_node::http::get(&self.metrics, "/metrics", ANSWER_TIMEOUT);
+                let has_store = metrics.unwrap_or_default().contains("keelhaul_storage_chunks");
+                self.listens_at(&self.address).is_some_and(|listens| !(listens && has_store))
+            }
+            _ => false,
+        }
     }
 
-    /// Waits until it has accepted its data folder, which it shows by listening, or has stopped.
+    /// Waits until it has accepted its data folder, or has stopped.
     /// One that is too slow may yet refuse the folder, so that is an error, but it is left running.
     pub(super) fn await_its_folder(&self) -> anyhow::Result<()> {
         if wait(3 * PROCESS_TIMEOUT, || !self.is_opening()) {
