@@ -39,6 +39,7 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
     let is_fixed = |line: &str| {
         ![
             "#memory",
+            "#sweep_memory",
             "#cache",
             "#threads",
             "#capacity",

@@ -123,6 +123,6 @@ mod tests {
             assert!(count(&file[..at]).is_err() && count(&damaged).is_err(), "byte {at}");
         }
         file[19] += 1;
-        assert!(matches!(count(&file), Err(BackupError::NewerFormat(2))));
+        assert!(matches!(count(&file), Err(BackupError::NewerFormat(it)) if it == FORMAT + 1));
     }
 }
