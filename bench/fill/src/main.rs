@@ -70,7 +70,8 @@ fn main() -> anyhow::Result<()> {
     let sample = Sample::new(map, bucket).for_shard(member.shard);
     let sample = if args.uncounted { sample } else { sample.counted(args.objects) };
     let store = keelhaul_shard::create(&member)?;
-    store.load(BTreeMap::from_iter(sample.base_rows()))?;
+    // In one file they would span all the others, which the member would then have to compact.
+    sample.base_rows().into_iter().try_for_each(|row| store.load([row]))?;
 
     let (step, next) = (ROWS_AT_ONCE * roster.shards.len() as u64, AtomicU64::new(0));
     let work = || -> anyhow::Result<usize> {
