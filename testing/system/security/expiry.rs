@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
-use keelhaul_client::{Config, ErrorKind, Key, LifecycleRule, ListOptions, PutOptions};
+use keelhaul_client::{
+    ChangeKind, Config, ErrorKind, Key, LifecycleRule, ListOptions, PutOptions, WatchFrom,
+};
 use keelhaul_lab::eventually;
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_model::cluster::policy_change::Change;
@@ -297,4 +299,36 @@ async fn o_123_a_lifecycle_rule_ends_uploads_and_waits_for_the_lock_on_old_versi
     eventually("its marker goes", async || versions(&farm).await == 2).await;
     let held = farm.client.usage().await.unwrap().usage;
     assert_eq!((held.old_versions, held.uploads), (1, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_7_a_bucket_with_many_rules_does_not_keep_another_waiting() {
+    let points = tempfile::tempdir().unwrap();
+    let cluster = keelhaul_lab::Cluster::builder().gateways(1).storage(3).catalog_shards(1);
+    let cluster = cluster.env("KEELHAUL_CRASH_POINTS", points.path().to_str().unwrap()).start();
+    let (farm, hold) = (Farm::on(cluster, |_| {}).await, points.path().join("ExpiryListed"));
+    let names = Vec::from_iter((0..200).map(|n| format!("{n:03}")));
+    for (bucket, names) in [("many", &names[..]), ("one", &names[..1])] {
+        farm.cluster.run(&["mb", "--feed", &format!("kh://{bucket}")]);
+        let put = |name| farm.client.put(bucket, name, Bytes::new(), PutOptions::default());
+        try_join_all(names.iter().map(|name| put(name))).await.unwrap();
+    }
+    wait_until_all_are_a_millisecond_old(&farm).await;
+
+    std::fs::write(&hold, "").unwrap();
+    let rules = names.iter().map(|name| lifecycle_rule(name, 1)).collect();
+    farm.client.set_lifecycle("many", rules).await.unwrap();
+    eventually("the keeper is held", async || std::fs::read(&hold).unwrap() == b"held").await;
+    farm.admin(&["expire", "kh://one", "--after=1ms"]);
+    std::fs::remove_file(hold).unwrap();
+    eventually("all expire", async || farm.client.usage().await.unwrap().usage.objects == 0).await;
+    let deleted_ms = async |bucket| {
+        let page =
+            farm.client.changes(bucket, "", &WatchFrom::Start, Duration::ZERO).await.unwrap();
+        let deletes = page.changes.into_iter().filter(|it| it.kind() == ChangeKind::Delete);
+        Vec::from_iter(deletes.map(|it| it.modified_ms))
+    };
+    let (many, one) = (deleted_ms("many").await, deleted_ms("one").await[0]);
+    let ahead = many.iter().filter(|time| **time < one).count();
+    assert!(many.len() == 200 && ahead < 10, "it waited for {ahead} of {} rules", many.len());
 }

@@ -136,23 +136,22 @@ impl<'a> Indexes<'a> {
         self.list.indexes.iter().any(|index| index.cursor.is_some())
     }
 
-    /// Takes one step with each of those. Says whether the next can follow at once.
+    /// Takes a step with one of those, each in its turn. Says whether the next can follow at once.
     pub async fn build(&mut self, rules: &[ExpiryRule]) -> Result<bool> {
-        if !self.are_unfinished() {
-            return Ok(false);
-        }
         let mut indexes = self.list.indexes.clone();
-        for index in &mut indexes {
-            match index.cursor.clone() {
-                Some(from) if index.is_retired => index.cursor = self.empty(index, &from).await?,
-                Some(from) => self.fill(index, &from, rules).await?,
-                None => {}
-            }
+        let Some(at) = indexes.iter().position(|it| it.cursor.is_some()) else { return Ok(false) };
+        let mut index = indexes.remove(at);
+        let from = index.cursor.take().unwrap_or_default();
+        if index.is_retired {
+            index.cursor = self.empty(&index, &from).await?;
+        } else {
+            self.fill(&mut index, &from, rules).await?;
         }
-        indexes.retain(|index| !index.is_retired || index.cursor.is_some());
-        let is_midway =
-            indexes.iter().any(|it| it.cursor.as_ref().is_some_and(|at| !at.is_empty()));
-        self.replace(indexes).await.map(|()| is_midway)
+        let begins_again = index.cursor.as_ref().is_some_and(Bytes::is_empty);
+        indexes.extend(Some(index).filter(|it| !it.is_retired || it.cursor.is_some()));
+        let mut cursors = indexes.iter().filter_map(|it| it.cursor.as_ref());
+        let goes_on = cursors.any(|at| !begins_again || !at.is_empty());
+        self.replace(indexes).await.map(|()| goes_on)
     }
 
     /// Indexes a page of the records that are older than `index`. Commits index the others.

@@ -24,6 +24,8 @@ pub(super) struct Walk {
     pub(super) rules: Arc<Vec<ExpiryRule>>,
     /// One for each rule.
     places: Vec<Place>,
+    /// The rules that were due at this time have their turns before the next rest.
+    round: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -39,17 +41,24 @@ struct Place {
 impl Walk {
     pub(super) fn new(rules: Arc<Vec<ExpiryRule>>) -> Self {
         let places = vec![Place { due: Instant::now(), cursor: None, spared: 0 }; rules.len()];
-        Self { rules, places }
+        Self { rules, places, round: None }
     }
 
-    /// Goes through a page for each rule. Says how long to rest, unless there is more to do at once.
+    /// The rule that has waited longest for its turn.
+    fn next(&mut self) -> Option<usize> {
+        let round = *self.round.get_or_insert_with(Instant::now);
+        let waits = |at: &usize| self.places[*at].cursor.is_some() || self.places[*at].due <= round;
+        (0..self.places.len()).filter(waits).min_by_key(|at| self.places[*at].due)
+    }
+
+    /// Goes through one page of one rule. Says how long to rest, unless there is more to do at once.
     pub(super) async fn step(
         &mut self,
         keeper: &Keeper,
         range: &KeyRange,
         bucket: BucketName<'_>,
     ) -> Result<Option<Duration>, Error> {
-        let rules = &self.rules;
+        let rules = &self.rules.clone();
         let shortest = rules.iter().map(|it| rest_for(time_of(it))).min().unwrap_or_default();
         let mut indexes = match Indexes::open(&keeper.catalog, range, bucket).await {
             Err(Error::BucketNotFound) => return Ok(Some(shortest)),
@@ -63,14 +72,20 @@ impl Walk {
             indexes.follow(rules).await?;
         }
         let (have_grown, is_building) = (indexes.are_unfinished(), indexes.build(rules).await?);
-        for (rule, place) in rules.iter().zip(&mut self.places) {
-            if place.due <= Instant::now() || have_grown && place.spared == 0 {
-                place.advance(keeper, &indexes, rule).await?;
-            }
+        if have_grown {
+            let now = *self.round.insert(Instant::now());
+            let unhindered = self.places.iter_mut().filter(|place| place.spared == 0);
+            unhindered.for_each(|place| place.due = place.due.min(now));
         }
-        if is_building || self.places.iter().any(|place| place.cursor.is_some()) {
+        if let Some(at) = self.next() {
+            // If it fails, the others go first.
+            self.places[at].due = Instant::now();
+            self.places[at].advance(keeper, &indexes, &rules[at]).await?;
+        }
+        if is_building || self.next().is_some() {
             return Ok(None);
         }
+        self.round = None;
         let longest = if indexes.are_unfinished() { shortest } else { Duration::MAX };
         let rests = self.places.iter().map(|place| place.due - Instant::now());
         Ok(rests.chain([longest, LONGEST_REST]).min())
