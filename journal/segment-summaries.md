@@ -47,6 +47,7 @@ segment's size and time of modification. Each delete changes that time, which is
 more after the table.
 
 The first figure for a spinning disk, 13.8 s, flattered us: every segment had its summary. After a crash the last one has
-none, and its spare is 64 MiB of zeros that must be read too, since nothing marks the end of a table. The tool now leaves both.
+none, and its spare is 64 MiB of zeros that must be read too, since nothing marks the end of a table. The tool now leaves both,
+and gives 15.2 s, which misses our aim of 15.
 
 **Topic:** Storing bytes. A start had read every record, and a full disk was given up for dead first.

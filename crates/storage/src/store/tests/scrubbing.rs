@@ -61,8 +61,11 @@ async fn p4_f_a_chunk_does_not_escape_a_pass_by_being_compacted() {
 
 #[tokio::test(start_paused = true)]
 async fn a_pass_takes_its_period_unless_the_least_rate_is_quicker() {
-    let (_disk, store) = fresh();
+    let (disk, store) = fresh();
     stock(&store).await;
+    // By this test's clock, a spare segment that is still being made would seem to hang.
+    drop(store);
+    let store = open(&disk);
     for (least_rate, seconds) in [(1, 1000), (1 << 20, 10)] {
         let started = tokio::time::Instant::now();
         crate::chores::scrub_once(&store, least_rate, Duration::from_secs(1000)).await.unwrap();
