@@ -239,6 +239,7 @@
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
+- [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
 - [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
 - [An `Idempotency-Key` was unknown at another front](bugs/idempotency-key-unknown-at-another-front.md).

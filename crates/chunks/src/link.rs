@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::{Connection, Dialer};
+use keelhaul_mux::{Code, Connection, Dialer};
 use prost::Message;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
@@ -170,10 +170,8 @@ impl Link {
     }
 
     async fn dial(&self) -> Option<Connection> {
-        let server_name = format!("{}.storage.keelhaul", self.name);
-        let hello = LinkHello { bulk: self.is_bulk }.encode_to_vec().into();
-        match self.linker.dialer.dial(&self.address, &server_name, hello).await {
-            Ok((connection, _welcome)) => {
+        match self.until_admitted().await {
+            Ok(connection) => {
                 self.set_down(None);
                 self.state.send_replace(State::Open(connection.clone()));
                 Some(connection)
@@ -183,6 +181,24 @@ impl Link {
                 self.set_down(Some(&reason));
                 self.state.send_replace(State::Failed(Error::new(ErrorKind::Unavailable, reason)));
                 None
+            }
+        }
+    }
+
+    /// A node that is full of requests has no room for a link until some have ended. It is not down, so
+    /// it gets as long as a slow handshake would.
+    async fn until_admitted(&self) -> Result<Connection, keelhaul_mux::Error> {
+        let server_name = format!("{}.storage.keelhaul", self.name);
+        let deadline = Instant::now() + DEAD_AFTER;
+        loop {
+            let hello = LinkHello { bulk: self.is_bulk }.encode_to_vec().into();
+            match self.linker.dialer.dial(&self.address, &server_name, hello).await {
+                Err(keelhaul_mux::Error::Closed { code: Code::BUSY, .. })
+                    if Instant::now() < deadline =>
+                {
+                    sleep(POLL).await
+                }
+                dialled => return Ok(dialled?.0),
             }
         }
     }
