@@ -70,6 +70,11 @@ listed on purpose where fewer than three domains would remain, and no change of 
 That check is known to fail one more kind of history, which seed 1 gave at `836403e1`. A put was in flight at the
 crash, and the copy confirmed its retry. The latest disks were then salvaged, with a record whose bytes were gone.
 
+Two later histories were of the same kinds. A shard that was added beside a silent node listed it with no note, and
+another node then lost its disk. And a put lost its gateway in the crash, and was confirmed by the old copy, with new
+chunks. The operator then replaced that copy with the latest disks, which had the first attempt's record, and the
+recovery said that it lost confirmed writes. The operator now follows the status in those two cases as well.
+
 A third kind was the simulator's own. It gave a shard's first creation no mark, so its notes passed for those of
 its successor, which stopped.
 

@@ -47,6 +47,9 @@ pub(crate) struct Facts {
     given_up: RefCell<Vec<(String, String)>>,
     /// When each put that failed was under way, by its bucket and name. No reader asks for those.
     unconfirmed: RefCell<BTreeMap<(String, String), Range<Duration>>>,
+    /// The same for those that succeeded after their gateway had died, and with it an attempt that had
+    /// chunks of its own.
+    repeated: RefCell<BTreeMap<(String, String), Range<Duration>>>,
     doors: RefCell<Vec<Door>>,
     confirmed: Notify,
     /// The highest version so far, and what that was when the last recovery ended.
@@ -222,7 +225,7 @@ impl Facts {
         }
     }
 
-    /// Deletes an object that the status lists as lost. It must be of a put that was under way during
+    /// Deletes an object that the status lists as lost. It must be of an attempt that was under way during
     /// `time`, and was never confirmed.
     pub(crate) async fn delete_lost(
         &self,
@@ -236,7 +239,8 @@ impl Facts {
             return;
         }
         let put = self.unconfirmed.borrow().get(&key).cloned();
-        let is_explained = put.is_some_and(|put| put.end >= time.start && put.start <= time.end);
+        let is_explained = put.is_some_and(|put| put.end >= time.start && put.start <= time.end)
+            || self.repeated.borrow().get(&key).is_some_and(|put| put.contains(&time.end));
         require!(is_explained, Check::NoLoss, "{lost:?} is no unconfirmed put of {time:?}");
         count("rollback: an unconfirmed put came back without its bytes");
         let deleted = client.delete(&lost.bucket, &lost.name, Default::default()).await;
@@ -266,6 +270,9 @@ impl Facts {
             self.unconfirmed.borrow_mut().insert((bucket, name), began..kernel::now());
             return false;
         };
+        if door.process() != witness {
+            self.repeated.borrow_mut().insert((bucket.clone(), name.clone()), began..kernel::now());
+        }
         require!(version > earlier, Check::Rollback, "v{version} follows a recovery at v{earlier}");
         self.highest_version.update(|highest| highest.max(version));
         self.learn(Fact { bucket, name, exists: true, time: began..kernel::now(), witness });

@@ -26,22 +26,25 @@ pub(super) struct Causes {
     pub(super) forked: Option<Range<Duration>>,
     /// A storage node that was added, and at once cut off from the members. It may be listed with no note.
     pub(super) newcomer: Option<&'static str>,
+    /// A shard that was added, and the storage nodes that were at once cut off from it. So may those.
+    pub(super) new_shard: Option<(u32, Vec<&'static str>)>,
     /// The storage nodes that have lost their disks.
     pub(super) emptied: Vec<&'static str>,
 }
 
 impl Rollbacks<'_> {
     pub(super) async fn follow_advice(&self, status: &Report) {
-        let Causes { forked, newcomer, emptied } = self.causes.borrow().clone();
+        let Causes { forked, newcomer, new_shard, emptied } = self.causes.borrow().clone();
         if let Some(time) = forked.filter(|_| !self.is_beyond_repair.get()) {
             for lost in &status.lost_objects {
                 self.facts.delete_lost(&self.operator.client(), lost, &time).await;
             }
         }
-        let Some(newcomer) = newcomer.filter(|_| !emptied.is_empty()) else { return };
-        let without_notes = BTreeSet::from_iter(emptied.iter().copied().chain([newcomer]));
         for (shard, awaited) in status.problems.iter().filter_map(|it| awaited_notes(it)) {
-            if awaited == without_notes {
+            let unmet = new_shard.iter().filter(|it| it.0 == shard).flat_map(|it| &it.1);
+            let unmet = Vec::from_iter(unmet.chain(&newcomer).copied());
+            let without_notes = BTreeSet::from_iter(emptied.iter().chain(&unmet).copied());
+            if !emptied.is_empty() && !unmet.is_empty() && awaited == without_notes {
                 self.open_without(shard, &emptied).await;
             }
         }

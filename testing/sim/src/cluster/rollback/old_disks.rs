@@ -85,6 +85,9 @@ impl Rollbacks<'_> {
         let newcomer = storage.last().filter(|_| *change == Some(Change::AddStorage));
         self.causes.borrow_mut().newcomer =
             newcomer.filter(|it| has(&silent, it)).map(|it| it.name);
+        let is_new = *change == Some(Change::AddShard) && target.has_got_keys;
+        self.causes.borrow_mut().new_shard =
+            is_new.then(|| (self.world.shards().len() as u32 - 1, names(&silent)));
         let outdate = async {
             sleep(up_to(&[0, 0, 300, 3000])).await;
             let (copies, copied_at) = (copy(&[&members[..], &storage].concat()), kernel::now());
