@@ -149,8 +149,9 @@ async fn p3_c_a_paused_gateway_that_wakes_does_not_apply_a_write_again() {
 async fn p6_a_a_small_operation_leaves_a_paused_gateway_before_that_is_ejected() {
     let farm = Farm::replicated(|_| {}).await;
     farm.put("thumb", &"x".into()).await;
-    let leaves_early = async || {
-        let (client, log) = connect(&farm.cluster, |it| (it.discover, it.connections) = (false, 2));
+    let leaves_early = async |connections| {
+        let (client, log) =
+            connect(&farm.cluster, |it| (it.discover, it.connections) = (false, connections));
         client.ready().await.unwrap();
         tokio::time::sleep(Duration::from_millis(300)).await;
         let victim = log.gateway_at(0);
@@ -160,7 +161,8 @@ async fn p6_a_a_small_operation_leaves_a_paused_gateway_before_that_is_ejected()
         let first = log.take_attempts().remove(0);
         *first.gateway == victim && first.ended - first.started < Duration::from_millis(240)
     };
-    eventually("an operation has left early", leaves_early).await;
+    eventually("an operation has left early", async || leaves_early(2).await).await;
+    eventually("one has left its only connection", async || leaves_early(1).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,5 @@
 //! One more connection, when all the others lead to one gateway: for the retries that it has refused,
-//! or to compare its pings with.
+//! for small operations while it has stalled, or to compare its pings with.
 //!
 //! A gateway may have lost one shard, or a few storage nodes, and serve everything else. It does not
 //! count as cut off for that (O-79), and nor is it left: if that part is down for all, the transfers

@@ -247,7 +247,10 @@ impl Pool {
             };
             (link, candidate)
         };
-        let detour = route.avoid.or(route.lacking).and_then(|_| self.detour.link());
+        let detour = self.detour.link().filter(|_| {
+            route.avoid.or(route.lacking).is_some()
+                || route.is_small && self.links().any(|it| stalls::may_have_stalled(&it))
+        });
         let (links, candidates): (Vec<_>, Vec<_>) =
             self.links().chain(detour).map(describe).unzip();
         let delay = route.delays(&candidates);

@@ -25,15 +25,21 @@ pub(super) async fn run(pool: Arc<Pool>) {
             let asleep_at = Instant::now();
             sleep(CHECK_EVERY).await;
             // After a pause of this process, answers may be waiting unread.
-            if asleep_at.elapsed() < 2 * CHECK_EVERY && !check(&pool.all_links()) {
+            if asleep_at.elapsed() < 2 * CHECK_EVERY && !check(&pool) {
                 break;
             }
         }
     }
 }
 
+/// If a pool has no other gateway than such a one, it takes a [detour](super::detour).
+pub(super) fn may_have_stalled(link: &Link) -> bool {
+    link.connection.silence() >= POLL_PERIOD / 2 + TIMES_THE_SLACK * link.connection.slack()
+}
+
 /// Says whether any small operation is outstanding.
-fn check(links: &[Arc<Link>]) -> bool {
+fn check(pool: &Pool) -> bool {
+    let links = &pool.all_links();
     let busy = || links.iter().filter(|link| link.load.outstanding() > 0);
     let is_any_late = busy().any(|link| link.connection.silence() > link.connection.slack());
     for link in links {
@@ -51,11 +57,15 @@ fn check(links: &[Arc<Link>]) -> bool {
                 && other.connection.is_usable()
                 && other.connection.unheard_for() < silence / 2
         };
-        if silence > slack && links.iter().any(answers) {
+        if silence <= slack {
+            continue;
+        } else if links.iter().any(answers) {
             load.record(silence, Instant::now());
             if silence >= POLL_PERIOD + slack {
                 connection.give_up(Repeatable::Small);
             }
+        } else if load.outstanding() > 0 && may_have_stalled(link) {
+            pool.look_for_better(link);
         }
     }
     busy().next().is_some()
