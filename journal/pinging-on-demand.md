@@ -20,6 +20,13 @@ A paused gateway cost 449 ms: up to 250 for the next ping, and three checks, 100
 The wait includes sixteen round trips, and not the four of a connection's usual slack. On a link of 20 ms, four
 would give 180 ms, which is less than one retransmission takes.
 
+Copies over twelve slow and lossy links (`bench.links`, 5 and 50 Mbit/s, `cp` and Go) all ended, at 83 to 102% of plain TCP.
+
+## A wrong guess
+
+That a pool always has another gateway. With a pause every 3 s, connections that had left one gateway had yet to
+return, and some Rust clients had all four on the next. Their operations waited 800 ms, until those were replaced.
+
 The Go client used to pause for up to 20 ms before its first retry after a loss. It now goes at once, as Rust's does.
 
 **Topic:** Failure, repair and collection. Faster routine pings would have cost every parked connection.

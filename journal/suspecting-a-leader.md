@@ -29,6 +29,14 @@ heartbeats came after the refusal, and both followers trusted it again. The serv
 again, and the simulator had reported only the first. It now does as the server does, and `refused_by` says that
 drivers must.
 
+Each of seven mutants of these rules fails within 600 histories.
+
+## What was measured
+
+[The figures](../docs/benchmarks/failover.md) meet the aims in the median trial and miss them in the worst, and ten
+minutes of overload had two elections. With one cluster at half that load on six cores, three kills cost 30 ms at most, and
+three pauses 216.
+
 ## What it costs
 
 - Heartbeats are twice as frequent.

@@ -107,9 +107,11 @@ def elections(rig: Rig, seconds: int) -> dict[str, float]:
         with rust_load(place, seconds, f"--clients={CROWD}") as report:
             pass
         after = max(metric(node, "catalog_term") for node in place.having("catalog"))
+        logs = "".join(it.read_text() for it in place.folder.glob("cluster/nodes/catalog-*/log"))
     rows = report["classes"].values()
     return {
         "elections": after - before,
+        "hand_overs": logs.count("handing over"),
         "ops_s": sum(row["ops"] for row in rows) / seconds,
         "delivered": min(
             100 * row["bytes"] / row["offered_bytes"] for row in rows if row["offered_bytes"]
