@@ -149,7 +149,7 @@ sim: setup
 
 ## The same for one catalog shard alone, which is far faster, and checked more closely.
 sim-shard: setup
-	$(SIMULATE) shard $(SEED:%=--seed=%) --seeds=$(or $(SEEDS),10000) $(SIM)
+	$(SIMULATE) shard $(SEED:%=--seed=%) --seeds=$(or $(SEEDS),12000) $(SIM)
 
 ## The same for one shard on old disks, with the storage nodes that keep its notes.
 sim-proof: setup

@@ -18,7 +18,7 @@ fn require_pass(seed: u64, report: &shard::Report) {
 fn a_shard_is_safe_under_faults_and_recovers_after_them() {
     let mut counts = Counts::default();
     let run = |seed| shard::run(seed, Options::default());
-    for_each_seed(0..600, 2, run, |seed, report| {
+    for_each_seed(0..720, 2, run, |seed, report| {
         require_pass(seed, &report);
         counts.add(&report.counts);
     });

@@ -80,7 +80,9 @@ async fn a_leader_that_is_asked_to_stop_hands_over() {
     let order = shard.leader_first().await;
     let before = shard.status(order[0]).await.unwrap();
     shard.members[order[0]].stop(Signal::TERM);
-    // Without a hand-over, the others would still be waiting out the election timeout.
+    // Without a hand-over, it would not have lived to see the next term.
+    let log = std::fs::read_to_string(&shard.members[order[0]].log).unwrap();
+    assert!(log.contains(&format!("the shard's leader term={}", before.term.next())), "{log}");
     let others = join_all(order[1..].iter().map(|index| shard.status(*index))).await;
     assert!(others.iter().flatten().any(|status| status.term > before.term), "{others:?}");
     let leader = shard.wait_until_healthy().await;
