@@ -45,9 +45,13 @@ they do not give each change's own gain.
 | A piece gives up its place before its seal, records are read ahead, and two fetches run at once | Small objects elsewhere | 6.2 | 12.5 |
 | Repair's seals are gathered | With downloads too, a cache of 64 MiB, and a fill of many uploads at once | 3.8 | 4.1 |
 | The same | Half as much data, from eight uploads at once | 10.9 | 15.8 |
+| A spinning disk keeps each cell in one place | As in the third row | 9.5 | 18.0 |
 
 We first blamed the third row on the small cache, and a larger one changed nothing. A source's read took 30 ms in place of 9,
-because the blocks of uploads that arrive together are mingled in the heap.
+because the blocks of uploads that arrive together were mingled in the heap.
+
+Three hours would take 11.9 MB/s for a column, so that aim is missed. Columns of 100 GB would meet it on idle disks, and
+raise the 5.6% above to about 7%.
 
 The scene flatters in one way: a disk's records are so few that they stay in its cache. A full disk would need one more seek
 for each dozen pieces.
