@@ -118,6 +118,10 @@ fn check_query(headers: &HeaderMap, query: &[(String, String)], is_covered: bool
                 let message = "A URL lasts a week at most.";
                 return Err(s3_error!(AuthorizationQueryParametersError, "{message}"));
             }
+            // Version 2 is older than this sub-resource, which would turn a put into a lock.
+            "retention" if !is_covered => {
+                return Err(s3_error!(AccessDenied, "?retention takes a signature of version 4."));
+            }
             _ if name.starts_with("x-amz-meta-") && !is_covered && !headers.contains_key(name) => {
                 return Err(s3_error!(AccessDenied, "?{name} is not signed."));
             }
