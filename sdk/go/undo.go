@@ -69,8 +69,8 @@ func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOpt
 	if err != nil {
 		return nil, err
 	}
-	if cmp.Or(settings.PendingVersioning, settings.Versioning) == nil {
-		return refuse(ErrInvalid, "the bucket keeps no old versions")
+	if it := cmp.Or(settings.PendingVersioning, settings.Versioning); it == nil || it.Suspended {
+		return refuse(ErrInvalid, "the bucket keeps no old versions; an undo needs that turned on")
 	}
 	for page, err := range c.versionPages(ctx, bucket, name, !u.Prefix) {
 		if err != nil {

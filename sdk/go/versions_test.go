@@ -82,6 +82,17 @@ func TestO137AnUndoSparesNewNamesAndWritesMadeMeanwhile(t *testing.T) {
 	s.expect("show/new", []byte("new"))
 }
 
+func TestNoUndoDestroysAVersionThatWouldNotBeKept(t *testing.T) {
+	s, ctx := newKeepingStore(t, time.Hour, nil), t.Context()
+	old := s.put("a", []byte("old")).Version
+	if err := s.KeepOld(ctx, s.bucket, 0, nil); err != nil {
+		t.Fatal(err)
+	}
+	s.put("a", []byte("only"))
+	expectFailure(t, errorOf(s.Undo(ctx, s.bucket, "a", &keelhaul.UndoOptions{Version: old})), keelhaul.ErrInvalid)
+	s.expect("a", []byte("only"))
+}
+
 func TestALockHolds(t *testing.T) {
 	s, ctx := newKeepingStore(t, time.Hour, &keelhaul.KeepOptions{Lock: true}), t.Context()
 	expectFailure(t, errorOf(s.DeleteVersion(ctx, s.bucket, "a", s.put("a", nil).Version, nil)), keelhaul.ErrForbidden)

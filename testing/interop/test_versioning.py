@@ -139,6 +139,29 @@ class Versioning(VersionedCase):
             self.assertEqual(self.ids()[0], (joined, True))
         self.assertEqual(self.read("a", VersionId=joined), b"old")
 
+    def test_no_undo_destroys_a_version_that_would_not_be_kept(self):
+        self.set_versioning()
+        old = self.put("a", b"old")["VersionId"]
+        self.set_versioning("Suspended")
+        self.put("a", b"only")
+        undo = ["keelhaul", "undo", f"kh://{self.bucket}/a", "--version", old]
+        with self.assertRaisesRegex(AssertionError, "keeps no old versions"):
+            self.tool(*undo)
+        self.set_versioning()
+        self.tool(*undo)
+        self.assertEqual([self.read("a"), self.read("a", VersionId="null")], [b"old", b"only"])
+
+    def test_a_version_that_came_back_and_was_tagged_leaves_no_number_behind(self):
+        self.set_versioning()
+        first = self.put("a")["VersionId"]
+        self.delete("a", VersionId=self.delete("a")[0])
+        back = json.loads(self.tool("keelhaul", "stat", f"kh://{self.bucket}/a", "--json"))
+        self.s3.delete_object_tagging(**self.at("a"))
+        with self.refused(404, "NoSuchVersion"):
+            self.s3.get_object_tagging(**self.at("a"), VersionId=str(back["version"]))
+        self.delete("a", VersionId=str(back["version"]))
+        self.assertEqual(self.ids(), [(first, True)])
+
     def test_tags_belong_to_a_version_and_make_no_new_one(self):
         self.set_versioning()
         old, new = [self.put("a")["VersionId"] for _ in range(2)]
@@ -332,6 +355,18 @@ class ObjectLock(VersionedCase):
         }
         for url in [f"{base.strip()}by-url", self.url("by-url", "PUT")]:
             self.assert_error(fetch("PUT", url, b"", headers), 403, "AccessDenied")
+
+    def test_a_url_for_a_put_cannot_be_made_to_lock_its_object(self):
+        self.set_versioning()
+        self.set_lock()
+        version = self.put("a")["VersionId"]
+        until = "<RetainUntilDate>2100-01-01T00:00:00Z</RetainUntilDate>"
+        body = f"<Retention><Mode>COMPLIANCE</Mode>{until}</Retention>".encode()
+        for signature in ["s3v4", "s3"]:
+            s3 = self.front.client(signature_version=signature)
+            url = s3.generate_presigned_url("put_object", self.at("a"))
+            self.assertEqual(fetch("PUT", f"{url}&retention", body)[0], 403, signature)
+        self.delete("a", VersionId=version)
 
     def test_a_lock_that_would_not_be_kept_is_refused(self):
         with self.refused(409, "InvalidBucketState"):

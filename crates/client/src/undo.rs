@@ -139,8 +139,9 @@ impl Planner {
             ));
         }
         let settings = client.bucket_settings(&bucket).await?;
-        if settings.pending_versioning.or(settings.versioning).is_none() {
-            return Err(Error::new(ErrorKind::Invalid, "the bucket keeps no old versions"));
+        if settings.pending_versioning.or(settings.versioning).is_none_or(|it| it.suspended) {
+            let reason = "the bucket keeps no old versions; an undo needs that turned on";
+            return Err(Error::new(ErrorKind::Invalid, reason));
         }
         let options = VersionOptions { prefix, exact: !recursive, ..VersionOptions::default() };
         let pages = client.version_pages(&bucket, options).boxed().fuse();

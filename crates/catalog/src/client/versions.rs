@@ -47,7 +47,9 @@ struct Nearby {
 impl Nearby {
     /// No id lies between a version's id and its number, so no other kept one could answer to `number`.
     fn listed(&self, number: u64) -> Option<&Kept> {
-        self.latest.iter().chain(&self.kept).find(|it| it.record.info.answers_to(number))
+        // The row of one that is current again may have an earlier number, and earlier tags.
+        let kept = self.kept.iter().filter(|it| it.replaced.is_some());
+        self.latest.iter().chain(kept).find(|it| it.record.info.answers_to(number))
     }
 
     fn object(&self, number: u64) -> Result<Object> {
