@@ -3,7 +3,7 @@
 The metrics of what each bucket holds come from [the keeper's audit](audit-of-the-disks.md), which
 reads every record anyway. Each bucket's traffic is counted in the gateways.
 
-**Status:** decided in the second version, and still in force.
+**Status:** the part on traffic is in force. [Counting at each commit](index-by-time.md) has replaced the rest.
 
 ## Why
 
