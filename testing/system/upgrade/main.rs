@@ -101,6 +101,17 @@ fn p3_an_s3_write_that_is_repeated_after_the_upgrade_gets_its_first_answer() {
 }
 
 #[test]
+fn an_old_bucket_can_keep_versions_and_have_a_delete_undone() {
+    upgrade("ef32bf44-healthy", |cluster, told, runtime| {
+        cluster.start_all();
+        cluster.run(&["bucket", "set", "kh://media", "--keep-old=forever"]);
+        cluster.run(&["rm", "-r", "kh://media/"]);
+        assert_eq!(cluster.run(&["ls", "-r", "kh://media/"]), "");
+        runtime.block_on(told.undo_and_check(cluster));
+    });
+}
+
+#[test]
 fn the_folder_of_a_single_server_opens_whole() {
     upgrade("ef32bf44-single", |cluster, told, runtime| {
         cluster.start_server(&[]);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use keelhaul_client::{
     BucketUsage, ChangeKind, Client, ErrorKind, Key, LifecycleRule, Metadata, ObjectInfo,
-    PutOptions, Usage, WatchFrom, Written,
+    PutOptions, UndoOptions, UndoTo, Usage, WatchFrom, Written,
 };
 use keelhaul_lab::farm::connect;
 use keelhaul_lab::{Cluster, Front, eventually};
@@ -48,7 +48,7 @@ struct S3Write {
 /// A name, `put` or `delete`, and a version.
 type Change = (String, String, u64);
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Object {
     seed: String,
     version: u64,
@@ -177,6 +177,19 @@ impl Told {
     pub(crate) async fn check_object(&self, cluster: &Cluster, name: &str) {
         let object = &self.objects[name];
         assert_eq!(object.check(&client(cluster, &self.token), name).await, object.version);
+    }
+
+    /// Puts each object back as it was packed.
+    pub(crate) async fn undo_and_check(&self, cluster: &Cluster) {
+        let client = client(cluster, &self.token);
+        for (name, object) in &self.objects {
+            let to = UndoTo::Version(object.version);
+            let options = UndoOptions { name: name.clone(), to, recursive: false, dry_run: false };
+            client.undo(BUCKET, options).try_collect::<Vec<_>>().await.unwrap();
+            let modified = client.head(BUCKET, name, None).await.unwrap().modified_ms;
+            let undone = Object { modified, ..object.clone() };
+            assert_eq!(undone.check(&client, name).await, object.version + 2, "{name}");
+        }
     }
 
     /// It changes nothing, unless a receipt has been lost.
