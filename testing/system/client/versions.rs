@@ -229,3 +229,28 @@ async fn v_c_the_right_to_delete_removes_no_version_and_under_a_lock_no_token_do
     );
     assert_eq!(read_version(&farm, "a", 1).await.unwrap(), "old");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn v_d_an_undo_is_refused_while_what_it_replaces_would_not_be_kept() {
+    let farm = keeping(Farm::single().await).await;
+    farm.put("a", &"old".into()).await;
+    let then = moment().await;
+    farm.client.set_versioning(BUCKET, |it| it.suspended = true).await.unwrap();
+    farm.put("a", &"new".into()).await;
+    let refused = farm.client.undo(BUCKET, under("", then)).try_collect::<Vec<_>>().await;
+    assert_eq!(refused.unwrap_err().kind(), ErrorKind::Invalid);
+    farm.assert_holds("a", b"new").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_131_a_version_that_is_current_again_answers_only_to_its_id_and_its_present_number() {
+    let farm = keeping(Farm::single().await).await;
+    let remove = async |id| farm.client.remove_version(BUCKET, "a", id, None).await.unwrap().found;
+    farm.put("a", &"old".into()).await;
+    farm.client.delete(BUCKET, "a", Default::default()).await.unwrap();
+    assert!(remove(2).await);
+    let tag = SetOptions { in_place: true, ..with_attribute(TAGS_ATTRIBUTE, "t") };
+    assert_eq!(farm.client.set(BUCKET, "a", tag).await.unwrap().version, 4);
+    assert_eq!(read_version(&farm, "a", 3).await, Err(ErrorKind::VersionGone));
+    assert_eq!((remove(3).await, remove(4).await), (false, true));
+}
