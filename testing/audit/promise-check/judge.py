@@ -18,6 +18,7 @@ import re
 from types import SimpleNamespace
 
 from content import digest
+from lives import Life
 
 # No attempt of ours should ever get these, unless it was meant to fail.
 WRONG_CODES = {
@@ -132,6 +133,9 @@ class Judge:
             self.judge_feeds()
         for name in sorted({*self.writes, *self.looks, *self.feeds}):
             self.judge_name(name)
+        lives = sorted(self.lines["life"], key=lambda it: it["name"])
+        for _, life in itertools.groupby(lives, lambda it: it["name"]):
+            Life(list(life), self.check).judge()
         self.judge_hung_disks()
         self.judge_the_rest()
 
@@ -764,9 +768,10 @@ class Judge:
                 f"  {by}: {len(calls)} attempts,",
                 dict(collections.Counter(it["code"] for it in calls).most_common(12)),
             )
-        if calls := lines["call"]:
-            codes = dict(collections.Counter(it["code"] for it in calls).most_common(12))
-            print(f"  the faults' own: {len(calls)} attempts, {codes}")
+        for kind, whose in {"call": "the faults' own", "life": "kept versions"}.items():
+            if calls := lines[kind]:
+                codes = dict(collections.Counter(it["code"] for it in calls).most_common(12))
+                print(f"  {whose}: {len(calls)} attempts, {codes}")
         real = [it["real"] >> 20 for it in lines["memory"] if it["role"] == "gateway"]
         print(f"  a gateway's real memory was at most {max(real, default=0)} MiB")
         print(
@@ -833,7 +838,17 @@ def doctor(lines):
     is_final = lambda it: is_read(it) and it.get("how") == "final"
     is_list = lambda it: it["code"] == "OK" and not it["prefix"]
     change = lambda **new: lambda it: it | new
+    is_look = lambda it: it["kind"] == "locked" and it.get("is_final") and it["entries"]
+    entries = lambda lie: lambda it: it | {"entries": lie(it["entries"])}
+    did = lambda op: lambda it: (it["op"], it["code"], it["kind"]) == (op, "OK", "locked")
+    is_refused = lambda it: it["code"] == "Forbidden" and it["kind"] == "locked"
     lies = [
+        (150, "a lost version", "life", is_look, entries(lambda it: it[:-1])),
+        (150, "a version with other bytes", "life", did("put"), change(size=1)),
+        (152, "a version that is listed twice", "life", is_look, entries(lambda it: it * 2)),
+        (153, "a set whose change is lost", "life", did("set"), change(number=0)),
+        (154, "an undo over a later write", "life", did("undo"), change(latest=0)),
+        (155, "a removal under a lock", "life", is_refused, change(code="OK")),
         (
             5,
             "a stale read",

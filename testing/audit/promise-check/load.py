@@ -21,6 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import chores
 import errands
+import versions
 from clients import S3, Command, Native
 from libraries import Go, Python
 from wire import BLOCK, Dates, Error, Fixed, decode, fields, new_key
@@ -29,6 +30,7 @@ now = time.monotonic
 KIB, MIB = 1 << 10, 1 << 20
 PROCESSES = ["native", "native", "s3", "command", "stalls", "python", "go"]
 CLIENTS = {"s3": S3, "command": Command, "python": Python, "go": Go}
+KEEPS_VERSIONS = 0  # Its waiting tasks would crowd out the calls of the command or of Go.
 ERRANDS = {  # By the number of the process.
     1: [errands.copy_by_version],
     2: [errands.use_a_site, errands.use_a_site],
@@ -40,6 +42,7 @@ ERRANDS = {  # By the number of the process.
         chores.upload_a_file_that_is_edited,
     ],
     5: [chores.upload_a_file_that_is_edited],
+    KEEPS_VERSIONS: [versions.fight_over_a_name] * 5,
 }
 BURSTS_A_SECOND = {"native": 50, "s3": 15, "command": 4, "python": 12, "go": 6}
 HOT = ["a", "a/b", "b \x01+%", "é" * 100, "c", "d"]
@@ -689,6 +692,8 @@ class Load:
         if self.scene["is_restored"]:
             links = [await self.native.link({"via": it}) for it in self.scene["gateways"]]
             Dates.ahead_ms = max(0, *(it.ahead_ms for it in links))  # O-16
+        if self.number == KEEPS_VERSIONS:
+            await versions.prepare(self)
         if self.number == 0:
             link, other = await self.native.link({}), await self.native.link({}, token="neighbour")
             for on, bucket in [
@@ -765,6 +770,8 @@ class Load:
             return code in ("OK", "NotFound")
 
         await self.each({it.name for it in self.writes}, one)
+        if self.number == KEEPS_VERSIONS:
+            await versions.read_back(self)
         if self.number == 0:
             await self.list("", 120)
             await self.follow(f"final-{now():.0f}", lambda: True)

@@ -26,9 +26,13 @@ OPERATIONS = {
     "create_bucket": 8,
     "delete_bucket": 9,
     "watch": 12,
+    "set": 13,
+    "remove_version": 14,
+    "list_versions": 16,
     "create_multipart": 20,
     "complete": 21,
     "abort": 22,
+    "list_usage": 60,
     "configure": 70,
 }
 CODES = {
