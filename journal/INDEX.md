@@ -193,6 +193,7 @@
 - [A read asks the leader for the keys, and another member for its term](catalog-reads.md). It is linearizable in one round trip, with no lease. The figures are from etcd.
 - [A catalog member tells a damaged log from a torn one](damaged-log-end.md). One flipped bit could silently drop 8 MB of writes.
 - [A shard's members are fixed, and keys move only to a place that is empty](fixed-shards.md). Old rows had brought deleted objects back.
+- [Each commit counts its bucket's usage, and indexes by time what a rule covers](index-by-time.md). Expiry would have rested for 53 days.
 - [Every wait is counted by the shard's own clock](logical-clock.md). Wrong wall clocks could have a delete applied twice.
 - [A key range moves as files and a log of changes](moves-by-files.md). Copying row by row would have taken hours.
 - [A caller names the shard that it wants when it connects](naming-the-shard.md). An address can pass to another shard.
