@@ -836,6 +836,7 @@ def doctor(lines):
         collections.Counter(it["id"] for it in lines if it["t"] == "write"),
     )
     is_final = lambda it: is_read(it) and it.get("how") == "final"
+    finals = {it["name"]: it["version"] for it in lines if it["t"] == "read" and is_final(it)}
     is_list = lambda it: it["code"] == "OK" and not it["prefix"]
     change = lambda **new: lambda it: it | new
     is_look = lambda it: it["kind"] == "locked" and it.get("is_final") and it["entries"]
@@ -853,7 +854,7 @@ def doctor(lines):
             5,
             "a stale read",
             "read",
-            lambda it: is_read(it) and hot(it) and it["start"] < end - 90,
+            lambda it: is_read(it) and it["version"] < finals.get(it["name"], 0),
             change(start=end, end=end),
         ),
         (
