@@ -135,6 +135,7 @@
 - [A storage node serves each connection on one thread, to keep bytes in one core's cache](threads-and-caches.md). A second runtime for bulk made the gateway worse.
 - [A gateway's threads grow with its memory](threads-for-a-full-gateway.md). Eight were too few for all of the farm's streams.
 - [Our own code frames TLS records, and rustls does the handshake](tls-records.md). It saves three copies of four, and a sixth of a download's CPU.
+- [The tuned build saves a fifth of a small operation's CPU, and the targets are still missed](tuned-build.md). PGO with full LTO cuts CPU and medians, but hardly the p99 beside bulk.
 
 ### Storing bytes
 
