@@ -367,7 +367,7 @@ class Judge:
         for number, size, line in sorted(witnesses, key=lambda it: it[0]):
             if number not in versions:
                 state, write = version(number, size), puts.get(size)
-                # A copy that has no key is never settled, and may have the size of anything.
+                # A copy that has no key is never settled, and may have any size of its source.
                 blind = [
                     it
                     for it in writes
@@ -375,6 +375,8 @@ class Judge:
                     and it.code is None
                     and not it.is_dead
                     and it.id not in placed
+                    and it.start < line["end"]
+                    and any(change.size == size for change in self.feeds.get(it.source, []))
                 ]
                 if blind and (
                     not write
