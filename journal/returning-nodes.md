@@ -30,4 +30,10 @@ must still be copied, so they grow with the outage.
 Its end is a date by a gateway's clock. The leading keeper also counts the time itself, so a clock that is far
 ahead cannot hold back repair for longer than was asked, from each change of leader. A group with nothing to spare does not wait.
 
+## A seed that fails
+
+Of the 1,000 seeds from 270208000, only 270208666 fails: "storage-6 came back with 25 chunks, and has 11". The check wants
+a returning node to keep half. In that history the moves had all ended four seconds before the node returned, so there was none
+to call off. Whether the keeper or the check is wrong has not been settled, and the check is unchanged.
+
 **Topic:** Failure, repair and collection. A reboot had copied a machine's data twice.
