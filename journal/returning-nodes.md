@@ -30,10 +30,19 @@ must still be copied, so they grow with the outage.
 Its end is a date by a gateway's clock. The leading keeper also counts the time itself, so a clock that is far
 ahead cannot hold back repair for longer than was asked, from each change of leader. A group with nothing to spare does not wait.
 
-## A seed that fails
+## Half of what
 
-Of the 1,000 seeds from 270208000, only 270208666 fails: "storage-6 came back with 25 chunks, and has 11". The check wants
-a returning node to keep half. In that history the moves had all ended four seconds before the node returned, so there was none
-to call off. Whether the keeper or the check is wrong has not been settled, and the check is unchanged.
+Seed 270208666 failed with "storage-6 came back with 25 chunks, and has 11". Its 25 chunks were 54 KB, and 4.5 MB were written
+while it was away. By bytes it held under half of 16 of its 24 groups, so it dropped those, and was then sent others to even the
+nodes out. A copy costs operations as well as bytes, so half of the chunks now counts too. The check is unchanged.
+
+Taking back every group of which a node holds anything would never copy more. But a disk that is weeks old would then
+have all its groups moving at once, for days, with most reads going to a member that lacks the chunk.
+
+## A slow start
+
+The time that a node spent reading its folder was at first not counted towards `dead_after`, so that a full disk would not be given up
+before it had started. Two nodes on slow disks then left chunks with one copy for as long as they took. A start of 16 TB
+takes 15 s, and a node that returns gets its groups back, so the exception was deleted.
 
 **Topic:** Failure, repair and collection. A reboot had copied a machine's data twice.

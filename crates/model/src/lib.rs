@@ -55,9 +55,6 @@ pub mod object {
 /// Chunks, layouts, and the requests that storage nodes serve.
 #[allow(missing_docs, clippy::large_enum_variant)]
 pub mod chunk {
-    /// The reason that a storage node gives the keeper, with `Unavailable`, while it reads its data folder.
-    pub const STARTING: &str = "this node is starting";
-
     include!(concat!(env!("OUT_DIR"), "/keelhaul.chunk.rs"));
 }
 

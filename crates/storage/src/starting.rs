@@ -1,11 +1,10 @@
-//! Tells the keeper that a node is alive while it reads its folder, so that it is not given up for dead.
+//! Tells the keeper why a node is down while it reads its folder, so that the status can say so.
 
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::chunk::STARTING;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
 use keelhaul_node::{Node, Peer, Role};
@@ -31,7 +30,8 @@ struct Starting(Arc<TimedDisk>);
 impl Starting {
     fn refusal(&self) -> (Code, Bytes) {
         let is_hung = self.0.longest_wait() >= HUNG_AFTER;
-        let reason = if is_hung { "this node's disk does not answer" } else { STARTING };
+        let reason =
+            if is_hung { "this node's disk does not answer" } else { "this node is starting" };
         Error::new(ErrorKind::Unavailable, reason).encode()
     }
 }

@@ -58,11 +58,10 @@ fn p1_c_a_dead_nodes_groups_move_although_the_keeper_dies_halfway() {
 }
 
 #[test]
-fn a_node_that_takes_longer_than_dead_after_to_start_keeps_its_groups() {
+fn a_node_that_takes_longer_than_dead_after_to_start_holds_up_no_repair() {
     let cluster = Harness::start(Cluster::builder().set("keeper.dead_after=6s"));
     cluster.fill("before", 100);
     cluster.wait_healthy();
-    let repaired = cluster.keeper_metric("repaired_chunks_total");
     // So slow a disk needs minutes to read its segments, though each read is soon over.
     let config = cluster.dir().join("nodes/storage-0/config.toml");
     let usual = fs::read_to_string(&config).unwrap();
@@ -73,12 +72,16 @@ fn a_node_that_takes_longer_than_dead_after_to_start_keeps_its_groups() {
     }
     cluster.kill("storage-0");
     cluster.launch(&["storage-0"]);
-    std::thread::sleep(std::time::Duration::from_secs(10));
+    cluster.wait_status("it is repaired while it says that it is starting", |status| {
+        is_whole(status) && status["problems"].to_string().contains("this node is starting")
+    });
     assert!(!cluster.node("storage-0").is_ready());
-    assert_eq!(cluster.keeper_metric("repaired_chunks_total"), repaired);
 
+    fs::write(&config, usual).unwrap();
     cluster.kill("storage-0");
-    wait_until("it is given up", || cluster.keeper_metric("repaired_chunks_total") > repaired);
+    cluster.start_node("storage-0");
+    cluster.wait_healthy();
+    cluster.verify();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::chunk::{STARTING, Status};
+use keelhaul_model::chunk::Status;
 use keelhaul_model::{NodeId, now_ms};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -77,10 +77,7 @@ impl Job for Watch {
         self.last_round = Instant::now();
 
         let silent = survey.statuses.iter().filter(|(_, status)| status.is_err());
-        // A node that is starting counts as down, but comes no nearer to being dead while it says so.
-        let step =
-            |node: &NodeId| if is_down_to_start(&survey, *node) { Duration::ZERO } else { step };
-        let silence = |node| self.silences.get(node).copied().unwrap_or_default() + step(node);
+        let silence = |node| self.silences.get(node).copied().unwrap_or_default() + step;
         self.silences = silent.map(|(node, _)| (*node, silence(node))).collect();
         let silences = self.silences.clone();
         let last = self.latest.borrow().clone();
@@ -89,9 +86,4 @@ impl Job for Watch {
         self.latest.send_replace(Some(Arc::new(Observation { survey, silences, edition })));
         Ok(ROUND.saturating_sub(started.elapsed()))
     }
-}
-
-fn is_down_to_start(survey: &Survey, id: NodeId) -> bool {
-    matches!(survey.statuses.get(&id), Some(Err(error)) if error.reason == STARTING)
-        && survey.map.storage_nodes.iter().any(|node| node.id == id && node.down)
 }

@@ -116,6 +116,16 @@ impl<'a> Disks<'a> {
         status.map_or(0, |it| digest_of(it, holder.column).bytes) / group.scheme().data() as u64
     }
 
+    /// Whether it has half of its column's bytes, or of its chunks. Copying has a cost for each.
+    pub(super) fn holds_half(&self, group: &Group, holder: Holder) -> bool {
+        let number = holder.column.group;
+        let chunks = |Holder { node, column }| {
+            self.nodes[node].status.map_or(0, |it| digest_of(it, column).chunks)
+        };
+        2 * self.held(group, holder) >= self.column_bytes(number)
+            || group.holders_of(number).all(|other| 2 * chunks(holder) >= chunks(other))
+    }
+
     /// The columns that a node has chunks of, whether or not the map says so.
     pub(super) fn holdings(&self, node: NodeId) -> impl Iterator<Item = Holder> + use<'a> {
         let digests = self.nodes[node].status.into_iter().flat_map(|status| &status.digests);

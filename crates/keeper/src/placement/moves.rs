@@ -172,7 +172,8 @@ impl<'a, 'b> Planner<'a, 'b> {
             let Some(group) = self.map.groups.get(column.group.index()) else { continue };
             let (bytes, held) =
                 (self.disks.column_bytes(column.group), self.disks.held(group, holder));
-            if 2 * held < bytes || !self.disks.has_room_for_repair(node, bytes.saturating_sub(held))
+            if !self.disks.holds_half(group, holder)
+                || !self.disks.has_room_for_repair(node, bytes.saturating_sub(held))
             {
                 continue;
             }
