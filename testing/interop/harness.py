@@ -85,9 +85,9 @@ class Front:
     running: ClassVar[set["Front"]] = set()
     numbers = itertools.count()
 
-    def __init__(self, *options):
+    def __init__(self, *options, listen="127.0.0.1:0"):
         self.log = cluster().with_name(f"front-{next(self.numbers)}.log")
-        command = ["keelhaul", "s3", "--listen=127.0.0.1:0", "--json", *map(str, options)]
+        command = ["keelhaul", "s3", f"--listen={listen}", "--json", *map(str, options)]
         with self.log.open("w") as log:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
         self.running.add(self)

@@ -8,7 +8,7 @@
 //! thousands may wait in that state. After that it needs a [`Permit`], of which there are fewer.
 
 use std::collections::BTreeMap;
-use std::future::ready;
+use std::future::{pending, ready};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,14 +62,47 @@ pub fn accept_within(
     permits: u32,
     timeout: Duration,
 ) -> impl Stream<Item = Incoming> + Send {
+    admit(sockets(listener, pending()), silent, permits, timeout)
+}
+
+/// Like [`accept`], but after `stop` it closes the listener as soon as the kernel's queue is empty.
+/// The connections that have been made by then still come, and then the stream ends.
+pub fn accept_until(
+    listener: TcpListener,
+    permits: u32,
+    timeout: Duration,
+    stop: impl Future<Output = ()> + Send,
+) -> impl Stream<Item = Incoming> + Send {
+    admit(sockets(listener, stop), MAX_SILENT, permits, timeout)
+}
+
+fn sockets(
+    listener: TcpListener,
+    stop: impl Future<Output = ()> + Send,
+) -> impl Stream<Item = (TcpStream, SocketAddr)> + Send {
+    stream::unfold((listener, Box::pin(stop)), |(listener, mut stop)| async move {
+        let accepted = tokio::select! {
+            biased;
+            accepted = next_socket(&listener) => accepted,
+            () = &mut stop => return None,
+        };
+        Some((accepted, (listener, stop)))
+    })
+}
+
+fn admit(
+    sockets: impl Stream<Item = (TcpStream, SocketAddr)> + Send,
+    silent: u32,
+    permits: u32,
+    timeout: Duration,
+) -> impl Stream<Item = Incoming> + Send {
     // Silent connections must leave the process enough files for its work.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let silent = Limit::new((files / 4).min(silent.into()) as u32);
     let speaking = Limit::new(permits);
-    let accepted = stream::unfold((listener, silent), |(listener, silent)| async {
-        let (socket, address) = next_socket(&listener).await;
-        let (accepted, permit) = (Instant::now(), silent.clone().admit().await);
-        Some((Incoming { socket, address, accepted, permit }, (listener, silent)))
+    let accepted = sockets.then(move |(socket, address)| {
+        let (accepted, permit) = (Instant::now(), silent.clone().admit());
+        async move { Incoming { socket, address, accepted, permit: permit.await } }
     });
     accepted
         // Tokio would put off some of these whenever the task has been busy, and so shuffle them.

@@ -31,7 +31,7 @@ mod state;
 mod stream;
 pub mod task;
 
-pub use accept::{Incoming, Permit, accept, accept_within};
+pub use accept::{Incoming, Permit, accept, accept_until, accept_within};
 pub use budget::{
     Account, Block, Budget, Charge, Lease, LinkMemory, Page, Quota, RESTING_PER_LINK, Usage,
     trim_free_pages,

@@ -13,6 +13,7 @@ use s3s::path::S3Path;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use crate::accounts::{Account, Accounts};
+use crate::delivery::Delivery;
 use crate::head::Head;
 use crate::intake::{INTAKE, Intake};
 use crate::keep_alive::KeepAlive;
@@ -35,6 +36,10 @@ pub(crate) struct ByPrefixUrl {
 }
 
 impl ByPrefixUrl {
+    pub(crate) fn delivery(&self) -> &Delivery {
+        self.url.delivery()
+    }
+
     /// Fails if the URL has been revoked, or its key removed.
     pub(crate) async fn check_in_force(&self) -> S3Result<()> {
         let account = self.accounts.get(self.url.access_key())?;

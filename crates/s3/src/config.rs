@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use keelhaul_model::address;
-use keelhaul_model::units::Size;
+use keelhaul_model::units::{Size, Time};
 use keelhaul_node::ConfigPath;
 use serde::{Deserialize, Deserializer, de};
 
@@ -32,6 +33,8 @@ pub struct Config {
     pub domain: String,
     /// How many HTTP connections to serve at once. More wait to be accepted.
     pub max_clients: u32,
+    /// How long to go on accepting after a request to stop. By default 2 s, if there is a `/readyz`.
+    pub drain_delay: Option<Duration>,
 }
 
 impl Config {
@@ -44,8 +47,23 @@ impl Config {
     pub fn new(listen: String, client: keelhaul_client::Config) -> Self {
         let keys = vec![AccessKey::derived_from(&client.token)];
         let (name, domain, max_clients) = ("s3".into(), Self::DOMAIN.into(), Self::MAX_CLIENTS);
-        let (metrics, keys_file, tls) = (None, None, None);
-        Self { name, listen, metrics, client, keys, keys_file, tls, domain, max_clients }
+        let (metrics, keys_file, tls, drain_delay) = (None, None, None, None);
+        Self {
+            name,
+            listen,
+            metrics,
+            client,
+            keys,
+            keys_file,
+            tls,
+            domain,
+            max_clients,
+            drain_delay,
+        }
+    }
+
+    pub(crate) fn drain_delay(&self) -> Duration {
+        self.drain_delay.unwrap_or(Duration::from_secs(if self.metrics.is_some() { 2 } else { 0 }))
     }
 }
 
@@ -65,6 +83,7 @@ pub struct ConfigFile {
     #[serde(default = "default_max_clients")]
     max_clients: u32,
     memory: Option<Size>,
+    drain_delay: Option<Time>,
     /// Worker threads. By default, one for each core.
     pub threads: Option<usize>,
 }
@@ -84,8 +103,19 @@ impl ConfigFile {
             return Err(Error::Config("max_clients must be from 1 to a million".into()));
         }
         let (listen, keys) = (self.listen.to_string(), AccessKey::load(&self.keys)?);
-        let keys_file = Some(self.keys.0);
-        Ok(Config { name, listen, metrics, client, keys, keys_file, tls, domain, max_clients })
+        let (keys_file, drain_delay) = (Some(self.keys.0), self.drain_delay.map(|it| it.0));
+        Ok(Config {
+            name,
+            listen,
+            metrics,
+            client,
+            keys,
+            keys_file,
+            tls,
+            domain,
+            max_clients,
+            drain_delay,
+        })
     }
 }
 

@@ -101,6 +101,8 @@ impl Handler {
             }
             None => None,
         };
+        let is_read = [Method::GET, Method::HEAD].contains(request.method());
+        let read_by = parsed_url.filter(|_| is_read).cloned();
         let (id, keep_alive) = (rand::random(), KeepAlive::default());
         request.extensions_mut().insert(keep_alive.clone());
         let (is_allowed, body) = (cors.is_some(), intake.clone());
@@ -126,6 +128,9 @@ impl Handler {
 
         answer.headers_mut().extend(common_headers(id));
         answer.headers_mut().extend(cors.unwrap_or_default());
+        if let Some(url) = read_by {
+            url.label(&mut answer);
+        }
         if !uses_body && !intake.has_ended() {
             intake.skip().await;
         }

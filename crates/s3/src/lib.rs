@@ -18,8 +18,10 @@ mod conditions;
 mod config;
 mod content_type;
 mod cors;
+mod delivery;
 mod detail;
 mod domain;
+mod drain;
 mod error;
 mod etag;
 mod ffmpeg;
@@ -51,6 +53,7 @@ mod xml_body;
 
 pub use config::{Config, ConfigFile};
 pub use content_type::content_type_of;
+pub use delivery::{CacheRule, Delivery};
 pub use keys::AccessKey;
 pub use prefix_url::{presign_prefix, revocation_of};
 pub use presign::{MAX_PRESIGN_TIME, presign, presign_part};

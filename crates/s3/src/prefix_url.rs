@@ -17,8 +17,9 @@ use keelhaul_client::RevokedUrl;
 use keelhaul_node::token::Claims;
 use percent_encoding::{percent_decode_str, utf8_percent_encode};
 use prost::Message;
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{HttpResponse, S3Error, S3Result, s3_error};
 
+use crate::delivery::Delivery;
 use crate::keys::AccessKey;
 use crate::presign::{IN_PATH, check_lifetime, origin};
 use crate::setup_error::Error;
@@ -52,6 +53,8 @@ struct Grant {
     /// 0 if its maker did not say.
     #[prost(fixed64, tag = "6")]
     tenant: u64,
+    #[prost(message, required, tag = "7")]
+    delivery: Delivery,
 }
 
 /// A URL to which any relative name may be added, and with which anyone can then do one of
@@ -62,8 +65,10 @@ pub fn presign_prefix(
     key: &AccessKey,
     (methods, scope): (&[String], &str),
     (start, lifetime): (SystemTime, Duration),
+    delivery: Delivery,
 ) -> Result<String, Error> {
     check_lifetime(lifetime)?;
+    delivery.check(methods)?;
     let (scheme, host) = origin(endpoint)?;
     if !scope.ends_with('/') || has_dot_segment(scope) {
         return Err(Error::Config(
@@ -81,6 +86,7 @@ pub fn presign_prefix(
         methods: METHODS.iter().filter(|it| is_granted(it)).map(bit).sum(),
         scope_bytes: scope.len() as u32,
         tenant: key.token.as_deref().map_or(0, tenant_of),
+        delivery,
     };
     let grant = grant.encode_to_vec();
     let signature = hmac::sign(&signing_key(key), &statement(&grant, scope));
@@ -142,6 +148,16 @@ impl PrefixUrl {
 
     pub(crate) fn id(&self) -> u64 {
         self.grant.id
+    }
+
+    pub(crate) fn delivery(&self) -> &Delivery {
+        &self.grant.delivery
+    }
+
+    /// Tells caches what to do with the answer to a read.
+    pub(crate) fn label(&self, answer: &mut HttpResponse) {
+        let name = self.target.get(self.grant.scope_bytes as usize..).unwrap_or_default();
+        self.delivery().label(name, answer);
     }
 
     pub(crate) fn bucket(&self) -> &str {

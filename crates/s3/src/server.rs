@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use http::{Request, Version};
+use http::header::CONNECTION;
+use http::{HeaderValue, Request, Version};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelhaul_env::net::TcpListener;
-use keelhaul_mux::{Incoming, Permit, accept};
+use keelhaul_mux::{Incoming, Permit, accept_until};
 use keelhaul_node::{Monitor, Role};
 use tokio::io::{self, AsyncRead, AsyncWrite};
 use tokio::net::lookup_host;
@@ -25,6 +26,7 @@ use tokio_util::task::TaskTracker;
 use crate::accounts::Accounts;
 use crate::body::PIECE_BYTES;
 use crate::config::Config;
+use crate::drain::Drain;
 use crate::ffmpeg::{self, MutedSocket};
 use crate::handler::Handler;
 use crate::headers::MAX_HEADERS;
@@ -47,8 +49,7 @@ const MAX_UNSENT_BYTES: usize = 16 << 10;
 /// trades a new handshake for a client that comes back, against the place of one that never will.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 
-/// How long requests get to end after a request to shut down, and how long a refused body is read
-/// so that its client can learn why. It trades their chance to end against a restart's delay.
+/// How long a refused body is read, so that its client can learn why.
 const CLOSING_TIME: Duration = Duration::from_secs(10);
 
 /// A front that has its address, and is ready to serve.
@@ -94,33 +95,37 @@ impl Server {
         format!("{}://{address}", if self.tls.is_some() { "https" } else { "http" })
     }
 
-    /// Serves until `shutdown`, and then lets the requests under way end.
+    /// Serves until `shutdown`, and then drains.
     pub async fn serve(self, shutdown: CancellationToken) {
         let Self { listener, tls, handler, accounts, monitor, metrics, config, .. } = self;
         let connections = TaskTracker::new();
-        let accepting = accept(listener, config.max_clients, IDLE_TIME).for_each(|incoming| {
+        let (drain, delay) = (Drain::new(shutdown), config.drain_delay());
+        let refusing = drain.refusing.clone().cancelled_owned();
+        let incoming = accept_until(listener, config.max_clients, IDLE_TIME, refusing);
+        let accepting = incoming.for_each(|incoming| {
             let open = metrics.connections.clone();
             let serving = serve_connection(
                 incoming,
                 Instant::now(),
                 tls.as_ref().map(Tls::acceptor),
                 handler.clone(),
-                shutdown.clone(),
+                drain.clone(),
             );
             open.inc();
             connections.spawn(serving.map(move |()| open.dec()));
             ready(())
         });
+        let mut accepting = pin!(accepting);
         tokio::select! {
-            () = accepting => {}
+            () = &mut accepting => {}
             () = upkeep::follow_keys(&accounts, config.keys_file, config.keys) => {}
             () = tls::follow(tls.as_ref()) => {}
             () = upkeep::watch_health(&accounts, &monitor, &metrics) => {}
-            () = shutdown.cancelled() => {}
+            () = drain.announced.cancelled() => {}
         }
         monitor.set_ready(false);
         connections.close();
-        _ = timeout(CLOSING_TIME, connections.wait()).await;
+        drain.run(delay, accepting.then(|()| connections.wait())).await;
     }
 }
 
@@ -136,7 +141,7 @@ async fn serve_connection(
     spoke_by: Instant,
     tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
-    shutdown: CancellationToken,
+    drain: Drain,
 ) {
     // A stalled client may stay for as long as it likes, but a dead one must be found.
     _ = socket.keep_alive(IDLE_TIME);
@@ -145,12 +150,11 @@ async fn serve_connection(
     let permit = Arc::new(permit);
     let serve = async {
         let Some(tls) = tls else {
-            return serve_http(socket, (accepted, Some(spoke_by)), &permit, handler, shutdown)
-                .await;
+            return serve_http(socket, (accepted, Some(spoke_by)), &permit, handler, &drain).await;
         };
         let handshake = tls.accept_with(socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
         if let Ok(Ok(socket)) = timeout(IDLE_TIME, handshake).await {
-            serve_http(socket, (accepted, None), &permit, handler, shutdown).await;
+            serve_http(socket, (accepted, None), &permit, handler, &drain).await;
         }
     };
     tokio::select! {
@@ -166,7 +170,7 @@ async fn serve_http<S>(
     (accepted, first_sent_by): (Instant, Option<Instant>),
     permit: &Arc<Permit>,
     handler: Arc<Handler>,
-    shutdown: CancellationToken,
+    drain: &Drain,
 ) where
     S: AsyncRead + AsyncWrite + Unpin,
 {
@@ -188,14 +192,18 @@ async fn serve_http<S>(
             request.extensions_mut().insert(interim.clone());
         }
         let is_ignored = ffmpeg::ignores_answer(&request);
-        handler.clone().answer(request).inspect_ok(move |answer| {
+        handler.clone().answer(request).map_ok(move |mut answer| {
             is_muted.store(is_ignored && answer.status().is_success(), Ordering::Relaxed);
+            if !is_ignored && drain.announced.is_cancelled() {
+                answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            answer
         })
     });
     {
         let socket = TokioIo::new(interim.attach(MutedSocket { socket: &mut socket, is_muted }));
         let mut connection = pin!(http.serve_connection(socket, service));
-        let Some(ended) = shutdown.run_until_cancelled(connection.as_mut()).await else {
+        let Some(ended) = drain.closing.run_until_cancelled(connection.as_mut()).await else {
             connection.as_mut().graceful_shutdown();
             _ = connection.await;
             return;

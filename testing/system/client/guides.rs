@@ -32,6 +32,11 @@ fn the_guide_to_versions_runs() {
     run_commands_of(include_str!("../../../docs/guide/versions.md"));
 }
 
+#[test]
+fn the_guide_to_live_streams_runs() {
+    run_commands_of(include_str!("../../../docs/guide/live.md"));
+}
+
 fn run_commands_of(guide: &str) {
     let shell = Shell::new();
     let script = code_blocks(guide, "sh\n").concat();

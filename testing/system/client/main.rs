@@ -6,6 +6,7 @@ mod bad_input;
 mod bursts;
 mod commands;
 mod doubt;
+mod exec;
 mod feeds;
 mod guides;
 mod links;

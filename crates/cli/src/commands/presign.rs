@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::ArgPredicate;
 use keelhaul_client::Client;
 use keelhaul_model::units::Time;
-use keelhaul_s3::{presign, presign_part, presign_prefix, revocation_of};
+use keelhaul_s3::{CacheRule, Delivery, presign, presign_part, presign_prefix, revocation_of};
 
 use super::s3::Keys;
 use crate::remote::part::Part;
@@ -36,6 +36,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "TIME", default_value = "1h")]
     expires: Time,
     #[command(flatten)]
+    stream: Stream,
+    #[command(flatten)]
     part: Part,
     #[command(flatten)]
     keys: Keys,
@@ -44,6 +46,37 @@ pub(crate) struct Args {
     access_key: Option<String>,
     #[command(flatten)]
     cluster: Cluster,
+}
+
+// What a URL for a prefix can ask of the front.
+#[derive(clap::Args)]
+#[group(requires = "prefix")]
+struct Stream {
+    /// Have a GET wait this long for a name that does not exist yet
+    #[arg(long, value_name = "TIME")]
+    wait: Option<Time>,
+    /// The Cache-Control of the names after the prefix that match, as in '*.mpd=max-age=1'. It can
+    /// be repeated, and the first match counts
+    #[arg(long, value_name = "PATTERN=VALUE", value_parser = cache_rule)]
+    cache_control: Vec<CacheRule>,
+    /// The same for names that are not found [default: no-store]
+    #[arg(long, value_name = "PATTERN=VALUE", value_parser = cache_rule)]
+    cache_control_404: Vec<CacheRule>,
+}
+
+impl From<Stream> for Delivery {
+    fn from(stream: Stream) -> Self {
+        Self {
+            wait_ms: stream.wait.map_or(0, |it| it.0.as_millis().try_into().unwrap_or(u64::MAX)),
+            cache_found: stream.cache_control,
+            cache_missing: stream.cache_control_404,
+        }
+    }
+}
+
+fn cache_rule(text: &str) -> anyhow::Result<CacheRule> {
+    let (pattern, value) = text.split_once('=').context("expected PATTERN=VALUE")?;
+    Ok(CacheRule::new(pattern, value)?)
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
@@ -64,7 +97,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         if key.token.is_none() {
             key.token = Some(args.cluster.config()?.token);
         }
-        presign_prefix(&args.endpoint, &key, (&methods, &path), validity)?
+        presign_prefix(&args.endpoint, &key, (&methods, &path), validity, args.stream.into())?
     } else if let Some(part) = args.part.get() {
         url.expect_object()?;
         ensure!(methods == ["PUT"], "a URL for a part is only for PUT");

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use keelhaul_model::units::Size;
+use keelhaul_model::units::{Size, Time};
 use keelhaul_node::config;
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_s3::{AccessKey, Config, ConfigFile, Server};
@@ -48,6 +48,10 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N", default_value_t = Config::MAX_CLIENTS)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     max_clients: u32,
+    /// After SIGTERM, go on accepting for this long, so that a balancer can see that /readyz fails
+    /// [default: 2s with --metrics, and else none]
+    #[arg(long, value_name = "TIME")]
+    drain_delay: Option<Time>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -92,6 +96,7 @@ impl Args {
             tls: self.tls_certificate.clone().zip(self.tls_key.clone()),
             domain: self.domain.clone(),
             max_clients: self.max_clients,
+            drain_delay: self.drain_delay.map(|it| it.0),
             ..Config::new(self.listen.clone(), client)
         })
     }

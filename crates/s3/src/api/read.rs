@@ -2,6 +2,7 @@
 
 use std::ops;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use http::header::{CACHE_CONTROL, CONTENT_RANGE, ETAG, EXPIRES, IF_RANGE, LAST_MODIFIED, RANGE};
@@ -20,6 +21,7 @@ use super::arguments::page_size;
 use super::caller::Caller;
 use super::retention::retained_until;
 use super::version_id::Target;
+use crate::access::ByPrefixUrl;
 use crate::body::PIECE_BYTES;
 use crate::checksum::with_checksum;
 use crate::conditions::{Preconditions, Verdict};
@@ -46,11 +48,14 @@ pub(super) async fn get_object(
     let target = Target::find(caller, (bucket, name), version_id.as_deref()).await?;
     let reading = Reading::of(&request, *part_number)?;
     let (range, version_id) = (reading.range.map(native), target.id);
-    let mut options = GetOptions { range, version_id, ..GetOptions::default() };
+    let url = request.extensions.get::<ByPrefixUrl>();
+    let wait = url.map(|it| it.delivery().wait()).unwrap_or_default();
+    let mut options = GetOptions { range, version_id, wait, ..GetOptions::default() };
     if reading.part.is_some() || reading.if_range.is_some() {
         let object = target.head(caller).await?;
         options.range = reading.select(&object)?.map(Range::Bounded);
         options.version = version_id.is_none().then_some(object.version);
+        options.wait = Duration::ZERO;
     }
     let download = match caller.client.get(bucket, name, options).await {
         Err(error) if error.kind() == ErrorKind::BadRange => {
@@ -61,6 +66,10 @@ pub(super) async fn get_object(
         Err(error) => return target.explain(caller, Err(error)).await,
         Ok(download) => download,
     };
+    if let Some(url) = url.filter(|_| !wait.is_zero()) {
+        // The object may be newer than the URL's revocation.
+        url.check_in_force().await?;
+    }
     let answer = reading.answer(target, download.info())?;
     // An error in mid-body closes the connection short of its Content-Length (P4.g).
     let lease = Arc::clone(&caller.client);

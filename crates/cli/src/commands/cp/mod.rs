@@ -6,6 +6,7 @@ pub(super) mod local;
 pub(super) mod metadata;
 mod original;
 mod plan;
+mod program;
 mod transfer;
 
 use std::sync::Arc;
@@ -29,7 +30,8 @@ use crate::remote::part::Part;
 use crate::remote::{Cluster, Location, Patterns, batch};
 
 #[derive(clap::Args)]
-#[command(override_usage = "keelhaul cp [OPTIONS] <SOURCE>... <DEST>")]
+#[command(override_usage = "keelhaul cp [OPTIONS] <SOURCE>... <DEST>
+       keelhaul cp [OPTIONS] --exec <COMMAND> <DEST>")]
 pub(crate) struct Args {
     #[command(flatten)]
     job: Job,
@@ -44,6 +46,10 @@ pub(crate) struct Args {
     /// Copy this version of SOURCE, of those that `ls --versions` shows
     #[arg(long, value_name = "V", conflicts_with = "recursive")]
     version: Option<u64>,
+    /// In place of SOURCE: run this with the shell, and save its output only if it exits with 0
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["recursive", "version"])]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    exec: Option<String>,
     #[command(flatten)]
     part: Part,
 }
@@ -55,6 +61,8 @@ pub(super) struct Extras {
     size: Option<u64>,
     version: Option<u64>,
     part: Option<(MultipartId, u32)>,
+    /// The command whose output stands in for standard input.
+    exec: Option<String>,
 }
 
 /// Whether a source stays once its copy is saved.
@@ -108,11 +116,16 @@ pub(super) struct Job {
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run(
-    Args { job, idempotency_key, size, version, part }: Args,
+    Args { mut job, idempotency_key, size, version, exec, part }: Args,
 ) -> anyhow::Result<()> {
     let key = idempotency_key.map(|key| Key::new(key).begun_at(Instant::now()));
-    job.run(Mode::Copy, Extras { key, size: size.map(|size| size.0), version, part: part.get() })
-        .await
+    if exec.is_some() {
+        let is_one_object = matches!(&job.places[..], [Location::Remote(url)] if !url.is_folder());
+        ensure!(is_one_object, "--exec takes no SOURCE, and a DEST like kh://BUCKET/NAME");
+        job.places.insert(0, Location::Standard);
+    }
+    let (size, part) = (size.map(|size| size.0), part.get());
+    job.run(Mode::Copy, Extras { key, size, version, part, exec }).await
 }
 
 impl Job {

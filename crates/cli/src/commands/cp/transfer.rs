@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 use super::local::{self, Staged};
 use super::original::Original;
 use super::plan::Pair;
+use super::program::Program;
 use super::{Extras, Mode, metadata};
 use crate::remote::Location::{self, Local, Remote, Standard};
 use crate::remote::{Url, output};
@@ -132,35 +133,45 @@ impl Copier {
     }
 
     async fn upload(&self, source: &Location, url: &Url) -> anyhow::Result<ObjectInfo> {
+        let stored = self.metadata_for(source, url);
+        if let Some(line) = &self.extras.exec {
+            return self.send(Program::start(line)?, url, stored).await;
+        }
         let file = match source.clone() {
             Local(path) => spawn_blocking(|| File::open(path)).await??,
             _ => local::stdin()?,
         };
-        let stored = self.metadata_for(source, url);
         // What is in /proc says that it is empty, and standard input may have been read from.
         let metadata = file.metadata()?;
-        let open = |(id, number)| (self.client.multipart(&url.bucket, &url.name, id), number);
-        let part = self.extras.part.map(open);
-        let written = if metadata.is_file() && metadata.len() > 0 {
-            let (source, options) = self.prepare(FileSource::rest_of(file)?, stored);
-            match part {
-                Some((upload, number)) => {
-                    upload.put_part(number, source, options.key).await.map(Into::into)
-                }
-                None => self.client.put_parallel(&url.bucket, &url.name, source, options).await,
-            }
-        } else {
+        if !metadata.is_file() || metadata.len() == 0 {
             local::widen_pipe(&file);
             let pipe = ReaderSource::new(tokio::fs::File::from_std(file), None);
-            let (source, options) = self.prepare(pipe, stored);
-            match part {
-                Some((upload, number)) => {
-                    upload.put_part(number, source, options.key).await.map(Into::into)
-                }
-                None => self.client.put(&url.bucket, &url.name, source, options).await,
+            return self.send(pipe, url, stored).await;
+        }
+        let source = FileSource::rest_of(file)?;
+        if self.extras.part.is_some() {
+            return self.send(source, url, stored).await;
+        }
+        let (source, options) = self.prepare(source, stored);
+        let written = self.client.put_parallel(&url.bucket, &url.name, source, options).await?;
+        Ok(output::written(written))
+    }
+
+    /// Uploads `source` in one stream, as the object or as a part of it.
+    async fn send(
+        &self,
+        source: impl Source,
+        Url { bucket, name }: &Url,
+        stored: Metadata,
+    ) -> anyhow::Result<ObjectInfo> {
+        let (source, options) = self.prepare(source, stored);
+        Ok(output::written(match self.extras.part {
+            Some((id, number)) => {
+                let upload = self.client.multipart(bucket, name, id);
+                upload.put_part(number, source, options.key).await?.into()
             }
-        };
-        Ok(output::written(written?))
+            None => self.client.put(bucket, name, source, options).await?,
+        }))
     }
 
     /// The content type is that of the object's name, or else of the file's. But a repeat with the
