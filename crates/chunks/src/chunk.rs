@@ -171,7 +171,8 @@ pub(crate) struct OpenChunk {
 impl OpenChunk {
     pub(crate) fn new(destination: Arc<Destination>, origin: BlockPosition) -> Result<Self, Error> {
         let topology = destination.storage.topology();
-        let chunk = destination.new_chunk(topology.choose_group(false)?, Scheme::Copies, origin);
+        let group = topology.choose_group(destination.storage.scope.context.priority.is_small())?;
+        let chunk = destination.new_chunk(group, Scheme::Copies, origin);
         let nodes = topology.writers(topology.group(chunk.group)?);
         Ok(Self::on(destination, chunk, nodes, topology.quorum()))
     }

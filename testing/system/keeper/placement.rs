@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use keelhaul_lab::harness::{Harness, is_whole};
-use keelhaul_lab::{Cluster, MIB, wait_until};
+use keelhaul_client::ReaderSource;
+use keelhaul_lab::harness::{BUCKET, Harness, is_whole};
+use keelhaul_lab::{Cluster, MIB, random_bytes, wait_until};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 
 use crate::changes::{edit_nodes, is_among};
 
@@ -94,6 +96,22 @@ fn p1_c_announced_maintenance_delays_repair_only_until_it_ends() {
     assert_eq!(cluster.run(&["admin", "policy"]), "");
 }
 
+/// Saves an object of a declared size, whose source pauses halfway.
+fn put_in_halves(cluster: &Harness, name: &str, size: usize) {
+    let ((mut writer, reader), body) = (tokio::io::duplex(size), random_bytes(0, size));
+    let source = ReaderSource::new(reader, Some(size as u64));
+    let write = async {
+        for half in body.chunks(size / 2) {
+            writer.write_all(half).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        drop(writer);
+    };
+    let put = cluster.client.put(BUCKET, name, source, Default::default());
+    cluster.runtime.block_on(futures::future::join(put, write)).0.unwrap();
+    cluster.record(name, 0, size);
+}
+
 #[test]
 fn small_objects_go_to_solid_state_disks_while_those_are_up_and_the_rest_to_spinning_ones() {
     let cluster = Harness::start(Cluster::builder().storage(6));
@@ -102,6 +120,7 @@ fn small_objects_go_to_solid_state_disks_while_those_are_up_and_the_rest_to_spin
     wait_settled(&cluster);
     // Two of these have 1 MiB, and the others 0.45 MiB between them.
     cluster.fill("kept", 32);
+    put_in_halves(&cluster, "halves", 128 << 10);
     let status = wait_settled(&cluster);
     assert_eq!(bytes_on(&status, "storage-3"), 2 * MIB as u64, "{status:#}");
     assert!((1..MIB as u64).contains(&bytes_on(&status, "storage-0")), "{status:#}");
