@@ -14,6 +14,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 
+use crate::cache::Cache;
 use crate::coded::StripePool;
 use crate::hedge::Hedging;
 use crate::link::{Linker, mux_config};
@@ -67,6 +68,8 @@ pub struct Config {
     /// The memory in which a row is decoded when clients have left no room in the process's budget.
     /// It must have [`DECODING_BYTES`](crate::DECODING_BYTES).
     pub decoding_memory: Option<Budget>,
+    /// What a [`Reader`](crate::Reader) tries before it asks a storage node.
+    pub cache: Option<Arc<Cache>>,
 }
 
 impl Default for Config {
@@ -78,6 +81,7 @@ impl Default for Config {
             links: None,
             manifest_memory: None,
             decoding_memory: None,
+            cache: None,
         }
     }
 }
@@ -203,9 +207,10 @@ impl StorageClient {
         self.shared.map_doubted.notified().await;
     }
 
-    /// Exports the counters of what went wrong with replicas.
+    /// Exports the counters of what went wrong with replicas, and those of the cache.
     pub fn register(&self, registry: &mut Registry) {
         self.shared.metrics.register(registry);
+        self.shared.config.cache.iter().for_each(|cache| cache.register(registry));
     }
 
     /// The latest map, joined with what is known of each node.

@@ -5,6 +5,7 @@
 //! replica. Neither keeps anything open on a storage link while it waits for its own caller:
 //! every request is a bounded append or read that runs to its end by itself.
 
+mod cache;
 mod chunk;
 mod client;
 mod coded;
@@ -25,11 +26,13 @@ mod scope;
 mod timers;
 mod topology;
 mod waits;
+mod wanted;
 mod writer;
 
 #[cfg(fuzzing)]
 pub use layout::fuzzing::layout as fuzz_layout;
 
+pub use cache::Cache;
 pub use chunk::Upload;
 pub use client::{Config, StorageClient};
 pub use coded::{DECODING_BYTES, Recovery, Rows};

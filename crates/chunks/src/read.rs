@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use keelhaul_coding::CodedChunk;
-use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
@@ -18,16 +17,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::client::{StorageClient, for_client};
 use crate::coded::Rows;
 use crate::node::{Node, Timer};
-use crate::scope::RequestScope;
 use crate::timers::REQUEST_TIMEOUT;
-
-/// Which blocks are wanted: as many as there is memory for, from `first_block` on.
-#[derive(Clone, Copy)]
-pub(crate) struct Wanted<'a> {
-    pub(crate) chunk: &'a Chunk,
-    pub(crate) first_block: u32,
-    pub(crate) scope: &'a RequestScope,
-}
+use crate::wanted::Wanted;
 
 impl StorageClient {
     /// Reads verified blocks of `chunk`: at least one, and at most one for each page of `lease`.
@@ -194,7 +185,8 @@ impl Wanted<'_> {
         stream.answer().await.map_err(|error| node.error(error))?;
         let mut blocks = Vec::with_capacity(count as usize);
         stream.recv_many(&mut blocks, count as usize).await.map_err(|error| node.error(error))?;
-        if blocks.len() != count as usize || !self.matches(&blocks) {
+        let contents = blocks.iter().map(|block| (&**block, block.checksum()));
+        if blocks.len() != count as usize || !self.matches(contents) {
             tracing::warn!(node = node.name, ?chunk, first_block, "a replica sent bad blocks");
             return Err(Error::new(
                 ErrorKind::ChunkDamaged,
@@ -208,15 +200,5 @@ impl Wanted<'_> {
             sums = RowSums::decode(head).unwrap_or_default().sums;
         }
         Ok(Rows { blocks, sums })
-    }
-
-    /// Whether each block has the size and the bytes that belong at its place (P4.f, P4.g).
-    fn matches(self, blocks: &[Block]) -> bool {
-        let origin = BlockPosition { salt: self.chunk.salt, offset: self.chunk.origin };
-        let offsets = (u64::from(self.first_block)..).map(|index| index * BLOCK_SIZE as u64);
-        blocks.iter().zip(offsets).all(|(block, offset)| {
-            block.len() as u64 == (u64::from(self.chunk.size) - offset).min(BLOCK_SIZE as u64)
-                && origin.advance(offset).checksum(block) == block.checksum()
-        })
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::FutureExt;
@@ -16,9 +17,11 @@ use keelhaul_model::{BLOCK_SIZE, Error};
 use keelhaul_mux::{Account, Block, Lease};
 use keelhaul_queue::{FairQueue, Permit, overloaded};
 
+use crate::cache::Source;
 use crate::client::StorageClient;
 use crate::layout::{MAX_EXTENTS, Seeker};
-use crate::read::Wanted;
+use crate::node::Node;
+use crate::wanted::Wanted;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
@@ -40,6 +43,8 @@ pub struct Reader {
     position: BlockPosition,
     /// Where the next read starts.
     asked_to: u64,
+    /// How far it had asked before any [`rewind`](Self::rewind).
+    furthest: u64,
     end: u64,
     reads: VecDeque<MaybeDone<BoxFuture<'static, Result<Fetched, Error>>>>,
     promised: u32,
@@ -83,6 +88,7 @@ impl Reader {
             seeker,
             position,
             asked_to: position.offset,
+            furthest: position.offset,
             end: range.end,
             reads: VecDeque::new(),
             promised: 0,
@@ -218,29 +224,62 @@ impl Reader {
 
     /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
     fn queue(&self, start: u64, chunk: &Chunk) -> Option<FairQueue> {
-        if self.storage.scope.context.priority.is_small() {
+        let (wanted, cache) = (self.wanted(start, chunk), &self.storage.shared.config.cache);
+        if wanted.is_small() || cache.as_ref().is_some_and(|cache| cache.has(wanted)) {
             return None;
         }
-        let (stored, _) = piece_at(chunk, self.asked_to - start);
-        Some(self.storage.topology().readers(&stored).ok()?.first()?.read_queue.clone())
+        Some(first_node(&self.storage, wanted)?.read_queue.clone())
     }
 
-    fn start_read(&mut self, start: u64, chunk: Chunk, lease: Lease, permit: Option<Permit>) {
+    fn wanted<'a>(&'a self, start: u64, chunk: &'a Chunk) -> Wanted<'a> {
+        let first_block = ((self.asked_to - start) / BLOCK_BYTES) as u32;
+        Wanted { chunk, first_block, scope: &self.storage.scope }
+    }
+
+    fn start_read(
+        &mut self,
+        start: u64,
+        chunk: Chunk,
+        mut lease: Lease,
+        mut permit: Option<Permit>,
+    ) {
+        let wanted @ Wanted { first_block, .. } = self.wanted(start, &chunk);
+        let source = self.storage.shared.config.cache.as_ref().map(|cache| {
+            let (source, count) = cache.find(wanted, lease.pages(), self.asked_to < self.furthest);
+            drop(lease.split(lease.pages() - count));
+            permit.take_if(|_| !matches!(source, Source::Storage(_)));
+            source
+        });
         let (count, within) = (lease.pages(), self.asked_to - start);
         self.promised += count;
         self.asked_to = start + (within + u64::from(count) * BLOCK_BYTES).min(chunk.size.into());
+        self.furthest = self.furthest.max(self.asked_to);
 
         let stored_at = BlockPosition { salt: chunk.salt, offset: chunk.origin }.advance(within);
-        let first_block = (within / BLOCK_BYTES) as u32;
         let (storage, account) = (self.storage.clone(), self.account.clone());
         self.storage.scope.context.deadline = None;
         self.reads.push_back(maybe_done(Box::pin(async move {
             let _permit = permit;
             let wanted = Wanted { chunk: &chunk, first_block, scope: &storage.scope };
-            let blocks = storage.read_any(wanted, lease, &account).await?;
+            let from_storage = |lease| Box::pin(storage.read_any(wanted, lease, &account));
+            let blocks = match storage.shared.config.cache.as_ref().zip(source) {
+                Some((cache, source)) => {
+                    let is_shared = matches!(source, Source::Shared(..));
+                    let node = is_shared.then(|| first_node(&storage, wanted)).flatten();
+                    let _shown = node.map(|node| storage.scope.waits.call(node.id));
+                    cache.read(wanted, (source, lease), from_storage).await?
+                }
+                None => from_storage(lease).await?,
+            };
             Ok(Fetched { blocks, count, stored_at })
         })));
     }
+}
+
+/// The node that would be asked first.
+fn first_node(storage: &StorageClient, wanted: Wanted<'_>) -> Option<Arc<Node>> {
+    let (stored, _) = piece_at(wanted.chunk, u64::from(wanted.first_block) * BLOCK_BYTES);
+    storage.topology().readers(&stored).ok()?.into_iter().next()
 }
 
 /// The copy or the piece that has the byte at `offset` of `chunk`, and the most blocks that one read

@@ -28,6 +28,9 @@ pub struct Config {
     /// beyond the keeper's `grace`.
     #[serde(default = "max_pinned")]
     pub max_pinned: Size,
+    /// The most of its budget that it fills with popular blocks, while streams do not need it. By
+    /// default, half. With 0, every download reads all its bytes from storage nodes.
+    pub cache: Option<Size>,
     /// How long open streams get to end after a request to shut down.
     #[serde(default = "drain_timeout")]
     pub drain_timeout: Time,
@@ -48,6 +51,7 @@ impl Config {
             replica_lag: replica_lag(),
             max_chunk_age: max_chunk_age(),
             max_pinned: max_pinned(),
+            cache: None,
             drain_timeout: drain_timeout(),
             stall_after: stall_after(),
         }

@@ -116,7 +116,8 @@ pub async fn run(
     catalog.write_as_gateway(node.name());
     let budget = node.budget().clone();
     let access = Access::new(verifier, &maps.borrow(), &budget);
-    let memory = OwnMemory::set_aside(&budget).ok_or(Error::Config("node.memory is too small"))?;
+    let memory = OwnMemory::set_aside(&budget, config.cache)
+        .ok_or(Error::Config("node.memory is too small"))?;
     let links = Some(memory.pay_for_links(&maps.borrow()));
     let storage_config = memory.lend_to(keelhaul_chunks::Config { links, ..config.storage() });
     let storage =
@@ -180,6 +181,7 @@ async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
         () = gateway.reach.watch(gateway) => {}
         () = gateway.contact.keep(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
+        () = gateway.memory.expire_cache() => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}
         () = gateway.welcomes.watch(&gateway.maps) => {}
         () = gateway.refresh_map_when_doubted() => {}

@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 
-use keelhaul_chunks::{Config, DECODING_BYTES, StorageClient, links_to_pay_for, most_links};
+use keelhaul_chunks::{Cache, Config, DECODING_BYTES, StorageClient, links_to_pay_for, most_links};
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::units::Size;
 use keelhaul_mux::{Budget, CONNECTION_BYTES, Charge, LinkMemory};
 use tokio::sync::{Semaphore, watch};
 
@@ -41,6 +42,8 @@ pub(crate) struct OwnMemory {
     keepers: Budget,
     /// For the connections of other nodes. If it is full they try the clients' memory, and then come back.
     pub(crate) nodes: Budget,
+    /// Only its tables are set aside. Its blocks are in memory that streams may take at any time.
+    cache: Option<Arc<Cache>>,
     keeper_turns: Semaphore,
     links: LinkMemory,
     most_links: usize,
@@ -49,7 +52,7 @@ pub(crate) struct OwnMemory {
 
 impl OwnMemory {
     /// Takes from `budget` all that does not depend on the map: 6% of 1 GiB, and 15% of 32 MiB.
-    pub(crate) fn set_aside(budget: &Budget) -> Option<Self> {
+    pub(crate) fn set_aside(budget: &Budget, cache: Option<Size>) -> Option<Self> {
         let limit = budget.usage().limit;
         let lists = limit / 32;
         // Two of the largest reports at once.
@@ -60,8 +63,15 @@ impl OwnMemory {
         let operators = (limit / 64).clamp((limit / 16).min(1536 * KIB), 8 * MIB);
         // From two connections, to two dozen.
         let nodes = (limit / 128).clamp(3 * CONNECTION_BYTES - 16 * KIB, 4 * MIB);
-        let fixed =
-            nodes + lists + 2 * reports + manifests + DECODING_BYTES + operators + FOR_KEEPERS;
+        let cache = cache.map_or(limit / 2, |size| size.0.min(limit));
+        let fixed = nodes
+            + lists
+            + 2 * reports
+            + manifests
+            + DECODING_BYTES
+            + operators
+            + FOR_KEEPERS
+            + Cache::table_bytes(cache);
         Some(Self {
             _charge: budget.set_aside(fixed)?,
             lists: WorkingMemory::new(lists),
@@ -72,6 +82,7 @@ impl OwnMemory {
             operators: Budget::new(operators),
             keepers: Budget::new(FOR_KEEPERS),
             nodes: Budget::new(nodes),
+            cache: (cache > 0).then(|| Cache::new(budget, cache)),
             keeper_turns: Semaphore::new(LINKS_TO_KEEPERS),
             links: LinkMemory::new(budget),
             // Half of the rest, or a small gateway in a large cluster would have no room for clients.
@@ -79,10 +90,23 @@ impl OwnMemory {
         })
     }
 
-    /// Has a storage client write its manifests, and decode if it must, in this memory.
+    /// Has a storage client write its manifests, decode if it must, and keep blocks in this memory.
     pub(crate) fn lend_to(&self, config: Config) -> Config {
         let (manifests, decoding) = (self.manifests.clone(), self.decoding.clone());
-        Config { manifest_memory: Some(manifests), decoding_memory: Some(decoding), ..config }
+        Config {
+            manifest_memory: Some(manifests),
+            decoding_memory: Some(decoding),
+            cache: self.cache.clone(),
+            ..config
+        }
+    }
+
+    /// Frees the cached blocks that are no longer read. Never returns.
+    pub(crate) async fn expire_cache(&self) {
+        match &self.cache {
+            Some(cache) => cache.expire().await,
+            None => std::future::pending().await,
+        }
     }
 
     /// The budget for one more operator's connection, unless it would leave too little for requests.

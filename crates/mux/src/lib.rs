@@ -33,8 +33,8 @@ pub mod task;
 
 pub use accept::{Incoming, Permit, accept, accept_until, accept_within};
 pub use budget::{
-    Account, Block, Budget, Charge, Lease, LinkMemory, Page, Quota, RESTING_PER_LINK, Usage,
-    trim_free_pages,
+    Account, Block, Borrower, Budget, Charge, Lease, LinkMemory, Loan, Page, Quota,
+    RESTING_PER_LINK, SharedBlock, Usage, trim_free_pages,
 };
 pub use config::Config;
 pub use dial::{Connection, Dialer};

@@ -45,6 +45,7 @@ impl Basics {
             ("granted_bytes", "Credit granted and not yet released", granted as f64),
             ("held_bytes", "The part of that which holds data", usage.held as f64),
             ("overhead_bytes", "Charges for streams and connections", usage.overhead as f64),
+            ("cached_bytes", "Kept while nobody else wants the memory", usage.cached as f64),
             ("waiters", "Streams that wait for memory", usage.waiting as f64),
         ]
         .into_iter()

@@ -2,13 +2,15 @@
 
 use crate::Cluster;
 
-/// Says what cluster a test wants. The defaults are those of `keelhaul cluster up`.
+/// Says what cluster a test wants. The defaults are those of `keelhaul cluster up`, but for
+/// [`caching`](Self::caching).
 #[derive(Clone, Debug, Default)]
 #[must_use]
 pub struct Builder {
     pub(crate) arguments: Vec<String>,
     pub(crate) environment: Vec<(String, String)>,
     pub(crate) is_busy: bool,
+    pub(crate) is_caching: bool,
 }
 
 impl Builder {
@@ -51,6 +53,12 @@ impl Builder {
     /// Its load needs more than a core, so a small machine runs one such cluster at a time.
     pub fn busy(self) -> Self {
         Self { is_busy: true, ..self }
+    }
+
+    /// Its gateways have their cache. Otherwise every read shows what the storage nodes have, so that
+    /// a test cannot miss a loss.
+    pub fn caching(self) -> Self {
+        Self { is_caching: true, ..self }
     }
 
     /// Starts the cluster, and returns once it serves.

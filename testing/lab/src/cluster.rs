@@ -109,7 +109,8 @@ impl Cluster {
 
     pub(crate) fn up(builder: Builder) -> Self {
         let cluster = Self::empty(&builder);
-        stdout_of(cluster.control("up").arg("--detach").args(builder.arguments));
+        let no_cache = (!builder.is_caching).then_some("--set=gateway.cache=0B");
+        stdout_of(cluster.control("up").arg("--detach").args(no_cache).args(builder.arguments));
         cluster.crashes.lock().look();
         cluster
     }

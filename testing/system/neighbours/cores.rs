@@ -8,7 +8,7 @@ use keelhaul_lab::harness::Harness;
 
 #[test]
 fn a_storage_nodes_bulk_threads_give_way_and_its_small_ones_do_not() {
-    let cluster = Harness::start(Cluster::builder().storage(3));
+    let cluster = Harness::start(Cluster::builder().caching().storage(3));
     cluster.fill("mixed", 40);
     let tasks = format!("/proc/{}/task", cluster.node("storage-0").pid.unwrap());
     let name_and_policy = |task: fs::DirEntry| {

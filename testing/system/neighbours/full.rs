@@ -62,8 +62,11 @@ impl Scene {
 
     /// Only the first gateway is filled.
     async fn with_gateways(gateways: usize, storage_nodes: usize) -> Self {
-        let cluster =
-            Cluster::builder().gateways(gateways).storage(storage_nodes).catalog_shards(1);
+        let cluster = Cluster::builder()
+            .caching()
+            .gateways(gateways)
+            .storage(storage_nodes)
+            .catalog_shards(1);
         let cluster = cluster.set("gateway.node.threads=2").busy();
         let cluster = cluster.gateway_memory(&format!("{BUDGET}B")).start();
         let farm = Farm::on(cluster, |config| config.connections = 1).await;

@@ -57,7 +57,7 @@ pub(crate) const ALLOCATOR_DECAY: Duration = Duration::from_millis(1200);
 const STORAGE_BUDGET: usize = 64 * MIB;
 
 async fn farm(gateway_budget: usize) -> Farm {
-    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).busy();
+    let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(1).busy();
     let cluster = cluster.set(&format!("storage.node.memory={STORAGE_BUDGET}B"));
     Farm::on(cluster.gateway_memory(&format!("{gateway_budget}B")).start(), |_| {}).await
 }

@@ -16,7 +16,7 @@ const FULL_FOR: Duration = Duration::from_secs(2);
 
 /// Asks for `slow_streams` uploads and downloads that never end, of which some cannot get a slot.
 async fn small_operations_pass(gateway_budget: &str, connections: usize, slow_streams: usize) {
-    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1);
+    let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(1);
     let tune = |config: &mut Config| {
         (config.connections, config.memory) = (connections, 4096 * MIB as u64);
     };

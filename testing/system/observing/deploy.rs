@@ -123,7 +123,7 @@ fn systemd_finds_no_fault_with_the_units() {
 
 #[test]
 fn every_kind_of_node_tells_systemd_when_it_serves_and_when_it_drains() {
-    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let cluster = Cluster::builder().caching().gateways(1).storage(3).start();
     for (_, name) in NODES {
         let path = cluster.dir().join(format!("{name}.notify"));
         let systemd = UnixDatagram::bind(&path).unwrap();

@@ -14,9 +14,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::Recovery;
 use crate::client::StorageClient;
 use crate::node::{Node, Preference};
-use crate::read::Wanted;
 use crate::scope::RequestScope;
 use crate::timers::REQUEST_TIMEOUT;
+use crate::wanted::Wanted;
 
 /// A row of 6+3 takes 11 pages, and 19 while every piece of its group is moving.
 const MOST_SPARE_PAGES: u32 = 24;

@@ -43,6 +43,8 @@ pub(crate) struct Plan {
     /// Of the first so many storage nodes. The others have no limit.
     pub(crate) capacities: Vec<Size>,
     pub(crate) memory: Size,
+    /// By default 0, so that every read shows what the storage nodes have.
+    pub(crate) cache: Option<Size>,
     pub(crate) storage_memory: Size,
     pub(crate) max_chunk_age: Time,
     pub(crate) replica_lag: Time,
@@ -57,6 +59,7 @@ impl Default for Plan {
             scheme: Scheme::Copies,
             capacities: Vec::new(),
             memory,
+            cache: Some(Size(0)),
             storage_memory: Size::mib(256),
             max_chunk_age,
             replica_lag: Time::secs(2),
@@ -155,6 +158,7 @@ impl Cluster {
         let (gateway, metrics) = (config.node.listen, free_address());
         (config.node.memory, config.node.metrics) = (Some(plan.memory), Some(metrics));
         (config.max_chunk_age, config.replica_lag) = (plan.max_chunk_age, plan.replica_lag);
+        config.cache = plan.cache;
         let shutdown = Shutdown::new();
         let node = Node::start(&config.node, Role::Gateway).await.unwrap();
         let gateways_catalog = Catalog::connect(endpoints, &node.client_tls());

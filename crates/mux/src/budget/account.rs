@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::{
     Block, Budget, Buffer, Charge, Class, FirstPage, OwnPage, PAGE_BYTES, Page, PageWait, Purpose,
-    Tenant,
+    SharedBlock, Tenant,
 };
 
 /// A tenant, a connection or a stream, as a holder of pages. Clones are the same account.
@@ -359,6 +359,12 @@ impl Lease {
         if self.pages > 0 && block.move_to(&self.account) {
             self.pages -= 1;
         }
+    }
+
+    /// Spends one page of the lease on a block that shows the bytes of `shared`, with no copy.
+    pub fn show(&mut self, shared: SharedBlock) -> Option<Block> {
+        let checksum = shared.checksum();
+        Some(self.cover(shared.into())?.into_block(checksum))
     }
 
     /// Spends one page of the lease on a buffer that exists already.

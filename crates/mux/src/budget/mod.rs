@@ -9,6 +9,7 @@ mod account;
 mod ceilings;
 mod free_list;
 mod links;
+mod loan;
 mod own_page;
 mod page;
 mod tenant;
@@ -31,9 +32,10 @@ pub use self::account::{Account, Lease};
 pub use self::free_list::trim_free_pages;
 pub(crate) use self::links::OpenLink;
 pub use self::links::{LinkMemory, RESTING_PER_LINK};
+pub use self::loan::{Borrower, Loan};
 pub(crate) use self::own_page::{FirstPage, OwnPage, PageWait};
 pub(crate) use self::page::Buffer;
-pub use self::page::{Block, Page};
+pub use self::page::{Block, Page, SharedBlock};
 pub use self::tenant::Quota;
 pub(crate) use self::tenant::{Claim, Tenant};
 
@@ -130,6 +132,7 @@ struct Inner {
     tenants: Mutex<HashMap<(String, Class), Weak<account::Node>>>,
     shares: tenant::Tenants,
     links: Mutex<links::Links>,
+    lent: loan::Lent,
 }
 
 struct Waiter {
@@ -176,7 +179,7 @@ impl Drop for QueueEntry {
 /// Where a budget has gone, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// The budget. The next three never add up to more.
+    /// The budget. The next four never add up to more.
     pub limit: u64,
     /// Charges for connections, stream slots and the like.
     pub overhead: u64,
@@ -184,6 +187,8 @@ pub struct Usage {
     pub granted: u64,
     /// Pages that hold bytes.
     pub held: u64,
+    /// What a cache keeps while nobody else wants the memory.
+    pub cached: u64,
     /// How many are waiting for memory.
     pub waiting: u64,
 }
@@ -206,6 +211,7 @@ impl Budget {
             tenants: Mutex::default(),
             shares: tenant::Tenants::default(),
             links: Mutex::default(),
+            lent: loan::Lent::default(),
         }))
     }
 
@@ -273,7 +279,8 @@ impl Budget {
         let overhead = self.0.overhead.load(Relaxed).min(used);
         let held = (self.0.filled_pages.load(Relaxed) * PAGE_BYTES).min(used - overhead);
         let waiting = self.0.waiting.load(Relaxed) as u64;
-        Usage { limit: self.0.limit, overhead, granted: used - overhead - held, held, waiting }
+        let (granted, cached) = (used - overhead - held, self.0.lent.bytes.load(Relaxed));
+        Usage { limit: self.0.limit, overhead, granted, held, cached, waiting }
     }
 
     /// How many bytes are free for whatever only makes things faster.
@@ -369,6 +376,7 @@ impl Budget {
         let ceiling = self.percent(ceiling);
         let fits = |used: u64| Some(used + bytes).filter(|&total| total <= ceiling);
         self.0.used.fetch_update(SeqCst, SeqCst, fits).ok()?;
+        self.recall_loan();
         self.0.overhead.fetch_add(bytes, SeqCst);
         let lasting = if purpose.is_brief() { 0 } else { bytes };
         self.0.lasting.fetch_add(lasting, SeqCst);
@@ -397,6 +405,7 @@ impl Budget {
             pages = share(ceiling.saturating_sub(used).max(extra) / PAGE_BYTES);
             (pages > 0).then_some(used + u64::from(pages) * PAGE_BYTES)
         });
+        self.recall_loan();
         pages
     }
 

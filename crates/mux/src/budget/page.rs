@@ -13,14 +13,24 @@ use keelhaul_wire::{BLOCK_SIZE, BlockBuffer};
 use super::{Account, free_list};
 
 /// A page's memory, before it is known whose it is.
+#[derive(Clone)]
 pub(crate) struct Buffer {
-    bytes: Box<[u8]>,
+    memory: Arc<Memory>,
     len: usize,
+}
+
+/// It goes back to the free list when the last page or cache that shares it lets go.
+struct Memory(Box<[u8]>);
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        free_list::give(std::mem::take(&mut self.0));
+    }
 }
 
 impl Default for Buffer {
     fn default() -> Self {
-        Self { bytes: free_list::take(), len: 0 }
+        Self { memory: Arc::new(Memory(free_list::take())), len: 0 }
     }
 }
 
@@ -28,18 +38,50 @@ impl Buffer {
     pub(crate) fn len(&self) -> usize {
         self.len
     }
+
+    fn filled(&self) -> &[u8] {
+        &self.memory.0[..self.len]
+    }
+
+    fn whole_mut(&mut self) -> &mut [u8] {
+        &mut Arc::get_mut(&mut self.memory).expect("only a block is shared, and none is written").0
+    }
 }
 
 impl BlockBuffer for Buffer {
     fn append(&mut self, bytes: &[u8]) {
-        self.bytes[self.len..][..bytes.len()].copy_from_slice(bytes);
+        let start = self.len;
+        self.whole_mut()[start..][..bytes.len()].copy_from_slice(bytes);
         self.len += bytes.len();
     }
 }
 
-impl Drop for Buffer {
-    fn drop(&mut self) {
-        free_list::give(std::mem::take(&mut self.bytes));
+/// The bytes and the checksum of a [`Block`], charged to nobody. Whoever keeps one must have a
+/// [`Loan`](super::Loan) or a lease for it.
+#[derive(Clone)]
+pub struct SharedBlock {
+    buffer: Buffer,
+    checksum: u32,
+}
+
+impl SharedBlock {
+    /// The checksum that the block had.
+    pub fn checksum(&self) -> u32 {
+        self.checksum
+    }
+}
+
+impl Deref for SharedBlock {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.buffer.filled()
+    }
+}
+
+impl From<SharedBlock> for Buffer {
+    fn from(block: SharedBlock) -> Self {
+        block.buffer
     }
 }
 
@@ -65,7 +107,7 @@ impl Page {
     /// The whole page, to be filled in place before [`set_len`](Self::set_len). What has not been
     /// written holds the bytes of earlier blocks.
     pub fn buffer(&mut self) -> &mut [u8; BLOCK_SIZE] {
-        self.buffer.bytes.as_mut_array().expect("every page is one block long")
+        self.buffer.whole_mut().as_mut_array().expect("every page is one block long")
     }
 
     /// Says how much of the page has been filled.
@@ -89,7 +131,7 @@ impl Deref for Page {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.buffer.bytes[..self.buffer.len]
+        self.buffer.filled()
     }
 }
 
@@ -126,6 +168,11 @@ impl Block {
     #[must_use]
     pub fn with_checksum(self, checksum: u32) -> Self {
         Self { checksum, ..self }
+    }
+
+    /// Its bytes, which can then outlive its page.
+    pub fn share(&self) -> SharedBlock {
+        SharedBlock { buffer: self.page.buffer.clone(), checksum: self.checksum }
     }
 
     /// Gives the page back to its account, and has it stand for one that `account` has leased.

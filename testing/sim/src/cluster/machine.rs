@@ -180,12 +180,13 @@ pub(super) fn watch_budget(budget: &Budget, covers_heap: bool) {
 pub(super) fn check_budget(process: Pid) {
     let watched =
         budgets().get(&process).map(|(budget, covers_heap)| (budget.usage(), *covers_heap));
-    let Some((usage @ Usage { limit, overhead, granted, held, .. }, covers_heap)) = watched else {
+    let Some((usage @ Usage { limit, overhead, granted, held, cached, .. }, covers_heap)) = watched
+    else {
         return;
     };
-    let used = overhead.saturating_add(granted).saturating_add(held);
+    let used = overhead.saturating_add(granted).saturating_add(held).saturating_add(cached);
     require!(used <= limit, Check::Budget, "{} is over its budget: {usage:?}", process.name());
-    let real = process.heap_bytes() + held;
+    let real = process.heap_bytes() + held + cached;
     let fits = !covers_heap || real <= limit + PROGRAM_BYTES;
     require!(fits, Check::Budget, "{} has allocated {real} bytes: {usage:?}", process.name());
 }

@@ -50,6 +50,8 @@ pub(super) struct Settings {
     pub(super) threads: usize,
     pub(super) tls_records: RecordLayer,
     pub(super) gateway_memory_mib: u64,
+    /// Half of all histories have none, so that it hides no loss.
+    pub(super) cache_mib: Option<u64>,
     pub(super) storage_memory_mib: u64,
     pub(super) max_streams: u32,
     pub(super) max_chunk_age: Duration,
@@ -108,7 +110,7 @@ impl Plan {
     pub(super) fn draw(seed: u64) -> Self {
         let dice = &mut Dice(Rng::with_seed(seed));
         let storage_nodes = dice.pick(&[1, 3, 3, 3, 4, 4, 4, 5, 6, 7, 7, 7, 8, 10]);
-        Self {
+        let mut plan = Self {
             size: Size {
                 storage_nodes,
                 gateways: dice.pick(&[1, 2, 2, 3]),
@@ -152,7 +154,9 @@ impl Plan {
             has_mixed_sizes: dice.0.bool(),
             has_classes: dice.0.f64() < 0.2,
             focus: Focus::default(),
-        }
+        };
+        plan.settings.cache_mib = dice.pick(&[Some(0), Some(0), Some(1), None]);
+        plan
     }
 
     pub(super) fn with(mut self, focus: Focus) -> Self {
@@ -189,6 +193,7 @@ impl Settings {
                 RecordLayer::Rustls,
             ]),
             gateway_memory_mib: dice.pick(&[32, 32, 256]),
+            cache_mib: Some(0),
             storage_memory_mib: dice.pick(&[32, 256]),
             max_streams: dice.pick(&[4, 128]),
             max_chunk_age: dice.millis(&[50, 500, 30_000]),

@@ -64,6 +64,7 @@ impl Server {
                 catalog,
                 max_streams: settings.max_streams,
                 max_chunk_age: Time(settings.max_chunk_age),
+                cache: settings.cache_mib.map(Size::mib),
                 drain_timeout: Time::secs(1),
                 ..keelhaul_gateway::Config::new(
                     node,

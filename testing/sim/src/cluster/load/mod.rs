@@ -2,6 +2,7 @@
 //!
 //! - `calls` makes random calls on a few shared names, and `history` records them for the checker.
 //! - `scripts` are short sequences that check their own results.
+//! - `crowd` reads one object many times at once.
 //! - `feeds` follows the changes to its own names, and waits for them.
 //! - `front` has scripts that go through an S3 front.
 //! - `facts` takes the place of all these while shards go back in time.
@@ -13,6 +14,7 @@
 mod at_risk;
 mod body;
 mod calls;
+mod crowd;
 mod facts;
 mod feeds;
 mod front;
@@ -83,6 +85,7 @@ pub(super) struct Application {
     config: Config,
     load: Load,
     feed_retention: Duration,
+    has_crowds: bool,
 }
 
 impl Application {
@@ -90,7 +93,8 @@ impl Application {
         let (load, feed_retention) = (plan.load, plan.settings.retry_window);
         let Load { connections, timeout, memory_mib, .. } = load;
         let config = Config { connections, timeout, memory: memory_mib << 20, ..config };
-        Self { number, config, load, feed_retention }
+        let has_crowds = number == 0 && plan.settings.cache_mib != Some(0);
+        Self { number, config, load, feed_retention, has_crowds }
     }
 
     /// Runs until `stop`, which cancels its calls. Its S3 front listens at `address`.
@@ -108,10 +112,22 @@ impl Application {
         if self.number == 0 {
             tasks.spawn(front::run(client.clone(), self.config, address, self.load));
         }
+        if self.has_crowds {
+            tasks.spawn(run_crowds(client.clone()));
+        }
         tasks.spawn(scripts::run(client, self.load));
         stop.cancelled().await;
         tasks.shutdown().await;
         Ok(())
+    }
+}
+
+async fn run_crowds(client: Client) {
+    while is_in(Phase::Faults) || is_in(Phase::Lull) {
+        if is_in(Phase::Faults) {
+            let _ = crowd::read_together(&client).await;
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }
 
