@@ -356,6 +356,32 @@ class ObjectLock(VersionedCase):
         for url in [f"{base.strip()}by-url", self.url("by-url", "PUT")]:
             self.assert_error(fetch("PUT", url, b"", headers), 403, "AccessDenied")
 
+    def test_a_key_that_may_write_but_not_lock_is_refused_before_anything_changes(self):
+        self.set_versioning()
+        self.set_lock()
+        self.put("source")
+        until = datetime.now(UTC) + timedelta(days=2)
+        lock = {"ObjectLockMode": "COMPLIANCE", "ObjectLockRetainUntilDate": until}
+        upload = self.at("joined")
+        upload["UploadId"] = self.s3.create_multipart_upload(**upload, **lock)["UploadId"]
+        part = {"PartNumber": 1, "ETag": self.s3.upload_part(**upload, PartNumber=1)["ETag"]}
+        front = self.front_with_grants("read,write:*", "manage,write:*")
+        for key in ["key-0", "key-1"]:
+            s3 = front.client((key, "secret"))
+            for write, arguments in [
+                (s3.put_object, self.at("put") | lock),
+                (s3.copy_object, self.at("copied") | lock | {"CopySource": self.at("source")}),
+                (s3.create_multipart_upload, self.at("begun") | lock),
+                (s3.complete_multipart_upload, upload | {"MultipartUpload": {"Parts": [part]}}),
+                (s3.create_bucket, {"Bucket": "half-made", "ObjectLockEnabledForBucket": True}),
+            ]:
+                with self.subTest(key, write=write.__name__), self.refused(403, "AccessDenied"):
+                    write(**arguments)
+        self.assertEqual(self.names(), ["source"])
+        uploads = self.s3.list_multipart_uploads(Bucket=self.bucket)["Uploads"]
+        self.assertEqual([it["Key"] for it in uploads], ["joined"])
+        self.assertNotIn("half-made", [it["Name"] for it in self.s3.list_buckets()["Buckets"]])
+
     def test_a_url_for_a_put_cannot_be_made_to_lock_its_object(self):
         self.set_versioning()
         self.set_lock()

@@ -1,12 +1,14 @@
 //! The access keys in force, and what the front holds for each.
 
 use std::collections::HashMap;
+use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_client::{Budget, Client};
 use keelhaul_model::limits::is_bucket_name;
+use keelhaul_node::token::{Claims, Verb};
 use parking_lot::RwLock;
 use s3s::{S3Result, s3_error};
 use tokio::sync::Semaphore;
@@ -114,6 +116,20 @@ impl Account {
     async fn check(&self, time: Duration) -> keelhaul_client::Result<()> {
         let client = self.clients.lease()?.with_timeout(time);
         client.new_key().await.map(drop)
+    }
+
+    /// Fails unless the token grants all these `verbs` on `name`, which is empty for the bucket itself.
+    ///
+    /// It is for a request that takes several commits, and must not be refused after the first. A
+    /// gateway still judges each of them.
+    pub(crate) fn require(&self, verbs: &[Verb], bucket: &str, name: &str) -> S3Result<()> {
+        let keelhaul_client::Config { token, token_file, .. } = &self.clients.config;
+        let renewed = token_file.as_ref().and_then(|file| fs::read_to_string(file).ok());
+        let claims = renewed.iter().chain([token]).find_map(|it| Claims::unverified(it.trim()));
+        let lacks = |verb: &&Verb| !claims.as_ref().is_some_and(|it| it.allows(**verb, bucket, name));
+        verbs.iter().find(lacks).map_or(Ok(()), |verb| {
+            Err(s3_error!(AccessDenied, "The token does not grant {verb:?} on {bucket}/{name}"))
+        })
     }
 
     /// A client that has a stream to spare for one request.

@@ -20,7 +20,7 @@ const REQUESTS_PER_CONNECTION: usize = 96;
 const STALL_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Clients {
-    config: Config,
+    pub(crate) config: Config,
     budget: Budget,
     /// Every reference to one, but this, is a request that uses it.
     clients: Mutex<Vec<Arc<Client>>>,

@@ -1,6 +1,7 @@
 //! Buckets.
 
 use keelhaul_client::{BucketOptions, ErrorKind, ListOptions, Versioning};
+use keelhaul_node::token::Verb;
 use s3s::dto::{
     Bucket, CreateBucketInput, CreateBucketOutput, DeleteBucketInput, DeleteBucketOutput,
     HeadBucketInput, HeadBucketOutput, ListBucketsInput, ListBucketsOutput,
@@ -23,13 +24,16 @@ pub(super) async fn create_bucket(
         return Err(s3_error!(InvalidBucketName, "The specified bucket is not valid."));
     }
     let is_public = acl.is_some_and(|it| it.as_str() == PUBLIC_READ);
-    if is_public {
-        check_may_publish(caller, &bucket).await?;
-    }
     let has_lock = object_lock_enabled_for_bucket == Some(true);
-    // A repeat could lock a later bucket of the same name.
-    if has_lock && caller.key.is_some() {
-        return Err(s3_error!(NotImplemented, "A bucket's object lock takes no Idempotency-Key."));
+    // A repeat could publish a bucket that has since been made private, or lock a later one.
+    if (is_public || has_lock) && caller.key.is_some() {
+        return Err(s3_error!(NotImplemented, "A bucket's ACL or lock takes no Idempotency-Key."));
+    }
+    if is_public {
+        caller.account.require(&[Verb::Read, Verb::List], &bucket, "")?;
+    }
+    if has_lock {
+        caller.account.require(&[Verb::Delete], &bucket, "")?;
     }
     let options = BucketOptions { key: caller.key.clone(), feed: false };
     caller.client.create_bucket_with(&bucket, options).await.map_err(to_s3)?;
@@ -50,23 +54,6 @@ pub(super) async fn create_bucket(
             .map_err(|it| s3_error!(InternalError, "The bucket was made, but not its ACL: {it}"))?;
     }
     Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
-}
-
-/// Fails if a bucket could be made, but not then be made public.
-async fn check_may_publish(caller: &Caller, bucket: &str) -> S3Result<()> {
-    // A repeat would publish a bucket that has since been made private.
-    if caller.key.is_some() {
-        return Err(s3_error!(NotImplemented, "A bucket's ACL takes no Idempotency-Key."));
-    }
-    // That takes the rights to list and read it, which a gateway tests before it looks for it.
-    let first = ListOptions { limit: 1, ..ListOptions::default() };
-    let (list, head) = tokio::join!(
-        caller.client.list_page(bucket, &first),
-        caller.client.head(bucket, "?", None)
-    );
-    let refusal =
-        list.err().into_iter().chain(head.err()).find(|it| it.kind() == ErrorKind::Forbidden);
-    refusal.map_or(Ok(()), |error| Err(to_s3(error)))
 }
 
 pub(super) async fn delete_bucket(

@@ -81,7 +81,7 @@ pub(super) async fn copy_object(
         false => None,
     };
     check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
-    let until_ms = retention::asked(caller, &input.bucket, &request).await?;
+    let until_ms = retention::asked(caller, (&input.bucket, &input.key), &request).await?;
     let (condition, input) = (conditions::for_write(&request.headers)?, request.input);
     let (from, to) =
         (Original::new(caller, &request.headers).await?, (&*input.bucket, &*input.key));

@@ -38,8 +38,9 @@ pub(super) async fn create_multipart_upload(
     request: S3Request<CreateMultipartUploadInput>,
 ) -> S3Result<CreateMultipartUploadOutput> {
     let metadata = metadata_in(&request, &request.input.metadata)?;
-    check_acl(caller, (&request.input.bucket, &request.input.key), &request).await?;
-    let until_ms = retention::asked(caller, &request.input.bucket, &request).await?;
+    let at = (&*request.input.bucket, &*request.input.key);
+    check_acl(caller, at, &request).await?;
+    let until_ms = retention::asked(caller, at, &request).await?;
     let input = request.input;
     let plan = plan_checksum(&input)?;
     let suffix = upload_id::suffix(conditions::for_write(&request.headers)?)?;
@@ -145,6 +146,10 @@ pub(super) async fn complete_multipart_upload(
             check_whole(&input, whole.size, &shown)?;
             let mut detail = Detail::new(checksum, &parts);
             until_ms = detail_of(&page).retain_until_ms;
+            if until_ms.is_some() {
+                // Another key may have begun the upload.
+                retention::check_rights(caller, (&input.bucket, &input.key))?;
+            }
             detail.retain_until_ms = until_ms;
             options.tag = Some(detail.into_tag(etag.clone()));
             // If the parts are of several versions, the oldest is no longer current.

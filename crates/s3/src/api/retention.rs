@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use http::StatusCode;
 use keelhaul_client::{ObjectInfo, SetOptions};
 use keelhaul_model::now_ms;
+use keelhaul_node::token::Verb;
 use s3s::dto::{
     GetObjectRetentionInput, GetObjectRetentionOutput, ObjectLockRetention,
     ObjectLockRetentionMode as Mode, PutObjectRetentionInput, PutObjectRetentionOutput, Timestamp,
@@ -62,7 +63,7 @@ pub(super) async fn put_object_retention(
 /// The retention that a write's headers ask for, as a Unix time in milliseconds.
 pub(super) async fn asked<T>(
     caller: &Caller,
-    bucket: &str,
+    at @ (bucket, _): (&str, &str),
     request: &S3Request<T>,
 ) -> S3Result<Option<u64>> {
     let mode = headers::text(&request.headers, X_AMZ_OBJECT_LOCK_MODE);
@@ -75,7 +76,15 @@ pub(super) async fn asked<T>(
     }
     let date = date.and_then(|it| Timestamp::parse(TimestampFormat::DateTime, &it).ok());
     let until_ms = until_ms(mode.as_deref(), date)?;
+    check_rights(caller, at)?;
     expect_lock(caller, bucket).await.map(|()| Some(until_ms))
+}
+
+/// Fails if the caller could write the object, but not then [`apply`] a retention to it.
+pub(super) fn check_rights(caller: &Caller, (bucket, name): (&str, &str)) -> S3Result<()> {
+    let needed = [(Verb::Manage, ""), (Verb::Read, name)];
+    let check = |(verb, name)| caller.account.require(&[verb], bucket, name);
+    needed.into_iter().try_for_each(check).map_err(|error| caller.unless_resent(error))
 }
 
 /// Gives a version that has just been written the retention that was [`asked`] for, in a second commit.

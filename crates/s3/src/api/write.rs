@@ -28,7 +28,7 @@ pub(super) async fn put_object(
     let input = &request.input;
     let mut metadata = metadata_in(&request, &input.metadata)?;
     check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
-    let until_ms = retention::asked(caller, &input.bucket, &request).await?;
+    let until_ms = retention::asked(caller, (&input.bucket, &input.key), &request).await?;
     // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
     let is_untyped = ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
     let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
