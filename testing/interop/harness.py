@@ -11,6 +11,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import tomllib
 import unittest
 import urllib.parse
 from contextlib import contextmanager
@@ -53,7 +54,7 @@ def cluster() -> Path:
     scratch = Path(tempfile.mkdtemp(prefix="keelhaul-interop-"))
     atexit.register(shutil.rmtree, scratch)
     folder = scratch / "cluster"
-    shape = ["--gateways=2", "--storage=3", "--catalog-shards=1"]
+    shape = ["--gateways=2", "--storage=3", "--catalog-shards=1", "--gateway-s3"]
     atexit.register(run, "keelhaul", "cluster", "down", folder)
     run("keelhaul", "cluster", "up", folder, "--detach", *shape)
     os.environ["KEELHAUL_CONFIG"] = str(folder / "client.toml")
@@ -94,7 +95,10 @@ class Front:
         atexit.register(self.stop)
         with self.process.stdout as output:
             said = json.loads(output.readline())
-        self.endpoint, self.keys = said["endpoint"], (said["access_key"], said["secret_key"])
+        self.aim(said["endpoint"], said)
+
+    def aim(self, endpoint: str, key: dict):
+        self.endpoint, self.keys = endpoint, (key["access_key"], key["secret_key"])
         self.environment = os.environ | {
             "AWS_ENDPOINT_URL": self.endpoint,
             "AWS_ACCESS_KEY_ID": self.keys[0],
@@ -130,9 +134,20 @@ class Front:
             self.process.wait()
 
 
+class GatewayFront(Front):
+    """The front inside a cluster's first gateway."""
+
+    def __init__(self, folder: Path):
+        status = json.loads(run("keelhaul", "cluster", "status", folder, "--json"))
+        self.node = status["nodes"][0]
+        self.keys_file = folder / "nodes" / self.node["name"] / "keys.toml"
+        self.aim(status["s3"][self.node["name"]], tomllib.loads(self.keys_file.read_text())["key"][0])
+
+
 @functools.cache
 def shared_front() -> Front:
-    return Front()
+    """A gateway's own, unless `S3_FRONT=separate`. The fronts that tests start are always separate."""
+    return Front() if os.environ.get("S3_FRONT") == "separate" else GatewayFront(cluster())
 
 
 def exchange(method: str, url: str, body=None, headers=None) -> http.client.HTTPResponse:

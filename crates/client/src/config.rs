@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keelhaul_model::units::{Size, Time};
 use keelhaul_model::{ErrorKind, address};
+use keelhaul_mux::LocalAddress;
 use keelhaul_mux::tls::RecordLayer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -66,6 +67,10 @@ pub struct Config {
     /// no tenant can fill, and refuse its other requests. It cannot be set in a file.
     #[serde(skip)]
     pub for_operator: bool,
+    /// A gateway of this process, which every connection then goes to.
+    #[doc(hidden)] // For a gateway's own S3 front.
+    #[serde(skip)]
+    pub local: Option<LocalAddress>,
 }
 
 impl Config {
@@ -83,6 +88,7 @@ impl Config {
             discover: default_discover(),
             tls_records: RecordLayer::default(),
             for_operator: false,
+            local: None,
         }
     }
 

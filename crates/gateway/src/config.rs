@@ -3,6 +3,7 @@
 use keelhaul_model::units::{Size, Time};
 use keelhaul_node::{CatalogConfig, ConfigPath};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 /// What a gateway needs to know. Its memory budget is `node.memory`.
 #[derive(Clone, Debug, Deserialize)]
@@ -38,6 +39,8 @@ pub struct Config {
     /// Nothing is done to the stream.
     #[serde(default = "stall_after")]
     pub stall_after: Time,
+    /// Whether its process serves S3 too. The front reads the table.
+    pub s3: Option<IgnoredAny>,
 }
 
 impl Config {
@@ -54,6 +57,7 @@ impl Config {
             cache: None,
             drain_timeout: drain_timeout(),
             stall_after: stall_after(),
+            s3: None,
         }
     }
 

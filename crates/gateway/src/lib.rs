@@ -52,7 +52,7 @@ use std::sync::Arc;
 
 use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
-use keelhaul_mux::Server;
+use keelhaul_mux::{LocalListener, Server};
 use keelhaul_node::token::Verifier;
 use keelhaul_node::{ConfigPath, Node, Shutdown};
 use keelhaul_queue::FairQueue;
@@ -98,6 +98,17 @@ pub async fn run(
     config: Config,
     node: Node,
     catalog: Catalog,
+    shutdown: Shutdown,
+) -> Result<(), Error> {
+    run_with(config, node, catalog, LocalListener::default(), shutdown).await
+}
+
+/// Like [`run`], also for the clients in this process that come to `local`.
+pub async fn run_with(
+    config: Config,
+    node: Node,
+    catalog: Catalog,
+    local: LocalListener,
     shutdown: Shutdown,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
@@ -165,7 +176,7 @@ pub async fn run(
         gateway.node.set_ready(false);
     };
     tokio::select! {
-        _ = server.serve(listener, Arc::new(Callers(gateway.clone())), stop) => {}
+        _ = server.serve_with((listener, local), Arc::new(Callers(gateway.clone())), stop) => {}
         () = run_chores(&gateway, config.token_keys) => {}
     }
     Ok(())

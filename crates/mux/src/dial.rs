@@ -5,14 +5,17 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use keelhaul_wire::{Balance, Content, Frame, MAX_MESSAGE, Violation};
 use parking_lot::Mutex;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::time::{Instant, timeout};
 
-use crate::budget::{Account, Budget, OpenLink, Purpose};
+use crate::budget::{Account, Budget, Buffer, OpenLink, Purpose};
+use crate::carrier::Carrier;
 use crate::driver::Driver;
+use crate::local::LocalAddress;
 use crate::socket::Socket;
 use crate::state::{Shared, Signals};
 use crate::{ClientStream, Config, Error, Loss, Open, Repeatable, task};
@@ -42,21 +45,40 @@ impl Dialer {
         server_name: &str,
         hello: Bytes,
     ) -> Result<(Connection, Bytes), Error> {
+        self.connect(|| self.exchange_hello(address, server_name, hello)).await
+    }
+
+    /// Like [`dial`](Self::dial), for a server of this process.
+    pub async fn dial_local(
+        &self,
+        address: &LocalAddress,
+        hello: Bytes,
+    ) -> Result<(Connection, Bytes), Error> {
+        let exchange =
+            || address.connect(hello).map_ok(|(pipe, reply)| (Carrier::Local(pipe), reply));
+        self.connect(exchange).await
+    }
+
+    async fn connect<F>(&self, exchange: impl FnOnce() -> F) -> Result<(Connection, Bytes), Error>
+    where
+        F: Future<Output = Result<(Carrier, Content<Buffer>), Loss>>,
+    {
         // Boxed, because a TLS handshake is large and callers keep this future for each stream.
         let handshake = Box::pin(async {
             let charge = self.budget.open_link().await;
-            let (socket, reply) = self.exchange_hello(address, server_name, hello).await?;
-            Ok((charge, socket, reply))
+            let (carrier, reply) = exchange().await?;
+            Ok((charge, carrier, reply))
         });
         let result = timeout(self.config.handshake_timeout, handshake).await;
-        let (charge, socket, reply) = result.unwrap_or(Err(Loss::Silent)).map_err(Error::Unsent)?;
+        let (charge, carrier, reply) =
+            result.unwrap_or(Err(Loss::Silent)).map_err(Error::Unsent)?;
         match reply {
             Content::Welcome(welcome) => {
                 let signals = Arc::new(Signals::new());
                 let shared = Shared::client(&self.budget, &self.config, signals.clone());
                 let charge = Arc::new(Mutex::new(charge));
                 let link = Arc::downgrade(&charge);
-                task::spawn(Driver::new(shared.clone(), *socket, charge).run(|_, _| ()));
+                task::spawn(Driver::new(shared.clone(), carrier, charge).run(|_, _| ()));
                 Ok((Connection(Arc::new(Handle { shared, signals, link })), welcome))
             }
             Content::GoAway { code, payload, .. } => Err(Error::Closed { code, payload }),
@@ -77,7 +99,7 @@ impl Dialer {
         address: &str,
         server_name: &str,
         hello: Bytes,
-    ) -> Result<(Box<Socket>, Content<crate::budget::Buffer>), Loss> {
+    ) -> Result<(Carrier, Content<Buffer>), Loss> {
         let invalid = |what: &str| io::Error::new(io::ErrorKind::InvalidInput, what);
         let name = ServerName::try_from(server_name).map_err(|_| invalid("bad server name"))?;
         if hello.len() > MAX_MESSAGE {
@@ -91,7 +113,7 @@ impl Dialer {
         let reply = socket.read_one().await?.content;
         match unspoken {
             Some(own) => Err(crate::foreign::loss(own, &reply)),
-            None => Ok((socket, reply)),
+            None => Ok((Carrier::Socket(socket), reply)),
         }
     }
 }

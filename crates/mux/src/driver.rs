@@ -15,8 +15,9 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use crate::Loss;
 use crate::batch_size::BatchSize;
 use crate::budget::Buffer;
+use crate::carrier::Carrier;
 use crate::config::PEER_GRACE;
-use crate::socket::{Batch, Socket};
+use crate::socket::Batch;
 use crate::state::Shared;
 
 /// More would spread the timers of connections further, and make pings and take-backs less punctual.
@@ -25,7 +26,7 @@ const MAX_SKEW_MS: u64 = 32;
 /// `M` is what pays for the connection's memory, for as long as it runs.
 pub(crate) struct Driver<M> {
     shared: Arc<Shared>,
-    socket: Socket,
+    carrier: Carrier,
     timer: Pin<Box<Sleep>>,
     frames: Vec<Frame<Buffer>>,
     /// How many blocks the peer could send, as of the last poll.
@@ -41,17 +42,17 @@ pub(crate) struct Driver<M> {
 }
 
 impl<M> Driver<M> {
-    pub(crate) fn new(shared: Arc<Shared>, socket: Socket, charge: M) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, carrier: Carrier, charge: M) -> Self {
         let batch_size = BatchSize::new(shared.account.budget().clone());
         let (timer, frames) = (Box::pin(sleep(Duration::ZERO)), Vec::new());
         let skew = Duration::from_millis(RandomState::new().hash_one(()) % MAX_SKEW_MS);
         Self {
             shared,
-            socket,
+            batch: carrier.batch(),
+            carrier,
             timer,
             frames,
             peer_credit: 0,
-            batch: Batch::default(),
             batch_size,
             was_blocked: false,
             skew,
@@ -79,12 +80,9 @@ impl<M> Driver<M> {
             Loss::Closed if !was_aborted => Code::OK,
             _ => return,
         };
-        let last_frame = self.shared.with(|state| state.last_frame(code));
-        let _ = timeout(PEER_GRACE, async {
-            self.socket.write_one(last_frame?).await.ok()?;
-            self.socket.close().await.ok()
-        })
-        .await;
+        if let Some(last) = self.shared.with(|state| state.last_frame(code)) {
+            let _ = timeout(PEER_GRACE, self.carrier.close(last)).await;
+        }
     }
 
     /// Reads a little and writes a little. If there is more to do, it asks to be polled again,
@@ -94,7 +92,7 @@ impl<M> Driver<M> {
         cx: &mut Context<'_>,
         on_open: &mut impl FnMut(StreamId, Bytes),
     ) -> Result<(), Loss> {
-        let read = self.socket.poll_read(cx, &mut self.frames, self.peer_credit);
+        let read = self.carrier.poll_read(cx, &mut self.frames, self.peer_credit);
         let flushed = self.poll_flush(cx);
         let has_fired = self.timer.as_mut().poll(cx).is_ready();
 
@@ -143,19 +141,19 @@ impl<M> Driver<M> {
         if was_full {
             self.batch_size.start_full_batch();
         }
-        self.socket.write(&mut self.batch)?;
+        self.carrier.write(&mut self.batch)?;
         Ok(self.poll_flush(cx)?.is_ready() && was_full)
     }
 
     /// Is ready when the last batch has gone to the kernel, and the next has been given its size.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let flushed = self.socket.poll_flush(cx);
+        let flushed = self.carrier.poll_flush(cx);
         self.was_blocked |= flushed.is_pending();
         ready!(flushed)?;
         self.batch_size.flushed();
         if self.batch.limit != self.batch_size.bytes() {
             self.batch.limit = self.batch_size.bytes();
-            self.socket.fit_batches(self.batch.limit)?;
+            self.carrier.fit_batches(self.batch.limit)?;
         }
         Poll::Ready(Ok(()))
     }

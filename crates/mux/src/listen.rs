@@ -16,9 +16,11 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Charge, OwnPage, Purpose};
+use crate::carrier::Carrier;
 use crate::config::PEER_GRACE;
 use crate::driver::Driver;
 use crate::foreign::Refusals;
+use crate::local::{self, Knock, LocalListener};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::Shared;
 use crate::task::{self, Task};
@@ -114,11 +116,14 @@ pub struct Server {
 
 /// A connection that has been welcomed.
 struct Accepted<S> {
-    socket: Socket,
+    carrier: Carrier,
     budget: Budget,
     charge: Charge,
     admitted: Admitted<S>,
 }
+
+/// A peer, and the memory for its connection.
+type Charged<S> = (Admitted<S>, (Budget, Charge));
 
 impl Server {
     /// Serves until `shutdown`, and then until the open streams have ended or
@@ -129,6 +134,16 @@ impl Server {
     pub async fn serve<S: Service>(
         &self,
         listener: impl Into<TcpListener>,
+        service: Arc<S>,
+        shutdown: impl Future,
+    ) {
+        self.serve_with((listener, LocalListener::default()), service, shutdown).await;
+    }
+
+    /// Like [`serve`](Self::serve), also for peers in this process.
+    pub async fn serve_with<S: Service>(
+        &self,
+        (listener, mut local): (impl Into<TcpListener>, LocalListener),
         service: Arc<S>,
         shutdown: impl Future,
     ) {
@@ -151,16 +166,53 @@ impl Server {
                         connections.start(self, &service, accepted);
                     }
                 }
+                Some(knock) = local.0.recv() => {
+                    if let Some(accepted) = self.answer(knock, &*service) {
+                        connections.start(self, &service, accepted);
+                    }
+                }
                 Some(()) = connections.reap() => {}
             }
         }
-        drop((incoming, handshakes));
+        drop((incoming, handshakes, local));
         connections.drain(self.config.drain_timeout).await;
     }
 
     /// Even the smallest budget has room for a few.
     fn handshake_bytes(&self) -> u64 {
         (self.budget.usage().limit / HANDSHAKE_DIVISOR / 4).clamp(1, HANDSHAKE_BYTES)
+    }
+
+    /// The whole handshake of a peer in this process, which is judged like any other.
+    fn answer<S: Service>(&self, knock: Knock, service: &S) -> Option<Accepted<S::Session>> {
+        let Knock { hello: payload, pipe, reply } = knock;
+        let hello =
+            Hello { payload, protocol: ALPN.to_vec(), address: local::PEER, certificate: None };
+        match service.admit(&hello).and_then(|admitted| self.charge(service, admitted)) {
+            Ok((admitted, (budget, charge))) => {
+                reply.send(Content::Welcome(admitted.welcome.clone())).ok()?;
+                Some(Accepted { carrier: Carrier::Local(pipe), budget, charge, admitted })
+            }
+            Err((code, payload)) => {
+                let _ = reply.send(Content::GoAway { last: StreamId::CONNECTION, code, payload });
+                None
+            }
+        }
+    }
+
+    /// Takes the memory for a peer's connection, or refuses it.
+    fn charge<S: Service>(
+        &self,
+        service: &S,
+        admitted: Admitted<S::Session>,
+    ) -> Result<Charged<S::Session>, (Code, Bytes)> {
+        let reserved = S::reserved_slots(&admitted.session);
+        let bytes = CONNECTION_BYTES + u64::from(reserved) * self.config.stream_charge;
+        let mut budgets = service.own_budget(&admitted.session).into_iter().chain([&self.budget]);
+        let charge = budgets.find_map(|budget| {
+            Some((budget.clone(), budget.admit(&admitted.tenant, bytes, 1 + reserved)?))
+        });
+        Ok((admitted, charge.ok_or_else(|| (Code::BUSY, service.busy()))?))
     }
 
     async fn handshake<S: Service>(
@@ -200,22 +252,17 @@ impl Server {
             Err(Loss::Violation(violation)) => Err((violation.code(), Bytes::new())),
             Err(loss) => return Err(loss),
         };
-        let verdict = verdict.and_then(|admitted| {
-            let reserved = S::reserved_slots(&admitted.session);
-            let bytes = CONNECTION_BYTES + u64::from(reserved) * self.config.stream_charge;
-            let mut budgets =
-                service.own_budget(&admitted.session).into_iter().chain([&self.budget]);
-            let charge = budgets.find_map(|budget| {
-                Some((budget.clone(), budget.admit(&admitted.tenant, bytes, 1 + reserved)?))
-            });
-            Ok((admitted, charge.ok_or_else(|| (Code::BUSY, service.busy()))?))
-        });
-        match verdict {
+        match verdict.and_then(|admitted| self.charge(service, admitted)) {
             Ok((admitted, (budget, charge))) => {
                 drop(handshake_charge);
                 let welcome = Content::Welcome(admitted.welcome.clone());
                 socket.write_one(Frame::connection(welcome)).await?;
-                Ok(Accepted { socket, budget, charge, admitted })
+                Ok(Accepted {
+                    carrier: Carrier::Socket(Box::new(socket)),
+                    budget,
+                    charge,
+                    admitted,
+                })
             }
             Err((code, payload)) => {
                 let refusal = Content::GoAway { last: StreamId::CONNECTION, code, payload };
@@ -246,7 +293,7 @@ impl Connections {
         let elsewhere = runtime.as_ref().map(Handle::enter);
         if elsewhere.is_some() {
             // If this fails, the connection works all the same, with one more wake-up a read.
-            let _ = new.socket.move_here();
+            let _ = new.carrier.move_here();
         }
         let reserved = S::reserved_slots(&new.admitted.session);
         // No other peer can fill a budget that is this one's own.
@@ -254,7 +301,7 @@ impl Connections {
         let own_page = needs_page.then(|| OwnPage::set_aside(&new.budget)).flatten();
         let shared =
             Shared::server(&new.budget, &new.admitted.tenant, &server.config, reserved, own_page);
-        let driver = Driver::new(shared.clone(), new.socket, new.charge);
+        let driver = Driver::new(shared.clone(), new.carrier, new.charge);
         let state = Arc::downgrade(&shared);
         service.connected(&new.admitted.session, Probe(state.clone()));
         let (service, session) = (service.clone(), Arc::new(new.admitted.session));

@@ -126,7 +126,8 @@ impl Account {
         let keelhaul_client::Config { token, token_file, .. } = &self.clients.config;
         let renewed = token_file.as_ref().and_then(|file| fs::read_to_string(file).ok());
         let claims = renewed.iter().chain([token]).find_map(|it| Claims::unverified(it.trim()));
-        let lacks = |verb: &&Verb| !claims.as_ref().is_some_and(|it| it.allows(**verb, bucket, name));
+        let lacks =
+            |verb: &&Verb| !claims.as_ref().is_some_and(|it| it.allows(**verb, bucket, name));
         verbs.iter().find(lacks).map_or(Ok(()), |verb| {
             Err(s3_error!(AccessDenied, "The token does not grant {verb:?} on {bucket}/{name}"))
         })

@@ -94,11 +94,7 @@ impl ConfigFile {
         let Self { name, metrics, domain, max_clients, .. } = self;
         let mut client = keelhaul_client::Config::load(&self.client)?;
         client.memory = self.memory.map_or(client.memory, |size| size.0);
-        let tls = match (self.tls_certificate, self.tls_key) {
-            (Some(chain), Some(key)) => Some((chain.0, key.0)),
-            (None, None) => None,
-            _ => return Err(Error::Config("tls_certificate and tls_key go together".into())),
-        };
+        let tls = tls_files(self.tls_certificate, self.tls_key)?;
         if !(1..=1_000_000).contains(&max_clients) {
             return Err(Error::Config("max_clients must be from 1 to a million".into()));
         }
@@ -119,11 +115,22 @@ impl ConfigFile {
     }
 }
 
-fn host<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+pub(crate) fn tls_files(
+    chain: Option<ConfigPath>,
+    key: Option<ConfigPath>,
+) -> Result<Option<(PathBuf, PathBuf)>, Error> {
+    match (chain, key) {
+        (Some(chain), Some(key)) => Ok(Some((chain.0, key.0))),
+        (None, None) => Ok(None),
+        _ => Err(Error::Config("tls_certificate and tls_key go together".into())),
+    }
+}
+
+pub(crate) fn host<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
     address::host(&String::deserialize(from)?).map_err(de::Error::custom)
 }
 
-fn default_domain() -> String {
+pub(crate) fn default_domain() -> String {
     Config::DOMAIN.into()
 }
 

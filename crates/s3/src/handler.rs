@@ -120,6 +120,16 @@ impl Handler {
                 body.take_failure().map_or(outcome, Err).or_else(S3Error::to_http_response);
             let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
             amend(&mut answer, &uri, (id, &path));
+            if let Some(whole) = answer.body().bytes() {
+                match body.charge_answer(whole, &self.access.accounts.anonymous()) {
+                    Ok(whole) => *answer.body_mut() = whole.into(),
+                    Err(error) => {
+                        answer =
+                            error.to_http_response().map_err(|it| HttpError::new(it.into()))?;
+                        amend(&mut answer, &uri, (id, &path));
+                    }
+                }
+            }
             self.metrics.count(&method, answer.status(), began.elapsed());
             tracing::debug!(id, %method, path, status = answer.status().as_u16());
             Ok(answer)

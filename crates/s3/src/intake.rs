@@ -228,6 +228,30 @@ impl Intake {
         if copier.copied > MAX_FORM_BYTES { Err(too_large()) } else { Ok(piece) }
     }
 
+    /// Has a long `answer` count against the allowance until it has been sent, for which its client may
+    /// take any time. It cannot wait for that, since it has its memory already.
+    pub(crate) fn charge_answer(&self, answer: Bytes, anonymous: &Account) -> S3Result<Bytes> {
+        struct Charged {
+            answer: Bytes,
+            _permits: [OwnedSemaphorePermit; 2],
+        }
+        impl AsRef<[u8]> for Charged {
+            fn as_ref(&self) -> &[u8] {
+                &self.answer
+            }
+        }
+        if answer.len() <= OWN_BYTES / 2 {
+            return Ok(answer);
+        }
+        let share = &self.signer.get().map_or(anonymous, |it| it).allowance;
+        let take = |from: &Arc<Semaphore>| {
+            from.clone().try_acquire_many_owned(answer.len() as u32).map_err(|_| short_of_memory())
+        };
+        let _permits = [take(share)?, take(&self.allowance)?];
+        // It was built by doubling, so it may have twice as much memory as it needs.
+        Ok(Bytes::from_owner(Charged { answer: Bytes::copy_from_slice(&answer), _permits }))
+    }
+
     async fn set_aside(&self, account: &Account, bytes: usize) -> S3Result<()> {
         // The key's share comes first, so a key that has used it up waits in no queue but its own.
         let both = async {
@@ -235,10 +259,13 @@ impl Intake {
             Some([share, self.allowance.clone().acquire_many_owned(bytes as u32).await.ok()?])
         };
         let permits = timeout(TIMEOUT, both).await.ok().flatten();
-        let permits = permits.ok_or_else(|| s3_error!(SlowDown, "The front is short of memory."));
-        _ = self.set_aside.set(permits?);
+        _ = self.set_aside.set(permits.ok_or_else(short_of_memory)?);
         Ok(())
     }
+}
+
+fn short_of_memory() -> S3Error {
+    s3_error!(SlowDown, "The front is short of memory.")
 }
 
 /// Copies a body out of its connection's buffers, for as long as its client keeps up.

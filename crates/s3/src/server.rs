@@ -14,8 +14,8 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelhaul_env::net::TcpListener;
-use keelhaul_mux::{Incoming, Permit, accept_until};
-use keelhaul_node::{Monitor, Role};
+use keelhaul_mux::{Incoming, LocalAddress, Permit, accept_until};
+use keelhaul_node::{Monitor, Node, Role};
 use tokio::io::{self, AsyncRead, AsyncWrite};
 use tokio::net::lookup_host;
 use tokio::time::{Instant, timeout};
@@ -67,14 +67,33 @@ pub struct Server {
 impl Server {
     /// Starts to listen. It connects to the cluster when it serves, or is asked to wait for it.
     pub async fn bind(config: Config) -> Result<Self, Error> {
+        Self::start(config, None).await
+    }
+
+    /// The same in the process of a gateway, which is the only one that it uses, and which shows its metrics.
+    pub async fn bind_in(
+        mut config: Config,
+        gateway: &Node,
+        local: LocalAddress,
+    ) -> Result<Self, Error> {
+        config.client.gateways.truncate(1);
+        (config.client.local, config.client.discover) = (Some(local), false);
+        Self::start(config, Some(gateway)).await
+    }
+
+    async fn start(config: Config, host: Option<&Node>) -> Result<Self, Error> {
         let tls = config.tls.clone().map(Tls::load).transpose()?;
         let cannot_listen = |error| Error::Listen(config.listen.clone(), error);
         let listener = listen(&config.listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
         let accounts = Arc::new(Accounts::new(config.client.clone())?);
         accounts.replace(&config.keys)?;
-        let monitor = Monitor::start((Role::S3, &config.name), config.metrics, accounts.budget())?;
-        let metrics = monitor.register(Metrics::new);
+        let shown_at = config.metrics.filter(|_| host.is_none());
+        let monitor = Monitor::start((Role::S3, &config.name), shown_at, accounts.budget())?;
+        let metrics = match host {
+            Some(gateway) => gateway.register(Metrics::new),
+            None => monitor.register(Metrics::new),
+        };
         let handler = Arc::new(Handler::new(accounts.clone(), metrics.clone(), &config));
         Ok(Self { listener, address, tls, handler, accounts, monitor, metrics, config })
     }

@@ -23,10 +23,22 @@ pub fn keys_path(dir: &Path, name: &str) -> PathBuf {
     node_dir(dir, name).join(KEYS)
 }
 
-/// The token and the keys are written once, and are then the operator's to change.
+/// For a front that is a node of its own.
 pub(super) fn write_credentials(topology: &Topology, dir: &Path, name: &str) -> anyhow::Result<()> {
     let folder = node_dir(dir, name);
     update(&folder.join("ca.pem"), &files::read(&dir.join("ca.pem"))?)?;
+    write_keys(dir, name)?;
+    let path = folder.join("client.toml");
+    let client = match path.exists() {
+        true => config::load(&path, &[])?,
+        false => toml::toml! { ca = "ca.pem" token_file = "token" },
+    };
+    update_gateways(topology, &path, client)
+}
+
+/// The token and the keys are written once, and are then the operator's to change.
+pub(super) fn write_keys(dir: &Path, name: &str) -> anyhow::Result<()> {
+    let folder = node_dir(dir, name);
     if !folder.join("token").exists() {
         // An idempotency key must be known at any front, even one that runs on the owner's config.
         let claims = Claims::unrestricted("default", OWNER, OWNER_TOKEN_LIFETIME);
@@ -40,12 +52,7 @@ pub(super) fn write_credentials(topology: &Topology, dir: &Path, name: &str) -> 
     } else {
         save_keys(&path, vec![owners_pair(dir)?])?;
     }
-    let path = folder.join("client.toml");
-    let client = match path.exists() {
-        true => config::load(&path, &[])?,
-        false => toml::toml! { ca = "ca.pem" token_file = "token" },
-    };
-    update_gateways(topology, &path, client)
+    Ok(())
 }
 
 /// Lets the front in `folder`, if it is one that accepts the pair of the owner's token, accept also

@@ -111,6 +111,9 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
     write_client_config(topology, dir)?;
     for (node, config) in topology.nodes.iter().zip(configs) {
         let folder = node_dir(dir, &node.name);
+        if node.s3_port.is_some() {
+            front::write_keys(dir, &node.name)?;
+        }
         if node.role == Role::S3 {
             front::write_credentials(topology, dir, &node.name)?;
         } else if !folder.join("node.pem").exists() {

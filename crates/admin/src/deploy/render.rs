@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
@@ -44,6 +44,9 @@ fn check(node: &Node, text: &str) -> anyhow::Result<()> {
         Role::Gateway => {
             let config: keelhaul_gateway::Config = config::parse(text, name, &[])?;
             config.check().map_err(anyhow::Error::msg)?;
+            ensure!(config.s3.is_none() || node.s3_port.is_some(), "`s3` needs an `s3_port`");
+            let keelhaul_s3::Host { s3 } = config::parse(text, name, &[])?;
+            s3.map_or(Ok(()), |it| it.check(&config.node))?;
         }
         Role::Storage => config::parse::<keelhaul_storage::Config>(text, name, &[])?.check()?,
         Role::Keeper => drop(config::parse::<keelhaul_keeper::Config>(text, name, &[])?),
@@ -88,6 +91,10 @@ fn defaults(
     if node.role != Role::Catalog {
         let endpoints = roster.shards.first().cloned().unwrap_or_default();
         fields.push(("catalog", Value::try_from(CatalogConfig { endpoints })?));
+    }
+    if let Some(listen) = node.s3_port.map(|port| machine.bind(port).to_string()) {
+        let front = toml::toml! { listen = listen token_file = "token" keys = "keys.toml" };
+        fields.push(("s3", front.into()));
     }
     let data_dir = ("data_dir", Value::try_from(node.data_dir())?);
     match node.role {
@@ -180,6 +187,8 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
         neighbours(topology, node, Role::Gateway) + neighbours(topology, node, Role::Storage);
     let share = Size::mib((topology.machine(node).memory?.0 / 2 / sharers.max(1) as u64) >> 20);
     let useful = match node.role {
+        // Its front takes half.
+        Role::Gateway if node.s3_port.is_some() => Size::gib(2),
         Role::Gateway => Size::gib(1),
         // Its index has up to half of its budget, so more lets it hold more chunks.
         Role::Storage => share.max(Size::mib(32)),

@@ -66,6 +66,8 @@ pub struct Node {
     pub machine: String,
     /// The first of [`PORTS_PER_NODE`].
     pub port: u16,
+    /// Where a gateway serves S3 itself, if it does.
+    pub s3_port: Option<u16>,
     /// In place of its machine's.
     pub domain: Option<String>,
     /// Which shard a catalog member belongs to. Shard 0 is the root.
@@ -190,6 +192,19 @@ impl Topology {
         self.machine(node).address(node.port)
     }
 
+    /// The nodes that serve S3, each with its URL.
+    pub fn s3_endpoints(&self) -> impl Iterator<Item = (&Node, String)> {
+        self.nodes.iter().filter_map(|node| {
+            let port = node.s3_port.or((node.role == Role::S3).then_some(node.port))?;
+            let mut settings = node.settings.iter().chain(self.settings.get(&node.role));
+            let has_tls = settings.any(|it| {
+                it.get("s3").and_then(toml::Value::as_table).unwrap_or(it).contains_key("tls_key")
+            });
+            let scheme = if has_tls { "https" } else { "http" };
+            Some((node, format!("{scheme}://{}", self.machine(node).address(port))))
+        })
+    }
+
     /// The failure domain that `node` is in.
     pub fn domain<'a>(&'a self, node: &'a Node) -> &'a str {
         node.domain.as_ref().or(self.machine(node).domain.as_ref()).unwrap_or(&node.machine)
@@ -235,13 +250,15 @@ impl Topology {
         let mut names = HashSet::new();
         let mut ports = BTreeMap::new();
         let mut folders = BTreeMap::new();
-        for Node { name, role, machine, port, shard, class, data_dir, .. } in &self.nodes {
+        for Node { name, role, machine, port, s3_port, shard, class, data_dir, .. } in &self.nodes {
             keelhaul_node::pki::check_name(name)?;
             ensure!(names.insert(name), "two nodes are called {name}");
             ensure!(self.machines.contains_key(machine), "{name}: there is no machine {machine:?}");
             ensure!(shard.is_none() || *role == Role::Catalog, "{name}: a {role} has no shard");
             ensure!(class.is_none() || *role == Role::Storage, "{name}: a {role} has no class");
             ensure!((1..=u16::MAX - PORTS_PER_NODE).contains(port), "{name}: bad port {port}");
+            ensure!(s3_port.is_none() || *role == Role::Gateway, "{name}: a {role} has no s3_port");
+            ensure!(*s3_port != Some(0), "{name}: bad s3_port 0");
             // A relative one is inside the node's own folder.
             if let Some(folder) = data_dir.as_ref().filter(|it| it.is_absolute())
                 && let Some(other) = folders.insert((machine, folder), name)
@@ -249,7 +266,7 @@ impl Topology {
                 bail!("{other} and {name} both keep their data in {}", folder.display());
             }
             let host = self.machines[machine].plain_host();
-            for port in *port..port + PORTS_PER_NODE {
+            for port in (*port..port + PORTS_PER_NODE).chain(*s3_port) {
                 if let Some(other) = ports.insert((host.clone(), port), name) {
                     bail!(
                         "{other} and {name} both use port {port} of {host}; each takes {PORTS_PER_NODE}"
@@ -380,5 +397,7 @@ mod tests {
     fn overlapping_ports_are_refused() {
         let overlap = problem(|t| node(t, "storage-0").port = 7401);
         assert!(overlap.contains("gateway-0 and storage-0"), "{overlap}");
+        let for_s3 = problem(|t| node(t, "gateway-0").s3_port = Some(7411));
+        assert!(for_s3.contains("gateway-0 and storage-0 both use port 7411"), "{for_s3}");
     }
 }

@@ -73,7 +73,11 @@ impl Cluster {
                     }
                 });
             }
+            let serves_s3 = topology.nodes.iter().any(|node| node.s3_port.is_some());
             let added = &mut topology.nodes[known..];
+            if serves_s3 {
+                plan::add_s3_ports(dir, added)?;
+            }
             let ports = ports::claim_more(dir, added.len())?;
             for (node, port) in added.iter_mut().zip(ports) {
                 node.port = port;

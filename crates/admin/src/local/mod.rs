@@ -65,6 +65,9 @@ impl Cluster {
         let is_new = !dir.join(TOPOLOGY).exists();
         let mut topology = if is_new { shape.plan(dir)? } else { Self::open(dir)?.topology };
         shape.check_existing(&topology)?;
+        if matches!(shape, Shape::Cluster { gateway_s3: true, .. }) {
+            plan::add_s3_ports(dir, &mut topology.nodes)?;
+        }
         settings.iter().try_for_each(|setting| topology.set(setting))?;
         if is_new && !dir.join(CREATING).exists() {
             ensure!(!dir.join("nodes").exists(), "{} has nodes but no {TOPOLOGY}", dir.display());

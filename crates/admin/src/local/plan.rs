@@ -29,6 +29,8 @@ pub enum Shape {
         shards: Option<usize>,
         /// How many members each shard has.
         members: Option<usize>,
+        /// Every gateway is to serve S3 too. This alone can be asked of a cluster that exists.
+        gateway_s3: bool,
     },
     /// Every role in one process.
     SingleProcess {
@@ -40,7 +42,7 @@ pub enum Shape {
 impl Shape {
     pub(super) fn plan(&self, dir: &Path) -> anyhow::Result<Topology> {
         let (gateways, storage, shards, size, keepers) = match *self {
-            Self::Cluster { gateways, storage, shards, members } => (
+            Self::Cluster { gateways, storage, shards, members, .. } => (
                 gateways.unwrap_or(DEFAULT_GATEWAYS),
                 storage.unwrap_or(DEFAULT_STORAGE),
                 shards.unwrap_or(1),
@@ -87,7 +89,7 @@ impl Shape {
         );
         let differs = |wish: Option<usize>, fact| wish.is_some_and(|wish| wish != fact);
         let too_late = match *self {
-            Self::Cluster { gateways, storage, shards, members } => {
+            Self::Cluster { gateways, storage, shards, members, .. } => {
                 differs(gateways, topology.of(Role::Gateway).count())
                     || differs(storage, topology.of(Role::Storage).count())
                     || differs(shards, topology.shards().len())
@@ -108,6 +110,14 @@ impl Shape {
     }
 }
 
+/// Has each of the gateways among `nodes` serve S3.
+pub(super) fn add_s3_ports(dir: &Path, nodes: &mut [Node]) -> anyhow::Result<()> {
+    for node in nodes.iter_mut().filter(|it| it.role == Role::Gateway && it.s3_port.is_none()) {
+        node.s3_port = ports::claim_more(dir, 1)?.pop();
+    }
+    Ok(())
+}
+
 pub(super) fn members(shard: ShardId, size: usize) -> impl Iterator<Item = Node> {
     (0..size).map(move |n| node(format!("catalog-{shard}-{n}"), Role::Catalog, Some(shard)))
 }
@@ -120,6 +130,7 @@ pub(super) fn node(name: String, role: Role, shard: Option<ShardId>) -> Node {
         role,
         machine,
         port: 0,
+        s3_port: None,
         domain,
         shard,
         drain: false,

@@ -1,5 +1,6 @@
 //! `keelhaul cluster`
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use keelhaul_model::units::Size;
@@ -95,6 +96,9 @@ pub(crate) struct Up {
     /// Run an S3 front too, and print its keys. It is remembered
     #[arg(long)]
     s3: bool,
+    /// Have every gateway serve S3 itself, and print the keys and the first one's endpoint. It is remembered
+    #[arg(long)]
+    gateway_s3: bool,
     /// Each gateway's memory budget [default: a share of the machine's memory, up to 1GiB]
     #[arg(long, value_name = "SIZE")]
     gateway_memory: Option<Size>,
@@ -152,7 +156,7 @@ fn up(mut args: Up) -> anyhow::Result<()> {
     }
     let Up { gateways, storage, catalog_shards: shards, catalog_members: members, .. } = args;
     let shutdown = shutdown_on_signal()?;
-    let shape = Shape::Cluster { gateways, storage, shards, members };
+    let shape = Shape::Cluster { gateways, storage, shards, members, gateway_s3: args.gateway_s3 };
     let mut cluster = Cluster::prepare(&args.dir, &shape, &args.set)?;
     if args.s3 && cluster.topology().of(Role::S3).next().is_none() {
         cluster.add(Part::S3, 1)?;
@@ -160,9 +164,9 @@ fn up(mut args: Up) -> anyhow::Result<()> {
     cluster.up(&shutdown)?;
     println!("{} nodes are serving. To use them:", cluster.units().len());
     println!("    export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());
-    if let Some(front) = cluster.topology().of(Role::S3).next() {
+    let fronts = cluster.topology().s3_endpoints();
+    if let Some((front, endpoint)) = fronts.min_by_key(|it| (it.0.role == Role::S3) != args.s3) {
         let keys = AccessKey::load(&deploy::keys_path(cluster.dir(), &front.name))?;
-        let endpoint = format!("http://{}", cluster.topology().address(front));
         keys.iter()
             .take(1)
             .flat_map(|key| key.exports(&endpoint))
@@ -176,7 +180,9 @@ pub(super) fn print_status(cluster: &Cluster, json: bool) -> anyhow::Result<()> 
     if json {
         // Scripts take every entry of `nodes` to have one of the cluster's own four roles.
         let (fronts, nodes): (Vec<_>, Vec<_>) = nodes.iter().partition(|it| it.role == Role::S3);
-        println!("{}", serde_json::json!({ "nodes": nodes, "fronts": fronts }));
+        let s3 = cluster.topology().s3_endpoints().map(|(node, url)| (&node.name, url));
+        let s3 = BTreeMap::from_iter(s3);
+        println!("{}", serde_json::json!({ "nodes": nodes, "fronts": fronts, "s3": s3 }));
     } else {
         print_table(&nodes);
         cluster

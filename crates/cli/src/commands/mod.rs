@@ -12,6 +12,7 @@ mod completion;
 mod cp;
 mod du;
 mod generate;
+mod hosting;
 mod ls;
 mod machine;
 mod mb;

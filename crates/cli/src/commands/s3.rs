@@ -108,9 +108,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let config = file.map_or_else(|| args.config(), |file| Ok(file.resolve()?))?;
     runtime::block_on(threads, async {
         if args.check {
-            // The front may be running, so its ports are left alone.
-            Server::bind(Config { listen: "127.0.0.1:0".into(), metrics: None, ..config }).await?;
-            return Ok(());
+            return check(config).await;
         }
         let first_key = config.keys.first().cloned();
         let server = Server::bind(config).await?;
@@ -125,6 +123,12 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         server.serve(shutdown).await;
         Ok(())
     })
+}
+
+/// The front may be running, so its ports are left alone.
+pub(super) async fn check(config: Config) -> anyhow::Result<()> {
+    Server::bind(Config { listen: "127.0.0.1:0".into(), metrics: None, ..config }).await?;
+    Ok(())
 }
 
 fn announcement(endpoint: &str, key: Option<AccessKey>, json: bool) -> String {

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::{Node, Role, Shutdown, config};
-use keelhaul_s3::{AccessKey, Server};
 use serde::de::DeserializeOwned;
 
+use super::hosting::{self, Front};
 use super::server;
 use crate::runtime;
 use keelhaul_admin::deploy::{self, Setting};
@@ -37,7 +37,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let data_dir = cluster.claim()?;
     keelhaul_node::files::create_folder(&data_dir)
         .with_context(|| format!("cannot make {}", data_dir.display()))?;
-    let gateway: keelhaul_gateway::Config = load(&cluster, Role::Gateway)?;
+    let mut gateway: keelhaul_gateway::Config = load(&cluster, Role::Gateway)?;
+    let s3 = front_config(&cluster, args.s3.clone(), &mut gateway.node)?;
     let storage: keelhaul_storage::Config = load(&cluster, Role::Storage)?;
     let keeper: keelhaul_keeper::Config = load(&cluster, Role::Keeper)?;
     let member: keelhaul_shard::Config = load(&cluster, Role::Catalog)?;
@@ -57,22 +58,20 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     runtime::block_on(gateway.node.threads, async {
         // Each part stops only after those that need it in order to drain.
         let (shutdown, drained, unused) = (shutdown_on_signal()?, Shutdown::new(), Shutdown::new());
-        let front = bind_front(&cluster, args.s3.clone()).await?;
-        let front_stopped = Shutdown::new();
-        let fronting = async {
-            match front {
-                Some(front) => front.serve(shutdown.clone()).await,
-                None => shutdown.cancelled().await,
-            }
-            front_stopped.cancel();
-            Ok(())
-        };
         let storage_node = Node::start(&storage.node, Role::Storage).await?;
         let serving = async {
             let (node, catalog) =
                 server::start(&gateway.node, &gateway.catalog, Role::Gateway).await?;
+            let mut front = None;
+            if let Some(config) = s3 {
+                let key = config.keys.first().filter(|_| args.s3.is_some()).cloned();
+                let starting =
+                    Front::start(config, node.clone(), gateway.node.threads, shutdown.clone());
+                let endpoint = &front.insert(starting.await?).endpoint;
+                key.iter().flat_map(|it| it.exports(endpoint)).for_each(|it| println!("{it}"));
+            }
             shutdown.run_until_cancelled(until_ready(&storage_node)).await;
-            keelhaul_gateway::run(gateway, node, catalog, front_stopped.clone()).await?;
+            hosting::run_gateway(gateway, (node, catalog), front, shutdown.clone()).await?;
             drained.cancel();
             anyhow::Ok(())
         };
@@ -101,13 +100,22 @@ async fn until_ready(storage: &Node) {
     }
 }
 
-async fn bind_front(cluster: &Cluster, listen: Option<String>) -> anyhow::Result<Option<Server>> {
-    let Some(listen) = listen else { return Ok(None) };
-    let client = keelhaul_client::Config::load(cluster.dir().join("client.toml"))?;
-    let key = AccessKey::derived_from(&client.token);
-    let server = Server::bind(keelhaul_s3::Config::new(listen, client)).await?;
-    println!("{}", key.exports(&server.endpoint()).join("\n"));
-    Ok(Some(server))
+/// `--s3` is for the owner's own token, and its memory is not taken from the gateway's.
+fn front_config(
+    cluster: &Cluster,
+    listen: Option<String>,
+    gateway: &mut keelhaul_node::Config,
+) -> anyhow::Result<Option<keelhaul_s3::Config>> {
+    Ok(match (listen, load::<keelhaul_s3::Host>(cluster, Role::Gateway)?.s3) {
+        (Some(_), Some(_)) => {
+            bail!("the gateway in topology.toml has an `s3_port`: leave out --s3")
+        }
+        (Some(listen), None) => {
+            let client = keelhaul_client::Config::load(cluster.dir().join("client.toml"))?;
+            Some(keelhaul_s3::Config::new(listen, client))
+        }
+        (None, hosted) => hosted.map(|it| it.resolve(gateway)).transpose()?,
+    })
 }
 
 fn load<C: DeserializeOwned>(cluster: &Cluster, role: Role) -> anyhow::Result<C> {

@@ -12,6 +12,7 @@ use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
 use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown, machine};
 
+use super::hosting::{self, Front};
 use crate::runtime;
 
 /// One task orders a shard's commands, so a catalog member has no use for more worker threads.
@@ -31,15 +32,24 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
-    let config: keelhaul_gateway::Config = config::load(&args.config, &args.set)?;
+    let mut config: keelhaul_gateway::Config = config::load(&args.config, &args.set)?;
+    let keelhaul_s3::Host { s3 } = config::load(&args.config, &args.set)?;
+    let front = s3.map(|it| it.resolve(&mut config.node)).transpose()?;
     if args.check {
+        front.map_or(Ok(()), |it| runtime::block_on(Some(1), super::s3::check(it)))?;
         config.check().map_err(keelhaul_gateway::Error::Config)?;
         Verifier::load(&config.token_keys)?;
         return check(config.node, &config.catalog, Role::Gateway);
     }
     run(config.node.threads, async |shutdown| {
         let (node, catalog) = start(&config.node, &config.catalog, Role::Gateway).await?;
-        Ok(keelhaul_gateway::run(config, node, catalog, shutdown).await?)
+        let front = match front {
+            Some(it) => {
+                Some(Front::start(it, node.clone(), config.node.threads, shutdown.clone()).await?)
+            }
+            None => None,
+        };
+        hosting::run_gateway(config, (node, catalog), front, shutdown).await
     })
 }
 

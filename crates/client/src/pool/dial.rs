@@ -8,7 +8,7 @@ use bytes::Bytes;
 use keelhaul_model::object::{Hello, Welcome};
 use keelhaul_model::{self as model, ErrorKind};
 use keelhaul_mux::Error::Unsent;
-use keelhaul_mux::{self as mux, Budget, Dialer, Loss, tls};
+use keelhaul_mux::{self as mux, Budget, Dialer, LocalAddress, Loss, tls};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::{Instant, timeout};
@@ -35,6 +35,7 @@ pub(super) struct Directory {
     budget: Budget,
     label: String,
     for_operator: bool,
+    local: Option<LocalAddress>,
 }
 
 /// Why a dial failed.
@@ -59,6 +60,7 @@ impl Directory {
             budget,
             label: config.label.clone(),
             for_operator: config.for_operator,
+            local: config.local.clone(),
         })
     }
 
@@ -103,7 +105,10 @@ impl Directory {
         };
         let dialer = Dialer { tls: self.credentials.tls(), budget: self.budget.clone(), config };
         // Boxed, so that a connection's task does not keep room for a handshake all its life.
-        let dialled = Box::pin(dialer.dial(&address, GATEWAY_NAME, hello)).await;
+        let dialled = match &self.local {
+            Some(local) => Box::pin(dialer.dial_local(local, hello)).await,
+            None => Box::pin(dialer.dial(&address, GATEWAY_NAME, hello)).await,
+        };
         let welcomed = dialled
             .map_err(dial_fault)
             .and_then(|(connection, welcome)| Ok((connection, Welcome::decode(welcome)?)));

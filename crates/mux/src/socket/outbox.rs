@@ -10,7 +10,8 @@ use keelhaul_tls::{MAX_OVERHEAD, MAX_PLAINTEXT, Records};
 use keelhaul_wire::Frame;
 use tokio::io::AsyncWrite;
 
-use crate::budget::Block;
+use crate::budget::{Block, Buffer};
+use crate::local;
 
 /// A shorter block is cheaper to copy than to give a TLS record of its own.
 const WORTH_A_RECORD: usize = 6 * 1024;
@@ -21,18 +22,36 @@ thread_local! {
 }
 
 /// Frames that will be encrypted and written together. Blocks are not copied into it.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Batch {
     /// Everything but the blocks.
     bytes: Vec<u8>,
     /// Each block, and where in `bytes` it belongs.
     blocks: Vec<(usize, Block)>,
+    /// In place of those two, for a peer in this process.
+    local: Option<Vec<Frame<Buffer>>>,
     size: usize,
     pub(crate) limit: usize,
 }
 
 impl Batch {
+    /// A batch whose frames are handed over as they are.
+    pub(crate) fn local() -> Self {
+        Self { local: Some(Vec::new()), ..Self::default() }
+    }
+
+    /// Empties such a batch.
+    pub(crate) fn take_local(&mut self) -> Vec<Frame<Buffer>> {
+        self.size = 0;
+        self.local.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
     pub(crate) fn push(&mut self, frame: Frame<Block>) {
+        if let Some(frames) = &mut self.local {
+            let (frame, size) = local::as_received(frame);
+            self.size += size;
+            return frames.push(frame);
+        }
         let before = self.bytes.len();
         if let Some(block) = frame.encode(&mut self.bytes) {
             self.size += block.len();

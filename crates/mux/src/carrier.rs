@@ -1,0 +1,78 @@
+//! What carries a connection's frames.
+
+use std::io;
+use std::task::{Context, Poll};
+
+use keelhaul_wire::Frame;
+
+use crate::Loss;
+use crate::budget::{Block, Buffer};
+use crate::local::{self, Pipe};
+use crate::socket::{Batch, Socket};
+
+/// [`Socket`] has the contract of each method.
+pub(crate) enum Carrier {
+    Socket(Box<Socket>),
+    Local(Pipe),
+}
+
+impl Carrier {
+    /// An empty batch of the kind that it can write.
+    pub(crate) fn batch(&self) -> Batch {
+        match self {
+            Self::Socket(_) => Batch::default(),
+            Self::Local(_) => Batch::local(),
+        }
+    }
+
+    pub(crate) fn poll_read(
+        &mut self,
+        cx: &mut Context<'_>,
+        frames: &mut Vec<Frame<Buffer>>,
+        credit: u64,
+    ) -> Poll<Result<(), Loss>> {
+        match self {
+            Self::Socket(socket) => socket.poll_read(cx, frames, credit),
+            Self::Local(pipe) => pipe.poll_read(cx, frames),
+        }
+    }
+
+    pub(crate) fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
+        match self {
+            Self::Socket(socket) => socket.write(batch)?,
+            Self::Local(pipe) => pipe.write(batch.take_local()),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.socket().map_or(Poll::Ready(Ok(())), |socket| socket.poll_flush(cx))
+    }
+
+    pub(crate) fn move_here(&mut self) -> io::Result<()> {
+        self.socket().map_or(Ok(()), Socket::move_here)
+    }
+
+    pub(crate) fn fit_batches(&mut self, size: usize) -> io::Result<()> {
+        self.socket().map_or(Ok(()), |socket| socket.fit_batches(size))
+    }
+
+    /// Sends one `last` frame, and closes.
+    pub(crate) async fn close(&mut self, last: Frame<Block>) -> io::Result<()> {
+        match self {
+            Self::Socket(socket) => {
+                socket.write_one(last).await?;
+                socket.close().await?;
+            }
+            Self::Local(pipe) => pipe.write(vec![local::as_received(last).0]),
+        }
+        Ok(())
+    }
+
+    fn socket(&mut self) -> Option<&mut Socket> {
+        match self {
+            Self::Socket(socket) => Some(socket),
+            Self::Local(_) => None,
+        }
+    }
+}
