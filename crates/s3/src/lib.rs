@@ -29,6 +29,7 @@ mod handler;
 mod head;
 mod headers;
 mod hosted;
+mod https;
 mod intake;
 mod interim;
 mod keep_alive;

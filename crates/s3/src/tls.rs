@@ -5,11 +5,12 @@ use std::future::pending;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use keelhaul_mux::tls::RecordLayer;
 use keelhaul_node::reload;
 use parking_lot::RwLock;
+use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::TlsAcceptor;
 
 use crate::setup_error::Error;
 
@@ -20,17 +21,23 @@ type Contents = (Vec<u8>, Vec<u8>);
 pub(crate) struct Tls {
     files: Files,
     at_start: Contents,
-    acceptor: RwLock<TlsAcceptor>,
+    records: RecordLayer,
+    acceptor: RwLock<Arc<ServerConfig>>,
 }
 
 impl Tls {
-    pub(crate) fn load(files: Files) -> Result<Self, Error> {
+    pub(crate) fn load(files: Files, records: RecordLayer) -> Result<Self, Error> {
         let at_start = read(&files)?;
-        Ok(Self { acceptor: RwLock::new(acceptor(&files, &at_start)?), files, at_start })
+        Ok(Self {
+            acceptor: RwLock::new(acceptor(&files, &at_start, records)?),
+            files,
+            at_start,
+            records,
+        })
     }
 
     /// For one new connection.
-    pub(crate) fn acceptor(&self) -> TlsAcceptor {
+    pub(crate) fn acceptor(&self) -> Arc<ServerConfig> {
         self.acceptor.read().clone()
     }
 }
@@ -40,7 +47,8 @@ pub(crate) async fn follow(tls: Option<&Tls>) {
     let Some(tls) = tls else { return pending().await };
     let files = tls.files.clone();
     let apply = |found: &Contents| {
-        *tls.acceptor.write() = acceptor(&tls.files, found).map_err(Error::in_reload)?;
+        *tls.acceptor.write() =
+            acceptor(&tls.files, found, tls.records).map_err(Error::in_reload)?;
         Ok(())
     };
     let read = move || read(&files).map_err(Error::in_reload);
@@ -52,17 +60,21 @@ fn read((chain, key): &Files) -> Result<Contents, Error> {
     Ok((read(chain)?, read(key)?))
 }
 
-fn acceptor((chain, key): &Files, pem: &Contents) -> Result<TlsAcceptor, Error> {
+fn acceptor(
+    (chain, key): &Files,
+    pem: &Contents,
+    records: RecordLayer,
+) -> Result<Arc<ServerConfig>, Error> {
     let certificates = CertificateDer::pem_slice_iter(&pem.0).collect::<Result<_, _>>();
     let certificates = certificates.map_err(|error| Error::in_file(chain, error))?;
     let secret = PrivateKeyDer::from_pem_slice(&pem.1).map_err(|it| Error::in_file(key, it))?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let config = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
+    let config = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
         .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
     let mut config = config.map_err(|error| Error::in_file(chain, error))?;
     // Tickets are sent after the handshake, when ffmpeg may have written its put and closed. Its
     // kernel would answer them with a reset, and throw away what it had yet to send.
     config.send_tls13_tickets = 0;
-    Ok(Arc::new(config).into())
+    Ok(records.for_server(Arc::new(config)))
 }
