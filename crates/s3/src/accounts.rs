@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 
 use crate::clients::{ClientLease, Clients};
 use crate::error::to_s3;
+use crate::hashing::Hashers;
 use crate::keys::AccessKey;
 use crate::settings::{Settings, SettingsCache};
 use crate::setup_error::Error;
@@ -36,6 +37,8 @@ pub(crate) struct Account {
     pub(crate) allowance: Arc<Semaphore>,
     /// That of its token, as a URL for a prefix names it.
     pub(crate) tenant: u64,
+    /// All accounts have the same.
+    pub(crate) hashers: Arc<Hashers>,
     clients: Clients,
     settings: SettingsCache,
 }
@@ -47,7 +50,7 @@ impl Accounts {
         drop(Client::builder(config.clone()).budget(budget.clone()).build()?);
         let nobody =
             AccessKey { access_key: String::new(), secret_key: String::new(), token: None };
-        let anonymous = Account::new(nobody, &config, &budget);
+        let anonymous = Account::new(nobody, &config, &budget, Hashers::new(budget.clone()));
         Ok(Self { config, budget, by_key: RwLock::default(), anonymous })
     }
 
@@ -59,8 +62,14 @@ impl Accounts {
         for key in keys {
             let name = &key.access_key;
             let kept = by_key.get(name).filter(|account| account.key == *key).cloned();
-            let account =
-                kept.unwrap_or_else(|| Account::new(key.clone(), &self.config, &self.budget));
+            let account = kept.unwrap_or_else(|| {
+                Account::new(
+                    key.clone(),
+                    &self.config,
+                    &self.budget,
+                    self.anonymous.hashers.clone(),
+                )
+            });
             let is_blank = name.is_empty() || key.secret_key.is_empty();
             if is_blank || next.insert(name.clone(), account).is_some() {
                 return Err(Error::Config(format!("the key `{name}` is blank, or is given twice")));
@@ -98,7 +107,12 @@ impl Accounts {
 }
 
 impl Account {
-    fn new(key: AccessKey, config: &keelhaul_client::Config, budget: &Budget) -> Arc<Self> {
+    fn new(
+        key: AccessKey,
+        config: &keelhaul_client::Config,
+        budget: &Budget,
+        hashers: Arc<Hashers>,
+    ) -> Arc<Self> {
         let mut config = config.clone();
         if let Some(token) = &key.token {
             (config.token, config.token_file) = (token.clone(), None);
@@ -109,7 +123,14 @@ impl Account {
         let allowance = Arc::new(Semaphore::new(intake::allowance_of_a_key(config.memory)));
         let tenant = prefix_url::tenant_of(&config.token);
         let clients = Clients::new(config, budget.clone());
-        Arc::new(Self { key, allowance, tenant, clients, settings: SettingsCache::default() })
+        Arc::new(Self {
+            key,
+            allowance,
+            tenant,
+            hashers,
+            clients,
+            settings: SettingsCache::default(),
+        })
     }
 
     /// This waits for one connection, so a gateway that is down delays nothing.

@@ -9,11 +9,11 @@ use std::sync::{Arc, OnceLock};
 use aws_lc_rs::digest;
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, Fuse};
 use futures::{StreamExt, TryStreamExt};
 use http::{HeaderMap, Method, StatusCode, Uri};
 use keelhaul_client::{Download, Pages, Source, Tag};
-use md5::{Digest, Md5};
+use keelhaul_model::limits::SMALL_BYTES;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
@@ -23,6 +23,7 @@ use crate::aws_chunked::{self, Trailer, bad_trailer};
 use crate::checksum::{self, Algorithm, Checksum, Hasher};
 use crate::detail::Detail;
 use crate::error::{custom, to_s3};
+use crate::hashing::Md5;
 use crate::headers;
 use crate::intake::Intake;
 use crate::keys::hex;
@@ -157,7 +158,7 @@ pub(crate) fn check_whole(
 
 /// A body on its way to the cluster.
 pub(crate) struct Body {
-    pieces: BoxStream<'static, S3Result<Bytes>>,
+    pieces: Fuse<BoxStream<'static, S3Result<Bytes>>>,
     size: Option<u64>,
     claims: Claims,
     md5: Md5,
@@ -208,32 +209,42 @@ impl Body {
         } else {
             Intake::of(&request.extensions)?.pieces()
         };
+        let account = request.extensions.get::<Arc<Account>>();
+        let account = account.ok_or_else(|| s3_error!(AccessDenied))?;
         // `s3s` gives these to a request whose headers it has verified to be signed as chunked.
         if request.trailing_headers.is_some() {
-            let account = request.extensions.get::<Arc<Account>>();
-            let key = &account.ok_or_else(|| s3_error!(AccessDenied))?.key;
+            let key = &account.key;
             pieces = aws_chunked::decode(pieces, (&request.headers, key), claims.trailer.clone())?;
         }
-        Ok(Self::new(pieces, size, claims))
+        Ok(Self::new(pieces, size, claims).hashed_for(account))
     }
 
     /// Some or all of another object.
-    pub(crate) fn copied(download: Download, claims: Claims) -> Self {
+    pub(crate) fn copied(account: &Account, download: Download, claims: Claims) -> Self {
         let range = download.range();
         Self::new(
             download.into_stream().map_err(to_s3).boxed(),
             Some(range.end - range.start),
             claims,
         )
+        .hashed_for(account)
+    }
+
+    /// A small body is hashed sooner than another thread could be woken for it.
+    fn hashed_for(self, account: &Account) -> Self {
+        match self.size {
+            Some(..=SMALL_BYTES) => self,
+            _ => Self { md5: Md5::by(account.hashers.clone()), ..self },
+        }
     }
 
     fn new(pieces: BoxStream<'static, S3Result<Bytes>>, size: Option<u64>, claims: Claims) -> Self {
         let hasher = claims.algorithm.map(Hasher::new);
         Self {
-            pieces,
+            pieces: pieces.fuse(),
             size,
             claims,
-            md5: Md5::new(),
+            md5: Md5::default(),
             hasher,
             current: Bytes::new(),
             end: None,
@@ -251,8 +262,10 @@ impl Body {
     /// Reads the whole body, only to learn its digests.
     pub(crate) async fn into_tag(mut self) -> S3Result<Tag> {
         while let Some(piece) = self.pieces.try_next().await? {
+            self.md5.room().await;
             self.digest(&piece);
         }
+        self.md5.settle().await;
         Ok(self.describe())
     }
 
@@ -263,7 +276,7 @@ impl Body {
     }
 
     fn verify(&self) -> S3Result<()> {
-        self.claims.verify(&self.md5.clone().finalize(), self.checksum().as_ref())
+        self.claims.verify(&self.md5.digest(), self.checksum().as_ref())
     }
 
     fn describe(&self) -> Tag {
@@ -273,7 +286,7 @@ impl Body {
     }
 
     pub(crate) fn etag(&self) -> String {
-        hex(&self.md5.clone().finalize())
+        hex(&self.md5.digest())
     }
 
     pub(crate) fn checksum(&self) -> Option<Checksum> {
@@ -299,13 +312,17 @@ impl Source for &mut Body {
         while self.current.is_empty() && self.end.is_none() {
             // An empty slice would keep the connection from using its buffer again.
             self.current = Bytes::new();
+            self.md5.room().await;
             match self.pieces.next().await {
                 Some(Ok(piece)) => {
                     self.digest(&piece);
                     self.current = piece;
                 }
                 Some(Err(error)) => self.end = Some(Err(error)),
-                None => self.end = Some(self.verify()),
+                None => {
+                    self.md5.settle().await;
+                    self.end = Some(self.verify());
+                }
             }
         }
         if let (Some(Ok(())), Some(url)) = (&self.end, &self.url) {

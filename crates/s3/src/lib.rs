@@ -26,6 +26,7 @@ mod error;
 mod etag;
 mod ffmpeg;
 mod handler;
+mod hashing;
 mod head;
 mod headers;
 mod hosted;

@@ -163,7 +163,10 @@ async fn tag_with(
     }
     let options = GetOptions { version: Some(source.version), ..GetOptions::default() };
     let download = caller.client.get(&from.bucket, &from.name, options).await.map_err(to_s3)?;
-    Body::copied(download, Claims::none(Some(algorithm))).into_tag().await.map(Some)
+    Body::copied(&caller.account, download, Claims::none(Some(algorithm)))
+        .into_tag()
+        .await
+        .map(Some)
 }
 
 pub(super) async fn upload_part_copy(
@@ -191,7 +194,7 @@ pub(super) async fn upload_part_copy(
     let is_of_itself = from.is((&input.bucket, &input.key)) && from.version_id.is_none();
     let based_on = is_of_itself.then_some(download.info().version);
     let copy_source_version_id = from.target().shown(download.info());
-    let mut body = Body::copied(download, claims).based_on(based_on);
+    let mut body = Body::copied(&caller.account, download, claims).based_on(based_on);
     let part = store_part(caller, &upload, input.part_number, &mut body).await?;
     let result = CopyPartResult {
         e_tag: Some(ETag::Strong(body.etag())),
