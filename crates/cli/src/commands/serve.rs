@@ -85,9 +85,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         };
         tokio::try_join!(
             async { Ok(keelhaul_shard::run(member, None, unused.clone()).await?) },
-            async {
-                tokio::try_join!(fronting, serving, storing, keeping).map(|_| unused.cancel())
-            },
+            async { tokio::try_join!(serving, storing, keeping).map(|_| unused.cancel()) },
         )?;
         Ok(())
     })
