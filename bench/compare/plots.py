@@ -10,7 +10,7 @@ from .figures import FIGURES, number, values
 from .systems import SYSTEMS
 from .tables import distinct, select
 
-COLOURS = {"keelhaul": "#1f6f9f", "ceph": "#c9a0a0", "seaweedfs": "#a9c2a0"}
+COLOURS = {"keelhaul": "#1f6f9f", "keelhaul-s3": "#6fa8c9", "ceph": "#c9a0a0", "minio": "#d9c08a", "seaweedfs": "#a9c2a0"}
 
 MIXES = ["farm-mix", "farm-peak", "one-connection"]
 
@@ -30,7 +30,7 @@ def draw_all(trials: list[dict], folder: Path) -> list[Path]:
         panels = [(w, key) for w, key in panels if values(select(trials, workload=w), key)]
         if not panels:
             continue
-        figure = Figure(figsize=(3.9 * len(panels), 2.5), layout="constrained")
+        figure = Figure(figsize=(3.9 * len(panels), 3.2), layout="constrained")
         for axes, (workload, key) in zip(figure.subplots(1, len(panels), squeeze=False)[0], panels):
             draw_panel(axes, select(trials, workload=workload), key)
             axes.set_title(workload)

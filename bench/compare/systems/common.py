@@ -1,6 +1,9 @@
 """What every system is given, and what it gives back."""
 
+import os
 import secrets
+import shutil
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -30,6 +33,12 @@ class Cluster:
     environment: dict[str, str] = field(default_factory=dict)
     # Tells how many chunks of garbage have been deleted so far.
     collected: Callable[[], int] | None = None
+
+
+def find_program(name: str) -> str | None:
+    """Where `bench/compare/setup` has put it, or else on the PATH."""
+    folders = [f"{sys.prefix}/bin", f"{sys.prefix}/minio/bin", os.environ["PATH"]]
+    return shutil.which(name, path=os.pathsep.join(folders))
 
 
 class S3Access:

@@ -36,10 +36,10 @@ def collected(keepers: list[dict]) -> int:
 
 
 @contextlib.contextmanager
-def start(setup: Setup) -> Iterator[Cluster]:
+def start(setup: Setup, *options: str) -> Iterator[Cluster]:
     folder = setup.folder / "cluster"
     up = [setup.keelhaul, "cluster", "up", folder, "--detach", f"--catalog-shards={setup.shards}"]
-    up += [f"--storage={setup.storage_nodes}"]
+    up += [f"--storage={setup.storage_nodes}", *options]
     up += [f"--gateways={setup.gateways}", f"--gateway-memory={setup.gateway_memory}"]
     up += [f"--set={setting}" for setting in setup.settings]
     try:

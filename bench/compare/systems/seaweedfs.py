@@ -2,15 +2,11 @@
 
 import contextlib
 import json
-import os
-import shutil
-import sys
 import urllib.request
 from collections.abc import Iterator
-from pathlib import Path
 
 from ..processes import Daemons, free_port, is_listening, run
-from .common import Cluster, S3Access, Setup
+from .common import Cluster, S3Access, Setup, find_program
 
 TITLE = "SeaweedFS"
 NOTE = (
@@ -25,8 +21,7 @@ LOOPBACK = ["-ip=127.0.0.1", "-ip.bind=127.0.0.1"]
 
 
 def weed() -> str | None:
-    beside_python = Path(sys.executable).parent
-    return shutil.which("weed", path=f"{beside_python}{os.pathsep}{os.environ['PATH']}")
+    return find_program("weed")
 
 
 def is_installed() -> bool:
