@@ -10,7 +10,13 @@ from .figures import FIGURES, number, values
 from .systems import SYSTEMS
 from .tables import distinct, select
 
-COLOURS = {"keelhaul": "#1f6f9f", "keelhaul-s3": "#6fa8c9", "ceph": "#c9a0a0", "minio": "#d9c08a", "seaweedfs": "#a9c2a0"}
+COLOURS = {
+    "keelhaul": "#1f6f9f",
+    "keelhaul-s3": "#6fa8c9",
+    "ceph": "#c9a0a0",
+    "minio": "#d9c08a",
+    "seaweedfs": "#a9c2a0",
+}
 
 MIXES = ["farm-mix", "farm-peak", "one-connection"]
 

@@ -141,7 +141,9 @@ class GatewayFront(Front):
         status = json.loads(run("keelhaul", "cluster", "status", folder, "--json"))
         self.node = status["nodes"][0]
         self.keys_file = folder / "nodes" / self.node["name"] / "keys.toml"
-        self.aim(status["s3"][self.node["name"]], tomllib.loads(self.keys_file.read_text())["key"][0])
+        self.aim(
+            status["s3"][self.node["name"]], tomllib.loads(self.keys_file.read_text())["key"][0]
+        )
 
 
 @functools.cache

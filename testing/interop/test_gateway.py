@@ -86,7 +86,9 @@ class OwnGateway(RawCase):
         self.tool("keelhaul", "cp", "-r", "names", f"{bucket}/names/")
         url = self.tool("keelhaul", "presign", "--prefix", "--method=GET,PUT", bucket)
         url = urllib.parse.urlsplit(url.strip())
-        listing = self.front.client().generate_presigned_url("list_objects", {"Bucket": self.bucket})
+        listing = self.front.client().generate_presigned_url(
+            "list_objects", {"Bucket": self.bucket}
+        )
         listing = listing.removeprefix(self.front.endpoint)
         [idle] = memory_bytes([self.front.node["pid"]])
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -121,7 +123,9 @@ class OwnGateway(RawCase):
         with ThreadPoolExecutor() as pool:
             self.assertTrue(all(pool.map(copy, range(4))))
         metrics = fetch("GET", self.front.node["metrics"])[1]
-        self.assertLessEqual(int(metrics.split(b"\nkeelhaul_s3_connections ")[1].split()[0]), places)
+        self.assertLessEqual(
+            int(metrics.split(b"\nkeelhaul_s3_connections ")[1].split()[0]), places
+        )
         eventually(
             lambda: memory_bytes([self.front.node["pid"]])[0] - idle < 128 * MIB,
             "they hold no more than the front's half",

@@ -2,4 +2,10 @@
 
 from . import ceph, keelhaul, keelhaul_s3, minio, seaweedfs
 
-SYSTEMS = {"keelhaul": keelhaul, "keelhaul-s3": keelhaul_s3, "ceph": ceph, "minio": minio, "seaweedfs": seaweedfs}
+SYSTEMS = {
+    "keelhaul": keelhaul,
+    "keelhaul-s3": keelhaul_s3,
+    "ceph": ceph,
+    "minio": minio,
+    "seaweedfs": seaweedfs,
+}
