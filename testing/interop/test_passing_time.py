@@ -29,6 +29,7 @@ def gateways_paused():
 
 class PassingTime(RawCase):
     def test_a_long_copy_outlasts_its_clients_patience_and_ends_with_its_outcome(self):
+        self.use_front()
         self.put("a", b"film")
         self.put("tagged")
         self.put("untagged", Tagging="k=v")
