@@ -115,21 +115,7 @@ impl Handler {
                 }
                 _ => Err(s3_error!(MethodNotAllowed)),
             };
-            // `s3s` does not know why a body failed, and would blame the wrong party.
-            let answer =
-                body.take_failure().map_or(outcome, Err).or_else(S3Error::to_http_response);
-            let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
-            amend(&mut answer, &uri, (id, &path));
-            if let Some(whole) = answer.body().bytes() {
-                match body.charge_answer(whole, &self.access.accounts.anonymous()) {
-                    Ok(whole) => *answer.body_mut() = whole.into(),
-                    Err(error) => {
-                        answer =
-                            error.to_http_response().map_err(|it| HttpError::new(it.into()))?;
-                        amend(&mut answer, &uri, (id, &path));
-                    }
-                }
-            }
+            let answer = self.conclude(outcome, &body, &uri, (id, &path))?;
             self.metrics.count(&method, answer.status(), began.elapsed());
             tracing::debug!(id, %method, path, status = answer.status().as_u16());
             Ok(answer)
@@ -150,6 +136,29 @@ impl Handler {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(answer)
+    }
+
+    /// The answer that is sent for `outcome`.
+    fn conclude(
+        &self,
+        outcome: S3Result<HttpResponse>,
+        intake: &Intake,
+        uri: &Uri,
+        named: (u64, &str),
+    ) -> Result<HttpResponse, HttpError> {
+        let write = |outcome: S3Result<HttpResponse>| {
+            let answer = outcome.or_else(S3Error::to_http_response);
+            let mut answer = answer.map_err(|error| HttpError::new(error.into()))?;
+            amend(&mut answer, uri, named);
+            Ok(answer)
+        };
+        // `s3s` does not know why a body failed, and would blame the wrong party.
+        let answer = write(intake.take_failure().map_or(outcome, Err))?;
+        let Some(whole) = answer.body().bytes() else { return Ok(answer) };
+        match intake.charge_answer(whole, &self.access.accounts.anonymous()) {
+            Ok(whole) => Ok(answer.map(|_| whole.into())),
+            Err(error) => write(Err(error)),
+        }
     }
 
     async fn call(
