@@ -51,6 +51,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config.type_attribute(".keelhaul.note.Mark", "#[derive(PartialOrd, Ord)]");
     // Every request is as large as the largest.
     config.boxed(".keelhaul.object.Set.edit");
+    config.boxed(".keelhaul.object.Request.via");
     config.extern_path(".keelhaul.object.Metadata", "crate::object::Metadata");
 
     // prost-build lets only a message stand for a type of ours, so each type is declared as one.

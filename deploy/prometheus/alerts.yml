@@ -77,6 +77,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} is {{ $value | humanizePercentage }} full"
+      - alert: KeelhaulAccessLogNotSaved
+        expr: rate(keelhaul_access_log_failed_saves_total[1m]) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot save an access log"
       - alert: KeelhaulRepairBehind
         expr: max(keelhaul_keeper_groups_to_repair) > 0
         for: 60m

@@ -30,6 +30,7 @@ pub struct Client {
     /// In blocks.
     pub(crate) read_ahead: Option<u32>,
     pub(crate) observer: Option<Arc<dyn Observer>>,
+    pub(crate) proxied: Option<Arc<crate::Proxied>>,
 }
 
 pub(crate) struct Shared {
@@ -113,6 +114,7 @@ impl Builder {
             limits,
             subchannel: None,
             read_ahead: None,
+            proxied: None,
             observer,
         })
     }

@@ -38,6 +38,7 @@
 //! - No byte is handed over before its checksum has been verified.
 //! - Dropping an operation cancels it. An upload that had not reached its end is never saved.
 
+mod access_log;
 mod client;
 mod config;
 mod doubt;
@@ -67,6 +68,7 @@ mod usage;
 mod versions;
 mod watch;
 
+pub use access_log::{LogTo, Proxied, ReportRefusal, Via};
 pub use client::{Builder, Client};
 pub use config::{Config, parse_secret_toml};
 pub use download::{Chunk, Download};

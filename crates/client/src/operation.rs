@@ -226,7 +226,9 @@ impl Operation {
             bind_to_no_bucket(&mut operation, question);
         }
         self.doubt.note_request(&operation);
-        let request = Request { id: self.id, time_left_ms: u32::MAX, operation: Some(operation) };
+        let via = self.client.proxied.as_ref().map(|it| it.forward());
+        let request =
+            Request { id: self.id, time_left_ms: u32::MAX, via, operation: Some(operation) };
         if request.encoded_len() > MAX_MESSAGE {
             let reason = "the name, key or metadata is too long";
             return Err(Fault::Impossible(Error::new(ErrorKind::Invalid, reason)));

@@ -42,7 +42,7 @@ impl Client {
         self.change_by(bucket, change).await
     }
 
-    async fn change(&self, bucket: &str, change: Change) -> Result<()> {
+    pub(crate) async fn change(&self, bucket: &str, change: Change) -> Result<()> {
         self.change_by(bucket, |_| change.clone()).await
     }
 

@@ -99,6 +99,9 @@ async fn answer_node(gateway: &Gateway, role: Role, request: Bytes) -> Answer {
         (Role::Gateway, Some(Operation::Revoke(entry))) => {
             gateway.access.revoke(&entry, None).map(|()| Bytes::new())
         }
+        (Role::Gateway, Some(Operation::FetchMap(_))) => {
+            crate::access_log::catch_up(gateway).await.map(|()| Bytes::new())
+        }
         _ => Err(Error::new(ErrorKind::Forbidden, format!("a {role} may not ask that"))),
     }
 }

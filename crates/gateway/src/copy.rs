@@ -60,7 +60,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         // Only a result stops an attempt that read the source before its bucket went.
         return Ok(encode(&write.describe(write.refuse(Refusal::BucketNotFound).await?)));
     }
-    let source = source?;
+    let source = source?.inspect(|source| call.activity.reads(source.info.version));
     let is_onto_itself = (&copy.source_bucket, &copy.source_name) == (&copy.bucket, &copy.name);
     if is_onto_itself && copy.source_version_id.is_none() {
         write = write.based_on(source.as_ref().map(|source| source.info.version));

@@ -109,6 +109,7 @@ impl<'a> Download<'a> {
         get: &'a Get,
     ) -> Result<(Self, Reading<'a>), Error> {
         let Object { info, layout } = object;
+        call.activity.reads(info.version);
         let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
         // The description is held decoded until the head is made, and then as the head.
         call.hold(3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout))?;

@@ -8,6 +8,7 @@
 //! `docs/spec/requests.md`, and marks such as P2.c cite the promises.
 
 mod access;
+mod access_log;
 mod admin;
 mod body;
 mod call;
@@ -40,6 +41,7 @@ mod service;
 mod session;
 mod settings;
 mod state;
+mod target;
 mod timers;
 mod unnamed;
 mod validate;
@@ -133,15 +135,15 @@ pub async fn run_with(
     let storage_config = memory.lend_to(keelhaul_chunks::Config { links, ..config.storage() });
     let storage =
         StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), storage_config);
-    let metrics = Metrics::default();
+    let (metrics, logs) = (Metrics::default(), access_log::AccessLogs::default());
     node.register(|registry| {
         metrics.register(registry);
+        logs.register(registry);
         storage.register(registry);
         catalog.register(registry);
     });
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
-    let next_gateway = u64::from(rand::random::<u32>()).into();
     let gateway = Arc::new(Gateway {
         node,
         cpu: Arc::new(CpuQueue::new()),
@@ -160,7 +162,8 @@ pub async fn run_with(
         maps,
         storage,
         metrics,
-        next_gateway,
+        logs,
+        next_gateway: u64::from(rand::random::<u32>()).into(),
         shutdown: shutdown.clone(),
     });
     let gauges = Gauges(Arc::downgrade(&gateway));
@@ -175,8 +178,9 @@ pub async fn run_with(
         shutdown.cancelled().await;
         gateway.node.set_ready(false);
     };
+    let serving = server.serve_with((listener, local), Arc::new(Callers(gateway.clone())), stop);
     tokio::select! {
-        _ = server.serve_with((listener, local), Arc::new(Callers(gateway.clone())), stop) => {}
+        () = access_log::keep_during(&gateway, serving) => {}
         () = run_chores(&gateway, config.token_keys) => {}
     }
     Ok(())

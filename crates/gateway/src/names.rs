@@ -21,7 +21,9 @@ const BUCKET_PAGE_WORKING_BYTES: u64 = 256 << 10;
 
 pub(crate) async fn head(call: Call<'_>, head: Head) -> Answer {
     let versions = (None, head.version_id);
-    Ok(encode(&get::find(call, (&head.bucket, &head.name), versions, head.condition).await?.info))
+    let info = get::find(call, (&head.bucket, &head.name), versions, head.condition).await?.info;
+    call.activity.reads(info.version);
+    Ok(encode(&info))
 }
 
 pub(crate) async fn delete(call: Call<'_>, delete: Delete) -> Answer {

@@ -167,7 +167,7 @@ pub(crate) async fn pay_for_blocks(
 
 /// Waits for `future`. The writer's appends keep moving meanwhile, since they hold permits and pages
 /// that other requests need.
-async fn driving<F: Future + Unpin>(
+pub(crate) async fn driving<F: Future + Unpin>(
     writer: &mut Writer,
     mut future: F,
 ) -> Result<F::Output, Error> {

@@ -8,6 +8,7 @@ use keelhaul_model::{Error, ErrorKind};
 use prost::Message;
 
 use crate::call::{Answer, Call};
+use crate::state::Gateway;
 use crate::{body, validate};
 
 const PAGE_BYTES: usize = 48 << 10;
@@ -29,12 +30,22 @@ pub(crate) fn check(
     is_bucket: impl Fn(&str) -> bool,
     adding: Adding,
 ) -> Result<(), Error> {
+    check_tenant(call.gateway, &call.session.pass.claims.tenant, is_bucket, adding)
+}
+
+/// The same, for what the gateway writes by itself.
+pub(crate) fn check_tenant(
+    gateway: &Gateway,
+    tenant: &str,
+    is_bucket: impl Fn(&str) -> bool,
+    adding: Adding,
+) -> Result<(), Error> {
     let stops = |rule: &&QuotaRule| {
-        rule.tenant == call.session.pass.claims.tenant
+        rule.tenant == tenant
             && (rule.bucket.is_empty() || is_bucket(&rule.bucket))
             && (adding == Adding::Object || rule.quota.is_some_and(|it| it.space_bytes.is_some()))
     };
-    match call.gateway.maps.borrow().keeper.reached_quotas.iter().find(stops) {
+    match gateway.maps.borrow().keeper.reached_quotas.iter().find(stops) {
         Some(rule) => {
             Err(Error { over_quota: true, ..Error::new(ErrorKind::StorageFull, rule.as_reached()) })
         }

@@ -58,9 +58,20 @@ pub(crate) async fn sign_off(gateway: &Gateway) {
 /// Succeeds once no present or former gateway of the map takes the tokens of `entry`, which has been
 /// committed.
 pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Result<(), Error> {
-    let Gateway { access, maps, memory, node, .. } = &**call.gateway;
-    access.revoke(entry, Some(&call.session.pass))?;
+    call.gateway.access.revoke(entry, Some(&call.session.pass))?;
+    let advice = "the revocation is recorded, but a gateway that has not confirmed it may take the token \
+                  until it reaches the root shard or is stopped. If a former one has stopped, say so with \
+                  `admin forget-gateway NAME`. Revoke again to check";
+    tell_others(call, Operation::Revoke(entry.clone()), advice).await
+}
 
+/// Succeeds once every other gateway has done `request`. An error has the `advice`, and their names.
+pub(crate) async fn tell_others(
+    call: Call<'_>,
+    request: Operation,
+    advice: &str,
+) -> Result<(), Error> {
+    let (Gateway { maps, memory, node, .. }, request) = (&**call.gateway, &request);
     let (budget, at_once) = memory.for_gateways();
     let dialer = &Dialer { budget: budget.clone(), ..node.dialer(Default::default()) };
     // The client must still be there to learn which gateways are missing.
@@ -68,13 +79,14 @@ pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Re
     let others = to_tell(&maps.borrow(), node.name());
     let calls = stream::iter(others).map(|(label, other)| async move {
         let limit = Instant::now() + PATIENCE;
-        let told = tell(dialer, &other, entry, last_moment.map_or(limit, |it| it.min(limit))).await;
+        let told =
+            tell(dialer, &other, request, last_moment.map_or(limit, |it| it.min(limit))).await;
         told.err().map(|why| format!("{label} ({why})"))
     });
     let results: Vec<_> = calls.buffer_unordered(at_once).collect().await;
     let mut missing = Vec::from_iter(results.into_iter().flatten());
     missing.sort();
-    if missing.is_empty() { Ok(()) } else { Err(unconfirmed(&missing)) }
+    if missing.is_empty() { Ok(()) } else { Err(unconfirmed(advice, &missing)) }
 }
 
 /// The gateways that the one called `own_name` must tell, each with what an operator knows it as.
@@ -94,12 +106,12 @@ fn to_tell(map: &ClusterMap, own_name: &str) -> Vec<(String, cluster::Gateway)> 
 async fn tell(
     dialer: &Dialer,
     other: &cluster::Gateway,
-    entry: &Revocation,
+    request: &Operation,
     limit: Instant,
 ) -> Result<(), String> {
     let mut why = "no answer".to_owned();
     let attempts = async {
-        let ask = || keelhaul_node::gateway::ask(dialer, other, Operation::Revoke(entry.clone()));
+        let ask = || keelhaul_node::gateway::ask(dialer, other, request.clone());
         while let Err(error) = ask().await {
             why = error.reason;
             sleep(CHECK_EVERY).await;
@@ -108,14 +120,9 @@ async fn tell(
     timeout_at(limit, attempts).await.map_err(|_| why)
 }
 
-fn unconfirmed(gateways: &[String]) -> Error {
+fn unconfirmed(advice: &str, gateways: &[String]) -> Error {
     // The names come last, since a long reason is cut short.
-    let reason = format!(
-        "the revocation is recorded, but a gateway that has not confirmed it may take the token until \
-         it reaches the root shard or is stopped. If a former one has stopped, say so with `admin \
-         forget-gateway NAME`. Revoke again to check. Not confirmed by: {}",
-        gateways.join(", ")
-    );
+    let reason = format!("{advice}. Not confirmed by: {}", gateways.join(", "));
     // A client that tried again by itself would only keep this from the operator.
     Error::new(ErrorKind::OutcomeUnknown, reason).retry_after(Duration::MAX)
 }

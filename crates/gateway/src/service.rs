@@ -8,13 +8,14 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
 use keelhaul_model::object::request::Operation;
-use keelhaul_model::object::{Request, Welcome};
+use keelhaul_model::object::{Request, Via, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Budget, Code, Hello, Probe, ServerStream, Service};
 use keelhaul_queue::RequestContext;
 use prost::Message;
 use tracing::Instrument;
 
+use crate::access_log::{self, Entry};
 use crate::call::{Answer, Call, CallParts, encode};
 use crate::cpu_queue::Step;
 use crate::memory::{Footprint, REQUEST_EXPANSION, WORK_BYTES};
@@ -113,15 +114,16 @@ impl Service for Gateway {
                 static REQUESTS: AtomicU64 = AtomicU64::new(0);
                 assert!(REQUESTS.fetch_add(1, Relaxed) % 50 != 49, "a planted panic");
             }
-            let (context, activity, parts);
+            let (context, activity, parts, mut entry);
             let footprint = Footprint::default();
             let work = {
                 let request_bytes = REQUEST_EXPANSION * request.len() as u64;
-                let (id, time_left_ms, operation) = decode(mem::take(&mut request));
+                let (id, time_left_ms, via, operation) = decode(mem::take(&mut request));
                 context = context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
                 let known = operation.as_ref().ok();
                 let meter = self.metrics.usage.begin(&session.pass.claims.tenant, known);
                 activity = Arc::new(Activity::new(id, known, meter));
+                entry = known.and_then(|it| Entry::begin(&self, (&session, &activity), it, via));
                 parts = CallParts {
                     gateway: &self,
                     session: &session,
@@ -145,6 +147,9 @@ impl Service for Gateway {
             in_flight
                 .end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
             self.metrics.usage.end(&session.pass.claims.tenant, &activity, answer.is_ok());
+            if let Some(entry) = &mut entry {
+                entry.end(&answer);
+            }
             Call(&parts).finish(answer);
         }
     }
@@ -192,14 +197,14 @@ impl Gateway {
     }
 }
 
-/// The request's id and time left, or 0 if they are not to be had, and its operation.
-fn decode(request: Bytes) -> (u64, u32, Result<Operation, Error>) {
+/// The request's id and time left, or 0 if they are not to be had, whom it is for, and its operation.
+fn decode(request: Bytes) -> (u64, u32, Option<Box<Via>>, Result<Operation, Error>) {
     let unknown = || Error::new(ErrorKind::Unsupported, "this gateway does not know the operation");
     match Request::decode(request) {
-        Ok(Request { id, time_left_ms, operation }) => {
-            (id, time_left_ms, operation.ok_or_else(unknown))
+        Ok(Request { id, time_left_ms, via, operation }) => {
+            (id, time_left_ms, via, operation.ok_or_else(unknown))
         }
-        Err(error) => (0, 0, Err(validate::undecodable(error))),
+        Err(error) => (0, 0, None, Err(validate::undecodable(error))),
     }
 }
 
@@ -235,6 +240,9 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::CreateBucket(create) => names::create_bucket(call, create).boxed(),
         Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),
         Operation::ConfigureBucket(it) => settings::configure(call, it).boxed(),
+        Operation::ReportRefusal(it) => {
+            ready(access_log::setting::report_refusal(call, &it)).boxed()
+        }
         Operation::ListBuckets(list) => names::list_buckets(call, list).boxed(),
         Operation::ListUsage(list) => crate::quotas::list_usage(call, list).boxed(),
         Operation::CreateMultipart(it) => multipart::create(call, it).boxed(),

@@ -21,7 +21,7 @@ pub(crate) struct Session {
     /// Whose share of each resource its requests use.
     pub(crate) tenant: Tenant,
     label: String,
-    address: SocketAddr,
+    pub(crate) address: SocketAddr,
     /// How many gateways the client asked to be assigned.
     pub(crate) wanted_gateways: u32,
     pub(crate) wants_reserved_slots: bool,

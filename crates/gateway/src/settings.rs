@@ -17,6 +17,7 @@ use keelhaul_queue::{Permit, overloaded};
 use prost::Message;
 use tokio::time::sleep;
 
+use crate::access_log::setting as log;
 use crate::call::{Answer, Call, gone};
 use crate::validate::{self, invalid};
 use crate::{body, policy};
@@ -28,16 +29,16 @@ const MAX_RECORD_BYTES: usize = 64 << 10;
 const WORKING_BYTES: u64 = 3 * MAX_RECORD_BYTES as u64;
 
 /// Tenants must leave an operator the room to revoke their tokens.
-const MAX_POLICY_BYTES: usize = policy::MAX_POLICY_BYTES / 2;
+pub(crate) const MAX_POLICY_BYTES: usize = policy::MAX_POLICY_BYTES / 2;
 
 /// One tenant must leave the others room for their rules.
-const MAX_TENANT_RULE_BYTES: usize = MAX_POLICY_BYTES / 4;
+pub(crate) const MAX_TENANT_RULE_BYTES: usize = MAX_POLICY_BYTES / 4;
 
 /// A tenant's edit of the cluster map waits this long between its read and its compare-and-swap, so
 /// it succeeds only if the map has not changed meanwhile. However many gateways try, tenants thus
 /// change the map at most once in this time, and lose every race with a keeper or an operator.
 /// Shorter lets them change rules faster, and has every node fetch the map more often.
-const MAP_EDIT_SPACING: Duration = Duration::from_millis(100);
+pub(crate) const MAP_EDIT_SPACING: Duration = Duration::from_millis(100);
 
 /// A gateway that has changed lifecycle rules rests for this long before its next change. It would
 /// otherwise begin its wait first, and win, every time. In this time any other's attempt fits.
@@ -52,6 +53,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
             call.hold(WORKING_BYTES)?;
             let is_of_rules = match change {
                 Change::Lifecycle(_) => true,
+                Change::LogTo(ref to) => log::check(call, bucket, to).await.map(|()| true)?,
                 Change::Versioning(next) => {
                     next.keep_ms != Versioning::FOREVER || has_rules(&catalog, bucket).await?
                 }
@@ -59,15 +61,21 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
             };
             let permit = if is_of_rules { Some(queue_for_lifecycle(call).await?) } else { None };
             let is_of_versioning = matches!(change, Change::Versioning(_));
+            let is_of_log = matches!(change, Change::LogTo(_));
             commit(&catalog, bucket, revision, change).await?;
             let rest = async {
                 if is_of_versioning {
                     catalog.buckets().spread_versioning(bucket).await?;
                 }
-                if permit.is_some() {
+                if is_of_log {
+                    log::copy_to_map(&catalog, bucket).await?;
+                } else if permit.is_some() {
                     copy_rules_to_map(&catalog, bucket, &[]).await?;
                 }
                 tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
+                if is_of_log {
+                    log::await_every_gateway(call).await?;
+                }
                 send_settings(call, &catalog, bucket).await
             };
             rest.await.map_err(policy::after_commit)
@@ -93,6 +101,7 @@ async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>
             }
             !bucket.entries_for(rule).is_empty()
         });
+        settings.log_to = log::in_force(&map, bucket);
         Ok(settings.encode_to_vec())
     })
     .await
@@ -105,7 +114,7 @@ fn authorize<'a>(call: Call<'a>, request: &'a ConfigureBucket) -> Result<BucketN
     let verbs: &[Verb] = match request.change {
         None => &[],
         Some(Change::RevokeUrl(_)) => &[Verb::Manage],
-        Some(Change::Document(_)) => &[Verb::Manage, Verb::Read, Verb::List],
+        Some(Change::Document(_) | Change::LogTo(_)) => &[Verb::Manage, Verb::Read, Verb::List],
         Some(Change::Lifecycle(_) | Change::Versioning(_)) => &[Verb::Manage, Verb::Delete],
     };
     validate::bucket_name(name)?;
@@ -135,11 +144,13 @@ async fn end_turn(permit: Option<Permit>) {
     }
 }
 
-/// Takes a deleted bucket's lifecycle rules out of the map. That is a change like any other.
+/// Takes a deleted bucket's lifecycle rules and log out of the map. That is a change like any other.
 pub(crate) async fn forget_rules(call: Call<'_>, bucket: BucketName<'_>) -> Result<(), Error> {
     let catalog = call.catalog();
-    if has_rules(&catalog, bucket).await? {
+    if has_rules(&catalog, bucket).await? || log::in_force(&*catalog.map().await, bucket).is_some()
+    {
         let permit = queue_for_lifecycle(call).await?;
+        log::copy_to_map(&catalog, bucket).await?;
         copy_rules_to_map(&catalog, bucket, &[]).await?;
         end_turn(Some(permit)).await;
     }
@@ -177,6 +188,7 @@ async fn commit(
         Change::Document(Document { name, content }) => {
             _ = settings.documents.insert(name, content)
         }
+        Change::LogTo(to) => settings.log_to = log::changed(settings.log_to.take(), to),
         Change::RevokeUrl(url) if settings.revoked_urls.contains(&url) => {}
         Change::RevokeUrl(url) => settings.revoked_urls.push(url),
     }

@@ -11,6 +11,7 @@ use keelhaul_queue::FairQueue;
 use tokio::sync::watch;
 
 use crate::access::Access;
+use crate::access_log::AccessLogs;
 use crate::clock::Welcomes;
 use crate::connections::Observer;
 use crate::contact::Contact;
@@ -40,6 +41,7 @@ pub(crate) struct Gateway {
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     pub(crate) storage: StorageClient,
     pub(crate) metrics: Metrics,
+    pub(crate) logs: AccessLogs,
     pub(crate) observer: Observer,
     /// Where in the list of gateways the next client's assignment begins.
     pub(crate) next_gateway: AtomicU64,

@@ -11,6 +11,7 @@ mod error;
 mod etag;
 mod id;
 pub mod limits;
+pub mod log_batch;
 mod metadata;
 pub mod note;
 mod part_set;

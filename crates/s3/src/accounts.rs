@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keelhaul_client::{Budget, Client};
+use keelhaul_client::{Budget, Client, Proxied};
 use keelhaul_model::limits::is_bucket_name;
 use keelhaul_node::token::{Claims, Verb};
 use parking_lot::RwLock;
@@ -155,8 +155,8 @@ impl Account {
     }
 
     /// A client that has a stream to spare for one request.
-    pub(crate) fn lease(&self) -> S3Result<ClientLease> {
-        self.clients.lease().map_err(to_s3)
+    pub(crate) fn lease(&self, request: Arc<Proxied>) -> S3Result<ClientLease> {
+        Ok(self.clients.lease().map_err(to_s3)?.on_behalf_of(request))
     }
 
     pub(crate) async fn settings(&self, bucket: &str) -> S3Result<Arc<Settings>> {

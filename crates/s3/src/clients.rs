@@ -8,7 +8,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_client::{Budget, Client, Config, Result};
+use keelhaul_client::{Budget, Client, Config, Proxied, Result};
 use parking_lot::Mutex;
 
 /// The other 32 streams are for requests that use several at once: copies and multi-deletes.
@@ -27,7 +27,10 @@ pub(crate) struct Clients {
 }
 
 /// A client, which counts one more request for as long as this is kept.
-pub(crate) struct ClientLease(Arc<Client>);
+pub(crate) struct ClientLease {
+    counted: Arc<Client>,
+    view: Option<Client>,
+}
 
 impl Clients {
     pub(crate) fn new(config: Config, budget: Budget) -> Self {
@@ -46,12 +49,18 @@ impl Clients {
             clients.pop();
         }
         if let Some(client) = clients.iter().find(|client| requests(client) < capacity) {
-            return Ok(ClientLease(client.clone()));
+            return Ok(ClientLease { counted: client.clone(), view: None });
         }
         let builder = Client::builder(self.config.clone()).budget(self.budget.clone());
         let client = Arc::new(builder.release_stalled_after(STALL_TIME).build()?);
         clients.push(client.clone());
-        Ok(ClientLease(client))
+        Ok(ClientLease { counted: client, view: None })
+    }
+}
+
+impl ClientLease {
+    pub(crate) fn on_behalf_of(self, request: Arc<Proxied>) -> Self {
+        Self { view: Some(self.counted.on_behalf_of(request)), ..self }
     }
 }
 
@@ -59,6 +68,6 @@ impl Deref for ClientLease {
     type Target = Client;
 
     fn deref(&self) -> &Client {
-        &self.0
+        self.view.as_ref().unwrap_or(&self.counted)
     }
 }

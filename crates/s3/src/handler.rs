@@ -17,7 +17,8 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::access::Access;
-use crate::accounts::Accounts;
+use crate::access_log::{Refusals, Sender};
+use crate::accounts::{Account, Accounts};
 use crate::api::{Api, Posted};
 use crate::config::Config;
 use crate::cors::CrossOrigin;
@@ -38,6 +39,7 @@ pub(crate) struct Handler {
     domain: Domain,
     scheme: Scheme,
     metrics: Metrics,
+    refusals: Refusals,
     /// Bytes, for what requests hold beyond their connections' own buffers.
     memory: Arc<Semaphore>,
 }
@@ -63,6 +65,7 @@ impl Handler {
             domain,
             scheme: Scheme(if config.tls.is_some() { "https" } else { "http" }),
             metrics,
+            refusals: Refusals::new(),
             memory: Arc::new(Semaphore::new(memory)),
         }
     }
@@ -88,21 +91,14 @@ impl Handler {
             true => parsed_url.map(PrefixUrl::ordinary_path).unwrap_or_default(),
             false => uri.path().to_owned(),
         };
-        let cors = match CrossOrigin::of(&request) {
-            Some(wanted) => {
-                let account = self.access.claimed(&request, parsed_url);
-                let in_path = path.split('/').nth(1).unwrap_or_default();
-                let bucket = self.domain.bucket_of(&request).unwrap_or_else(|| in_path.to_owned());
-                account
-                    .settings_for_stranger(&bucket)
-                    .await
-                    .ok()
-                    .and_then(|it| wanted.allow(&it.cors))
-            }
-            None => None,
-        };
+        let account = self.access.claimed(&request, parsed_url);
+        let host_bucket = self.domain.bucket_of(&request);
+        let bucket = host_bucket.as_deref().or(path.split('/').nth(1)).unwrap_or_default();
+        let cors = cors_headers(CrossOrigin::of(&request), &account, bucket).await;
         let is_read = [Method::GET, Method::HEAD].contains(request.method());
         let read_by = parsed_url.filter(|_| is_read).cloned();
+        let sender = Sender::of(&request, account, parsed_url);
+        request.extensions_mut().insert(sender.clone());
         let (id, keep_alive) = (rand::random(), KeepAlive::default());
         request.extensions_mut().insert(keep_alive.clone());
         let (is_allowed, body) = (cors.is_some(), intake.clone());
@@ -118,6 +114,10 @@ impl Handler {
             let answer = self.conclude(outcome, &body, &uri, (id, &path))?;
             self.metrics.count(&method, answer.status(), began.elapsed());
             tracing::debug!(id, %method, path, status = answer.status().as_u16());
+            let target = (&method, host_bucket.as_deref(), &*path);
+            if let Some(report) = Refusals::describe(&sender, target, &answer) {
+                self.refusals.report(sender, report).await;
+            }
             Ok(answer)
         };
         let mut answer = keep_alive.answer(outcome.boxed()).await?;
@@ -210,6 +210,15 @@ fn with_slash(request: &Request<()>) -> Option<Request<()>> {
     *other.uri_mut() =
         format!("{}/?{}", uri.path(), uri.query().unwrap_or_default()).parse().ok()?;
     Some(other)
+}
+
+/// There are none unless the bucket's rules allow what a page of another origin has `wanted`.
+async fn cors_headers(
+    wanted: Option<CrossOrigin>,
+    account: &Account,
+    bucket: &str,
+) -> Option<HeaderMap> {
+    wanted?.allow(&account.settings_for_stranger(bucket).await.ok()?.cors)
 }
 
 fn preflight(headers: &HeaderMap, is_allowed: bool) -> S3Result<HttpResponse> {

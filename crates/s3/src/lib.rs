@@ -8,6 +8,7 @@
 //! `unsupported` (what is refused outright), and then `api`.
 
 mod access;
+mod access_log;
 mod accounts;
 mod api;
 mod aws_chunked;

@@ -156,7 +156,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 
 /// Until it has sent a signed request, a connection may have to make room for a newer one.
 async fn serve_connection(
-    Incoming { socket, permit, accepted, .. }: Incoming,
+    Incoming { socket, permit, accepted, address }: Incoming,
     spoke_by: Instant,
     tls: Option<Arc<rustls::ServerConfig>>,
     handler: Arc<Handler>,
@@ -169,11 +169,18 @@ async fn serve_connection(
     let permit = Arc::new(permit);
     let serve = async {
         let Some(tls) = tls else {
-            return serve_http(socket, (accepted, Some(spoke_by)), &permit, handler, &drain).await;
+            return serve_http(
+                socket,
+                (address, accepted, Some(spoke_by)),
+                &permit,
+                handler,
+                &drain,
+            )
+            .await;
         };
         let handshake = Box::pin(TlsSocket::accept(socket, tls));
         if let Ok(Ok(socket)) = timeout(IDLE_TIME, handshake).await {
-            serve_http(socket, (accepted, None), &permit, handler, &drain).await;
+            serve_http(socket, (address, accepted, None), &permit, handler, &drain).await;
         }
     };
     tokio::select! {
@@ -186,7 +193,7 @@ async fn serve_connection(
 /// `first_sent_by` is known if the connection's first bytes were those of a request.
 async fn serve_http<S>(
     mut socket: S,
-    (accepted, first_sent_by): (Instant, Option<Instant>),
+    (address, accepted, first_sent_by): (SocketAddr, Instant, Option<Instant>),
     permit: &Arc<Permit>,
     handler: Arc<Handler>,
     drain: &Drain,
@@ -207,6 +214,7 @@ async fn serve_http<S>(
             false => Arrival { order: now, sent_by: now },
         });
         request.extensions_mut().insert(permit.clone());
+        request.extensions_mut().insert(address);
         if request.version() == Version::HTTP_11 {
             request.extensions_mut().insert(interim.clone());
         }

@@ -1,4 +1,4 @@
-//! Any size, time, rate or address. What is taken prints as text that means the same.
+//! Any size, time, rate, address or name of a log's batch. What is taken prints as text that means the same.
 
 #![no_main]
 
@@ -6,6 +6,7 @@ use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
 use keelhaul_model::address;
+use keelhaul_model::log_batch::LogBatch;
 use keelhaul_model::units::{Length, Rate, Size, Time};
 
 fn round_trip<T: FromStr + Display + Debug + PartialEq>(text: &str) {
@@ -19,6 +20,9 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     round_trip::<Length>(text);
     round_trip::<Time>(text);
     round_trip::<Rate>(text);
+    if let Some(batch) = LogBatch::parse(text) {
+        assert_eq!(LogBatch::parse(&batch.to_string()), Some(batch));
+    }
     if address::host(text).is_ok() && !text.contains(':') {
         assert_eq!(address::check(&format!("{text}:1")), Ok(()));
     }

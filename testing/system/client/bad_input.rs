@@ -203,8 +203,12 @@ impl RawPut {
             salt: 7,
             ..Put::default()
         };
-        let request =
-            Request { id: 1, time_left_ms: 0, operation: Some(request::Operation::Put(put)) };
+        let request = Request {
+            id: 1,
+            time_left_ms: 0,
+            via: None,
+            operation: Some(request::Operation::Put(put)),
+        };
         let mut open = Open::new(request.encode_to_vec());
         open.body = vec![page.into_block(self.block_checksum)];
         open.end = Some(self.end.encode_to_vec().into());

@@ -34,7 +34,9 @@ fn metadata() -> Metadata {
 }
 
 fn open(operation: Operation) -> Open {
-    Open::new(Request { id: 1, time_left_ms: 0, operation: Some(operation) }.encode_to_vec())
+    Open::new(
+        Request { id: 1, time_left_ms: 0, via: None, operation: Some(operation) }.encode_to_vec(),
+    )
 }
 
 async fn park_a_download(_: &Rude, connection: &Connection) -> ClientStream {

@@ -95,7 +95,7 @@ pub(crate) fn body(blocks: usize) -> Vec<u8> {
 }
 
 pub(crate) fn request(operation: Operation, credit: Credit) -> Open {
-    let request = Request { id: 1, time_left_ms: 0, operation: Some(operation) };
+    let request = Request { id: 1, time_left_ms: 0, via: None, operation: Some(operation) };
     Open { credit, ..Open::new(request.encode_to_vec()) }
 }
 

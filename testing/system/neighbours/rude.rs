@@ -167,7 +167,8 @@ impl Rude {
     }
 
     fn request(&self, verb: &str) -> Open {
-        let request = Request { id: 1, time_left_ms: 0, operation: Some(self.operation(verb)) };
+        let request =
+            Request { id: 1, time_left_ms: 0, via: None, operation: Some(self.operation(verb)) };
         let one_block = self.dialer.budget.account("").try_lease(1).unwrap();
         let has_body = ["put", "put-part", "admin-apply"].contains(&verb);
         Open {

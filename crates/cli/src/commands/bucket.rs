@@ -31,6 +31,9 @@ enum Command {
         /// Let nobody remove a version sooner, or shorten that time. This cannot be taken back
         #[arg(long, group = "setting")]
         lock: bool,
+        /// Log every request to the bucket, under kh://OTHER[/PREFIX], for `keelhaul log`
+        #[arg(long, value_name = "URL|off", group = "setting", value_parser = parse_log_to)]
+        log_to: Option<LogTo>,
     },
     /// Print a bucket's settings
     #[command(alias = "get")]
@@ -43,12 +46,34 @@ enum Command {
     },
 }
 
+/// A folder, or none for `off`.
+#[derive(Clone)]
+struct LogTo(Option<Url>);
+
+fn parse_log_to(text: &str) -> anyhow::Result<LogTo> {
+    let is_off = text.trim().eq_ignore_ascii_case("off");
+    Ok(LogTo(if is_off { None } else { Some(text.parse::<Url>()?.folder()) }))
+}
+
 pub(crate) async fn run(Args { command, cluster }: Args) -> anyhow::Result<()> {
     let (Command::Set { url, .. } | Command::Show { url, .. }) = &command;
     url.expect_bucket()?;
     let client = cluster.connect()?;
     let done = match command {
-        Command::Set { keep_old, lock, .. } => set(&client, &url.bucket, keep_old, lock).await,
+        Command::Set { keep_old, lock, ref log_to, .. } => {
+            let all = async {
+                if let Some(LogTo(to)) = log_to {
+                    client
+                        .log_to(&url.bucket, to.as_ref().map(|it| (&*it.bucket, &*it.name)))
+                        .await?;
+                }
+                if keep_old.is_some() || lock {
+                    set(&client, &url.bucket, keep_old, lock).await?;
+                }
+                Ok(())
+            };
+            all.await
+        }
         Command::Show { json, .. } => show(&client, &url.bucket, json).await,
     };
     done.with_context(|| url.clone())
@@ -74,7 +99,9 @@ async fn set(
 }
 
 async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
-    let versioning = versioning(client, bucket).await?;
+    let settings = client.bucket_settings(bucket).await?;
+    let versioning = settings.versioning.unwrap_or_default();
+    let log_to = settings.log_to.map(|to| format!("kh://{}/{}", to.bucket, to.prefix));
     let feed = client.list_buckets().await?.iter().any(|it| it.name == bucket && it.feed);
     let (keep_old, locked) = (KeepOld::from(&versioning).to_string(), versioning.locked);
     let retention = versioning.retention_ms.map(|ms| Time(Duration::from_millis(ms)).to_string());
@@ -85,6 +112,7 @@ async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
             "keep_old": keep_old,
             "locked": locked,
             "s3_retention": retention,
+            "log_to": log_to,
         }))?);
     }
     let field = |name: &str, value: &str| output::line(format!("{name:<13} {value}"));
@@ -92,6 +120,7 @@ async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
     field("feed", yes_or_no(feed))?;
     field("keep old", &keep_old)?;
     field("locked", yes_or_no(locked))?;
+    log_to.map_or(Ok(()), |url| field("log to", &url))?;
     Ok(retention.map_or(Ok(()), |time| field("S3 retention", &time))?)
 }
 

@@ -13,6 +13,7 @@ mod cp;
 mod du;
 mod generate;
 mod hosting;
+mod log;
 mod ls;
 mod machine;
 mod mb;
@@ -68,6 +69,8 @@ pub(crate) enum Command {
     Ls(ls::Args),
     /// Follow the changes to a bucket that keeps a feed
     Watch(watch::Args),
+    /// Search a bucket's access log
+    Log(log::Args),
     /// Add up the objects under a folder
     Du(du::Args),
     /// Show what each bucket holds, and the quotas
@@ -140,6 +143,7 @@ impl Command {
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
             Self::Watch(args) => runtime::block_on(Some(1), watch::run(args)),
+            Self::Log(args) => runtime::block_on(Some(CLIENT_THREADS), log::run(args)),
             Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
             Self::Quota(args) => runtime::block_on(Some(1), quota::run(args)),
             Self::Rm(args) => runtime::block_on(Some(CLIENT_THREADS), rm::run(args)),

@@ -173,7 +173,7 @@ fn describe(to: UndoTo) -> String {
     }
 }
 
-fn parse_since(text: &str) -> anyhow::Result<UndoTo> {
+pub(super) fn parse_since(text: &str) -> anyhow::Result<UndoTo> {
     let text = text.trim();
     if !text.trim_start_matches('-').contains(['-', ':', '/']) {
         return Ok(UndoTo::Ago(text.trim_end_matches(" ago").parse::<Time>()?.0));

@@ -1,8 +1,8 @@
 //! The little that a request records about itself, and what follows from it.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use keelhaul_chunks::Waits;
@@ -28,8 +28,9 @@ pub(crate) struct Activity {
     /// A download's, from when the catalog has said where its bytes are.
     account: OnceLock<Account>,
     moved_bytes: AtomicU64,
+    version_read: AtomicU64,
     /// Both since `started`.
-    first_moved_us: AtomicU64,
+    first_moved_us: AtomicU32,
     last_moved_us: AtomicU64,
 }
 
@@ -52,7 +53,8 @@ impl Activity {
             meter,
             account: OnceLock::new(),
             moved_bytes: AtomicU64::new(0),
-            first_moved_us: AtomicU64::new(0),
+            version_read: AtomicU64::new(0),
+            first_moved_us: AtomicU32::new(0),
             last_moved_us: AtomicU64::new(0),
         }
     }
@@ -71,11 +73,20 @@ impl Activity {
         self.account.get_or_init(|| account.clone());
     }
 
+    /// This is the version that the request reads or describes.
+    pub(crate) fn reads(&self, version: u64) {
+        self.version_read.store(version, Relaxed);
+    }
+
+    pub(crate) fn version_read(&self) -> Option<u64> {
+        Some(self.version_read.load(Relaxed)).filter(|version| *version > 0)
+    }
+
     /// So many more bytes have come from the client, or been queued for it.
     pub(crate) fn moved(&self, bytes: u64) {
         let (before, now) = (self.moved_bytes(), self.started.elapsed().as_micros() as u64);
         if before == 0 {
-            self.first_moved_us.store(now, Relaxed);
+            self.first_moved_us.store(now.try_into().unwrap_or(u32::MAX), Relaxed);
         }
         self.moved_bytes.store(before + bytes, Relaxed);
         self.last_moved_us.store(now, Relaxed);
@@ -85,10 +96,11 @@ impl Activity {
     /// Of the time that a transfer `took`, the part that its client's pace has no say in: a
     /// download's until its first bytes, and an upload's from its last.
     pub(crate) fn our_part(&self, took: Duration) -> Duration {
-        let time = |micros: &AtomicU64| Duration::from_micros(micros.load(Relaxed));
         match self.kind {
-            Kind::Get if self.moved_bytes() > 0 => time(&self.first_moved_us),
-            _ => took.saturating_sub(time(&self.last_moved_us)),
+            Kind::Get if self.moved_bytes() > 0 => {
+                Duration::from_micros(self.first_moved_us.load(Relaxed).into())
+            }
+            _ => took.saturating_sub(Duration::from_micros(self.last_moved_us.load(Relaxed))),
         }
     }
 

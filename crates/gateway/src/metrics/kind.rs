@@ -51,6 +51,7 @@ impl Kind {
             | Operation::DeleteBucket(_)
             | Operation::ConfigureBucket(_)
             | Operation::ListUsage(_)
+            | Operation::ReportRefusal(_)
             | Operation::ListBuckets(_) => Self::Bucket,
             Operation::CreateMultipart(_)
             | Operation::CompleteMultipart(_)

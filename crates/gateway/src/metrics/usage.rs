@@ -141,32 +141,7 @@ impl Usage {
 
 /// Empty if the operation is about no one bucket.
 fn bucket_of(operation: &Operation) -> &str {
-    match operation {
-        Operation::Put(it) => &it.bucket,
-        Operation::Get(it) => &it.bucket,
-        Operation::Head(it) => &it.bucket,
-        Operation::Delete(it) => &it.bucket,
-        Operation::List(it) => &it.bucket,
-        Operation::Watch(it) => &it.bucket,
-        Operation::ConfigureBucket(it) => &it.bucket,
-        Operation::Copy(it) => &it.bucket,
-        Operation::Set(it) => &it.bucket,
-        Operation::RemoveVersion(it) => &it.bucket,
-        Operation::ListVersions(it) => it.list.as_ref().map_or("", |list| &list.bucket),
-        Operation::CreateMultipart(it) => &it.bucket,
-        Operation::CompleteMultipart(it) => &it.bucket,
-        Operation::AbortMultipart(it) => &it.bucket,
-        Operation::ListParts(it) => &it.bucket,
-        Operation::ListMultiparts(it) => &it.bucket,
-        Operation::CreateBucket(it) => &it.bucket,
-        Operation::DeleteBucket(it) => &it.bucket,
-        Operation::ListBuckets(_)
-        | Operation::ListUsage(_)
-        | Operation::AdminStatus(_)
-        | Operation::AdminApply(_)
-        | Operation::AdminView(_)
-        | Operation::AdminPolicy(_) => "",
-    }
+    crate::target::Target::of(operation).map_or("", |target| target.bucket)
 }
 
 impl Collector for Usage {

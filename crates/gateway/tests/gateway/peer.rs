@@ -24,7 +24,7 @@ pub(crate) struct Peer {
 impl Peer {
     fn request(&self, operation: Operation) -> Bytes {
         let (id, time_left_ms) = (rand::random(), self.time_left_ms);
-        Request { id, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
+        Request { id, time_left_ms, via: None, operation: Some(operation) }.encode_to_vec().into()
     }
 
     pub(crate) async fn open(&self, operation: Operation, credit: Credit) -> ClientStream {

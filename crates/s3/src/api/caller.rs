@@ -9,6 +9,7 @@ use s3s::dto::{Initiator, Owner};
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 use tokio::time::Instant;
 
+use crate::access_log::Sender;
 use crate::accounts::Account;
 use crate::clients::ClientLease;
 use crate::overwrites::Arrival;
@@ -32,7 +33,10 @@ impl Caller {
         let began = arrival.map_or_else(Instant::now, |it| it.sent_by).into();
         let key_header = request.headers.get("idempotency-key").cloned();
         let key = key_header.as_ref().map(|key| Key::new(key.as_bytes().to_vec()).begun_at(began));
-        Ok(Self { client: Arc::new(account.lease()?), account, key, key_header, began })
+        let sender =
+            request.extensions.get::<Arc<Sender>>().ok_or_else(|| s3_error!(InternalError))?;
+        let client = Arc::new(account.lease(sender.proxied(&account))?);
+        Ok(Self { client, account, key, key_header, began })
     }
 
     /// The key for removing a version. One request may remove several of a name, and a key has only

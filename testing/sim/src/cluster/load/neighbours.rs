@@ -102,7 +102,8 @@ impl Neighbour {
         let dialled = dialer.dial(&config.gateways[0], &Role::Gateway.dns_name(), hello).await;
         let Ok((connection, _)) = dialled else { return };
         let open = async |_| {
-            let request = Request { id: 1, time_left_ms: 0, operation: Some(self.operation()) };
+            let request =
+                Request { id: 1, time_left_ms: 0, via: None, operation: Some(self.operation()) };
             let credit = Credit::Exactly(dialer.budget.account("").lease(1).await);
             let _stream =
                 connection.open(Open { credit, ..Open::new(request.encode_to_vec()) }).await;

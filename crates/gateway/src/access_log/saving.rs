@@ -1,0 +1,161 @@
+//! Saves one bucket's records as a chain of objects (O-183).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_catalog::{Body, BucketName, WriteKey, WriteRequest};
+use keelhaul_chunks::{Saved, Upload, Writer};
+use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::UploadId;
+use keelhaul_model::log_batch::{HEARTBEAT, LogBatch, timestamp};
+use keelhaul_model::object::{IdempotencyKey, Metadata};
+use keelhaul_model::{Error, ErrorKind, Priority, now_ms};
+use keelhaul_mux::{Account, Block};
+use keelhaul_queue::{RequestContext, Tenant};
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::buffer::{Log, Records};
+use super::record::json_line;
+use crate::clock;
+use crate::put::driving;
+use crate::quotas::{self, Adding};
+use crate::state::Gateway;
+
+/// Shorter loses fewer records in a crash, and makes more objects.
+const INTERVAL: Duration = Duration::from_secs(1);
+
+/// Saves the records of the time from `from_ms` on, until nothing else holds `log`.
+pub(super) async fn run(gateway: &Gateway, log: Arc<Log>, mut from_ms: u64) {
+    let (mut saved_at, bucket) = (None::<Instant>, &log.rule.bucket);
+    loop {
+        let (is_last, records) = (Arc::strong_count(&log) == 1, log.take());
+        if is_last || !records.is_empty() || saved_at.is_none_or(|it| it.elapsed() >= HEARTBEAT) {
+            // Names stay distinct, and in order, though the clock steps back.
+            let until_ms = now_ms().max(from_ms + 1);
+            let batch =
+                LogBatch { gateway: gateway.node.name().into(), from_ms, until_ms, is_last };
+            let mut failures = 0_u32;
+            while let Err(error) = save(gateway, &log, &batch, &records).await {
+                gateway.logs.failed_saves.inc();
+                failures += 1;
+                let gives_up = Arc::strong_count(&log) == 1 && INTERVAL * failures > HEARTBEAT;
+                if gives_up || failures.is_power_of_two() {
+                    let tenant = &log.rule.tenant;
+                    tracing::warn!(tenant, bucket, %error, gives_up, "could not save an access log");
+                }
+                if gives_up {
+                    return;
+                }
+                sleep(INTERVAL).await;
+            }
+            (from_ms, saved_at) = (until_ms, Some(Instant::now()));
+        }
+        if is_last {
+            return;
+        }
+        _ = timeout(INTERVAL, log.due.notified()).await;
+    }
+}
+
+/// A repeat writes the same bytes under the same name.
+async fn save(
+    gateway: &Gateway,
+    log: &Log,
+    batch: &LogBatch,
+    records: &Records,
+) -> Result<(), Error> {
+    let memory = gateway.logs.memory(gateway.node.budget());
+    log.give_memory(memory);
+    let memory = memory.ok_or_else(|| Error::new(ErrorKind::Busy, "there is no memory for it"))?;
+    let bucket = BucketName { tenant: &log.rule.tenant, name: &log.to.bucket };
+    quotas::check_tenant(gateway, bucket.tenant, |name| name == bucket.name, Adding::Object)?;
+
+    let gap = (records.dropped > 0).then(|| {
+        json_line(&json!({
+            "time": timestamp(batch.from_ms).to_string(),
+            "until": timestamp(batch.until_ms).to_string(),
+            "subject": "",
+            "operation": "gap",
+            "name": "",
+            "result": "dropped",
+            "records": records.dropped,
+            "gateway": batch.gateway,
+        }))
+    });
+    let pieces = Vec::from_iter(records.pages.iter().map(|page| &**page).chain(gap.as_deref()));
+    let mut sum = BodySum::default();
+    pieces.iter().for_each(|piece| sum.update(piece));
+
+    let context = RequestContext {
+        id: rand::random(),
+        tenant: Tenant::named(bucket.tenant),
+        priority: Priority::of_size(sum.size),
+        ..RequestContext::default()
+    };
+    let id = UploadId { started_ms: clock::date_ms(&gateway.maps), random: rand::random() };
+    let key = IdempotencyKey {
+        id: rand::random::<[u8; 16]>().into(),
+        issued_ms: id.started_ms,
+        generation: None,
+        origin: Some(gateway.maps.borrow().origin),
+    };
+    let metadata =
+        Some(Metadata { content_type: "application/x-ndjson".into(), ..Metadata::default() });
+    let request = WriteRequest {
+        bucket,
+        name: &format!("{}{batch}", log.to.folder_of(&log.rule.bucket)),
+        key: WriteKey::new(&[bucket.tenant, "", "access log"], &key)?,
+        condition: None,
+        metadata: metadata.as_ref(),
+        source: None,
+        based_on: None,
+        upload: id,
+    };
+    let write = gateway.catalog.for_request(context).objects().begin(request).await?;
+    let storage = gateway.storage.for_request(context, Default::default());
+    let upload = Upload { id, owner: write.owner(), salt: rand::random() };
+    let mut writer = Writer::new(&storage, upload, Saved::default());
+    let last = send(&mut writer, &pieces, &memory.sending.account(bucket.tenant)).await?;
+    let _naming = gateway.unnamed.begin();
+    let body = Body { sum, layout: writer.finish(last, sum).await?, metadata, tag: None };
+    write.commit_unless_overtaken(body, || false).await?;
+    Ok(())
+}
+
+/// Gives `writer` a copy of `pieces`, but for the last block, which is returned.
+async fn send(
+    writer: &mut Writer,
+    pieces: &[&[u8]],
+    account: &Account,
+) -> Result<Vec<Block>, Error> {
+    let mut pieces = pieces.iter().copied();
+    let mut rest = pieces.next().unwrap_or_default();
+    while !rest.is_empty() {
+        while writer.room() == 0 {
+            writer.progress().await?;
+        }
+        let (room, mut position) = (writer.room(), writer.position());
+        let (mut lease, mut blocks) =
+            (driving(writer, Box::pin(account.lease(room))).await?, Vec::new());
+        while !rest.is_empty()
+            && blocks.len() < writer.room() as usize
+            && let Some(mut page) = lease.page()
+        {
+            while !page.is_full() && !rest.is_empty() {
+                rest = &rest[page.extend(rest)..];
+                if rest.is_empty() {
+                    rest = pieces.next().unwrap_or_default();
+                }
+            }
+            let checksum = position.checksum(&page);
+            position = position.advance(page.len() as u64);
+            blocks.push(page.into_block(checksum));
+        }
+        if rest.is_empty() {
+            return Ok(blocks);
+        }
+        writer.write(blocks)?;
+    }
+    Ok(Vec::new())
+}

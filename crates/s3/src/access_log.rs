@@ -1,0 +1,99 @@
+//! What the front tells access logs: who sent each request, and which ones it refused by itself (O-182).
+
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use http::{Method, Request, StatusCode};
+use keelhaul_client::{Proxied, ReportRefusal, Via};
+use keelhaul_model::limits::MAX_NAME_BYTES;
+use percent_encoding::percent_decode_str;
+use s3s::HttpResponse;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::accounts::Account;
+use crate::prefix_url::PrefixUrl;
+
+/// With more reports under way, refusals wait for their answers, so a flood loses none.
+const MOST_REPORTS: usize = 256;
+const REPORT_TIME: Duration = Duration::from_secs(10);
+
+/// Who a request comes from, as far as that is known.
+pub(crate) struct Sender {
+    address: Option<SocketAddr>,
+    url_id: Option<u64>,
+    /// The account that the request names, which need not have signed it.
+    claimed: Arc<Account>,
+    /// Set once it has been let in.
+    proxied: OnceLock<Arc<Proxied>>,
+}
+
+impl Sender {
+    pub(crate) fn of(
+        request: &Request<()>,
+        claimed: Arc<Account>,
+        url: Option<&PrefixUrl>,
+    ) -> Arc<Self> {
+        let (address, url_id) = (request.extensions().get().copied(), url.map(PrefixUrl::id));
+        Arc::new(Self { address, url_id, claimed, proxied: OnceLock::new() })
+    }
+
+    /// How the cluster is told of it, when it has the rights of `account`.
+    pub(crate) fn proxied(&self, account: &Account) -> Arc<Proxied> {
+        let via = || Via {
+            address: self.address.map(|it| it.to_string()).unwrap_or_default(),
+            access_key: account.key.access_key.clone(),
+            url_id: self.url_id,
+        };
+        self.proxied.get_or_init(|| Proxied::new(via())).clone()
+    }
+}
+
+pub(crate) struct Refusals(Arc<Semaphore>);
+
+impl Refusals {
+    pub(crate) fn new() -> Self {
+        Self(Arc::new(Semaphore::new(MOST_REPORTS)))
+    }
+
+    /// Describes `answer`, if it is a refusal of which no gateway knows. `host_bucket` is the bucket
+    /// that the request's host names, if it does.
+    pub(crate) fn describe(
+        sender: &Sender,
+        (method, host_bucket, path): (&Method, Option<&str>, &str),
+        answer: &HttpResponse,
+    ) -> Option<ReportRefusal> {
+        let status = answer.status();
+        if !status.is_client_error() && status != StatusCode::NOT_IMPLEMENTED
+            || sender.proxied.get().is_some_and(|it| it.was_forwarded())
+        {
+            return None;
+        }
+        let path = percent_decode_str(path.strip_prefix('/')?).decode_utf8_lossy();
+        let in_path = || path.split_once('/').unwrap_or((&path, ""));
+        let (bucket, name) = host_bucket.map_or_else(in_path, |bucket| (bucket, &path));
+        let xml = answer.body().bytes().unwrap_or_default();
+        let code = || str::from_utf8(&xml).ok()?.split_once("<Code>")?.1.split('<').next();
+        Some(ReportRefusal {
+            bucket: bucket.to_owned(),
+            name: name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
+            method: method.as_str().chars().take(16).collect(),
+            error: code().unwrap_or(status.as_str()).to_owned(),
+        })
+    }
+
+    /// Sends `report` in the background, if its bucket has a log.
+    pub(crate) async fn report(&self, sender: Arc<Sender>, report: ReportRefusal) {
+        let permit = self.0.clone().acquire_owned().await;
+        tokio::spawn(timeout(2 * REPORT_TIME, async move {
+            let (account, _permit) = (&sender.claimed, permit);
+            if account.settings_for_stranger(&report.bucket).await.is_ok_and(|it| it.has_log)
+                && let Ok(client) = account.lease(sender.proxied(account))
+                && let Err(error) = client.with_timeout(REPORT_TIME).report_refusal(report).await
+            {
+                tracing::warn!(%error, "a refusal is missing from an access log");
+            }
+        }));
+    }
+}

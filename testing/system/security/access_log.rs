@@ -1,0 +1,242 @@
+//! A bucket's access log: what it holds, and how it shows what it has lost.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use futures::{StreamExt, stream};
+use keelhaul_client::{ErrorKind, GetOptions};
+use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::{Cluster, Front, MIB, random_bytes, wait_until};
+use serde_json::{Value, json};
+
+fn turn_on(cluster: &Cluster, bucket: &str) {
+    cluster.run(&["mb", "kh://audit"]);
+    cluster.run(&["bucket", "set", &format!("kh://{bucket}"), "--log-to", "kh://audit/logs"]);
+}
+
+fn json_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// The records of the names under `prefix`, once they are as `is_whole` wants.
+fn await_log(cluster: &Cluster, prefix: &str, is_whole: impl Fn(&[Value]) -> bool) -> Vec<Value> {
+    let read = || json_lines(&cluster.run(&["log", &format!("kh://{BUCKET}/{prefix}"), "--json"]));
+    wait_until("the log has its records", || is_whole(&read()));
+    read()
+}
+
+fn pick(records: &[Value], fields: &[&str]) -> Value {
+    records.iter().map(|it| Value::from_iter(fields.iter().map(|name| it[name].clone()))).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_181_each_request_leaves_one_record_and_a_lock_keeps_it() {
+    let farm = Farm::single().await;
+    let (cluster, name) = (&farm.cluster, "a\"}\n{\"name\":\"\u{1b}[2Jforged");
+    turn_on(cluster, BUCKET);
+    cluster.run(&["bucket", "set", "kh://audit", "--keep-old", "1d", "--lock"]);
+    let version = farm.put(name, &random_bytes(1, MIB)).await.version;
+    farm.read(name).await.unwrap();
+    let token = farm.token(&["--grant=all:other", "--subject=intern"]);
+    let refused = farm.client_with(&token).get(BUCKET, name, GetOptions::default()).await;
+    assert_eq!(refused.map(drop).unwrap_err().kind(), ErrorKind::Forbidden);
+    farm.client.copy(BUCKET, name, "audit", "taken", Default::default()).await.unwrap();
+    farm.client.delete(BUCKET, name, Default::default()).await.unwrap();
+    assert_eq!(farm.read(name).await, Err(ErrorKind::NotFound));
+
+    let records = await_log(cluster, "a", |it| it.len() >= 6);
+    let expected = json!([
+        ["put", "ok", version, MIB],
+        ["get", "ok", version, MIB],
+        ["get", "forbidden", null, 0],
+        ["copy_from", "ok", version, MIB],
+        ["delete", "ok", version, 0],
+        ["get", "not_found", null, 0],
+    ]);
+    assert_eq!(pick(&records, &["operation", "result", "version", "bytes"]), expected);
+    assert!(records.iter().all(|it| it["name"] == name));
+    assert_eq!(records[2]["subject"], "intern");
+    assert!(records[2]["address"].as_str().unwrap().starts_with("127."));
+    assert!(!json!(records).to_string().contains(token.rsplit('.').next().unwrap()));
+    let url = format!("kh://{BUCKET}");
+    let text = cluster.run(&["log", &url, "--subject", "intern", "--since", "10m"]);
+    assert!(text.lines().count() == 1 && !text.contains('\u{1b}'), "{text}");
+    assert_eq!(cluster.run(&["log", &url, "--until", "10m"]), "");
+
+    cluster.run(&["rm", "-r", "kh://audit"]);
+    let mut kept = await_log(cluster, "a", |_| true);
+    kept.retain(|it| it["operation"] != "gap");
+    assert_eq!(kept, records);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_180_a_log_takes_rights_in_both_buckets_and_records_its_own_end() {
+    let farm = Farm::single().await;
+    let (cluster, url) = (&farm.cluster, format!("kh://{BUCKET}"));
+    turn_on(cluster, BUCKET);
+    let owner = farm.client_with(&farm.token(&[&format!("--grant=all:{BUCKET}")]));
+    let writer = farm.client_with(&farm.token(&["--grant=read,write,list:*"]));
+    for (client, to, refusal) in [
+        (&owner, Some(("audit", "")), ErrorKind::Forbidden),
+        (&writer, None, ErrorKind::Forbidden),
+        (&farm.client, Some((BUCKET, "logs/")), ErrorKind::Invalid),
+        (&farm.client, Some(("nowhere", "")), ErrorKind::BucketNotFound),
+    ] {
+        assert_eq!(client.log_to(BUCKET, to).await.unwrap_err().kind(), refusal);
+    }
+    cluster.run(&["bucket", "set", &url, "--log-to", "off"]);
+    farm.put("later", &random_bytes(1, 10)).await;
+    cluster.terminate("serve");
+    cluster.start_node("serve");
+
+    let mut records = json_lines(&cluster.run(&["log", &url, "--from=kh://audit/logs", "--json"]));
+    records.retain(|it| it["operation"] != "read_settings");
+    let expected = json!([["forbidden"], ["forbidden"], ["invalid"], ["bucket_not_found"], ["ok"]]);
+    assert_eq!(pick(&records, &["result"]), expected);
+}
+
+#[test]
+fn o_181_without_faults_the_log_has_exactly_the_loads_own_history() {
+    const WORKLOAD: &str = r#"
+        name = "logged"
+        duration = "3s"
+        clients = 4
+        keys = [{ name = "k", count = 500, popularity = "uniform", size = { fixed = "3KB" } }]
+        class = [
+            { name = "get", keys = "k", op = "get", streams = 4, rate = 400.0 },
+            { name = "put", keys = "k", op = "put", streams = 4, rate = 100.0 },
+            { name = "delete", keys = "k", op = "delete", streams = 1, rate = 20.0 },
+        ]
+    "#;
+    let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(1).start();
+    cluster.run(&["mb", &format!("kh://{BUCKET}")]);
+    turn_on(&cluster, BUCKET);
+    let [workload, history] =
+        ["w.toml", "h.jsonl"].map(|it| cluster.dir().join(it).display().to_string());
+    fs::write(&workload, WORKLOAD).unwrap();
+    cluster.run(&["bench", &workload, "--bucket", BUCKET, "--history", &history]);
+
+    // The generator also lists its keys before it begins its history.
+    let count = |lines: &[Value], [operation, name]: [&str; 2]| {
+        let mut counts = BTreeMap::<_, u32>::new();
+        for line in
+            lines.iter().filter(|it| it[name].as_str().is_some_and(|it| it.starts_with("k/0")))
+        {
+            *counts.entry(format!("{} {}", line[operation], line[name])).or_default() += 1;
+        }
+        counts
+    };
+    let sent = count(&json_lines(&fs::read_to_string(history).unwrap()), ["op", "key"]);
+    assert!(sent.len() > 500, "{}", sent.len());
+    cluster.names("gateway").iter().for_each(|name| cluster.terminate(name));
+    cluster.start_down_nodes();
+    let records = await_log(&cluster, "", |_| true);
+    assert_eq!(count(&records, ["operation", "name"]), sent);
+    assert!(records.iter().all(|it| it["operation"] != "gap" || it["result"] == "stopped"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_184_a_full_buffer_a_crash_and_a_deleted_batch_each_show_as_a_gap() {
+    let cluster =
+        Cluster::builder().gateways(1).storage(3).catalog_shards(1).gateway_memory("32MiB");
+    let farm = Farm::on(cluster.start(), |_| {}).await;
+    let cluster = &farm.cluster;
+    turn_on(cluster, BUCKET);
+    let failed_saves = || cluster.metric("gateway-0", "keelhaul_access_log_failed_saves_total");
+    let stop_saving = || {
+        let before = failed_saves();
+        farm.admin(&["quota", "default", "--bucket=audit", "--objects=1"]);
+        wait_until("a save fails", || {
+            cluster.run(&["bucket", "show", &format!("kh://{BUCKET}")]);
+            failed_saves() > before
+        });
+    };
+    let allow_saving = || farm.admin(&["quota", "default", "--bucket=audit", "--objects=1000000"]);
+    let gaps = |records: &[Value], result: &str| {
+        Vec::from_iter(
+            records.iter().filter(|it| it["operation"] == "gap" && it["result"] == result).cloned(),
+        )
+    };
+
+    stop_saving();
+    let name = "flood".repeat(150);
+    stream::iter(0..3000).for_each_concurrent(8, async |_| drop(farm.read(&name).await)).await;
+    let counted =
+        || cluster.metric("gateway-0", "keelhaul_access_log_dropped_records_total") as u64;
+    let of_flood = counted();
+    allow_saving();
+    let dropped = |log: &[Value]| log.iter().filter_map(|it| it["records"].as_u64()).sum::<u64>();
+    let records = await_log(cluster, "flood", |it| dropped(it) == counted());
+    let kept = records.iter().filter(|it| it["name"] == name).count() as u64;
+    assert!(kept > 100 && of_flood > 100, "{kept} and {of_flood}");
+    assert_eq!(kept + of_flood, 3000);
+    assert_eq!(gaps(&records, "missing"), [Value::Null; 0]);
+
+    stop_saving();
+    farm.put("unsaved", &random_bytes(1, 10)).await;
+    cluster.kill("gateway-0");
+    cluster.start_node("gateway-0");
+    allow_saving();
+    let records = await_log(cluster, "unsaved", |it| gaps(it, "missing").len() == 1);
+    assert!(records.iter().all(|it| it["operation"] == "gap"));
+
+    let batches = json_lines(&cluster.run(&["ls", "-r", "--json", "kh://audit"]));
+    cluster.run(&["rm", &format!("kh://audit/{}", batches[0]["name"].as_str().unwrap())]);
+    await_log(cluster, "unsaved", |it| gaps(it, "missing").len() == 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_182_an_s3_request_is_logged_with_its_sender_even_if_the_front_refuses_it() {
+    let farm = Farm::single().await;
+    let cluster = &farm.cluster;
+    farm.put("a b", &random_bytes(1, 10)).await;
+    turn_on(cluster, BUCKET);
+    let front = Front::start(cluster.command().args(["s3", "--json"]));
+    let keys: Value = serde_json::from_str(&front.greeting).unwrap();
+    let endpoint = keys["endpoint"].as_str().unwrap();
+    let get = |target: &str| {
+        let host = endpoint.trim_start_matches("http://");
+        let mut socket = TcpStream::connect(host).unwrap();
+        write!(socket, "GET {target} HTTP/1.1\r\nhost: {host}\r\nconnection: close\r\n\r\n")
+            .unwrap();
+        socket.read_exact(&mut [0; 12]).unwrap();
+        socket.local_addr().unwrap().to_string()
+    };
+    let presign = |words: &[&str]| {
+        let url = cluster.run(&[&["presign", "--endpoint", endpoint], words].concat());
+        url.trim()[endpoint.len()..].to_owned()
+    };
+    let signed = presign(&[&format!("kh://{BUCKET}/a b")]);
+    let (target, signature) = signed.rsplit_once('=').unwrap();
+    let for_prefix = presign(&["--prefix", &format!("kh://{BUCKET}")]);
+    let key = keys["access_key"].as_str().unwrap();
+    let sent = [
+        (get(&signed), "get", "ok", key),
+        (get(&format!("{for_prefix}a%20b")), "get", "ok", key),
+        (
+            get(&format!("{target}={}", "0".repeat(64))),
+            "s3_refusal",
+            "signature_does_not_match",
+            key,
+        ),
+        (get(&format!("/{BUCKET}/a%20b")), "s3_refusal", "access_denied", ""),
+    ];
+
+    let records = await_log(cluster, "a b", |it| it.len() >= sent.len());
+    assert_eq!(records.len(), sent.len());
+    for (address, operation, result, key) in sent {
+        let it = records.iter().find(|it| it["via"]["address"] == address).unwrap();
+        assert_eq!(
+            json!([it["operation"], it["result"], it["via"]["access_key"]]),
+            json!([operation, result, key])
+        );
+    }
+    assert_eq!(records.iter().filter(|it| it["via"]["url_id"].is_string()).count(), 1);
+    for secret in
+        [signature, for_prefix.split('/').nth(2).unwrap(), keys["secret_key"].as_str().unwrap()]
+    {
+        assert!(!json!(records).to_string().contains(secret));
+    }
+}
