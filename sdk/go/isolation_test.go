@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
@@ -189,5 +190,15 @@ func TestABusyClientSpreadsOverGatewaysThatItDiscovers(t *testing.T) {
 	}
 	if addresses := s.Addresses(); len(slices.Compact(slices.Sorted(slices.Values(addresses)))) != 2 {
 		t.Errorf("connected to %v", addresses)
+	}
+}
+
+func TestOneCallBringsUpAllTheConnectionsThatALaterBurstNeeds(t *testing.T) {
+	s := newStore(t, func(c *keelhaul.Config) { c.Gateways, c.NoDiscovery = c.Gateways[:1], true })
+	s.put("a", nil)
+	for deadline := time.Now().Add(30 * time.Second); len(s.Addresses()) < 4; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("connected to %v", s.Addresses())
+		}
 	}
 }

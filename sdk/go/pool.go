@@ -71,7 +71,7 @@ type connection struct {
 	replacesSlow bool
 }
 
-// pool keeps a few connections, spread over the gateways. It dials only when there is work.
+// pool keeps a few connections, spread over the gateways. It begins to dial only when there is work.
 type pool struct {
 	config      Config
 	roots       *x509.CertPool
@@ -402,6 +402,10 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		go p.turns.giveOut(p.life, p.delay)
 	})
 	go p.supervise(added)
+	// A transfer stays on the connection that it begins on, so a burst must find them all there.
+	for range p.config.Connections - len(p.open) {
+		p.grow(nil)
+	}
 }
 
 func (p *pool) connect(address string, hello []byte) (*mux.Conn, *pb.Welcome, error) {
