@@ -38,7 +38,7 @@ pub(crate) struct Shared {
     budget: Budget,
     /// The parent of each replayable upload's account.
     pub(crate) uploads: Account,
-    /// For the parts that parallel puts send beside their first.
+    /// For the parts that parallel puts send, and the ranges that downloads fetch, beside their first.
     pub(crate) extra_parts: Semaphore,
     pub(crate) downloads: Arc<Downloads>,
     pub(crate) release_after: Option<Duration>,

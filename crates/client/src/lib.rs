@@ -71,7 +71,7 @@ mod watch;
 pub use access_log::{LogTo, Proxied, ReportRefusal, Via};
 pub use client::{Builder, Client};
 pub use config::{Config, parse_secret_toml};
-pub use download::{Chunk, Download};
+pub use download::{Chunk, Download, Sink};
 pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;
 pub use keelhaul_model::object::{

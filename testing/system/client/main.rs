@@ -14,6 +14,7 @@ mod memory;
 mod multipart;
 mod operations;
 mod parts;
+mod ranges;
 mod recovery;
 mod s3_front;
 mod shell;

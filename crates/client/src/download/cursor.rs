@@ -15,7 +15,7 @@ pub(super) struct Cursor {
     offset: u64,
     /// Of the next block to arrive, which may start before `offset`.
     block: BlockPosition,
-    /// Of all that has been handed over, if that is to be the whole object.
+    /// Of all that has been handed over, if the whole object is being read.
     sum: Option<BodySum>,
 }
 
@@ -60,15 +60,38 @@ impl Cursor {
         if let Some(sum) = &mut self.sum {
             sum.update(&block[wanted.clone()]);
             // The last bytes are held back, so a reader that counts bytes still gets the error.
-            if sum.size == self.object.size && sum.checksum != self.object.checksum {
-                let reason = "the object's bytes do not match its checksum";
-                return Err(Error::new(ErrorKind::ChecksumMismatch, reason).into());
-            }
+            check_if_whole(*sum, &self.object)?;
         }
         self.offset += wanted.len() as u64;
         self.block = self.block.advance(block.len() as u64);
         Ok(wanted)
     }
+
+    /// A cursor for a `range` of what is still to come, counted from the next byte.
+    pub(super) fn part(&self, range: ops::Range<u64>) -> Self {
+        let range = self.offset + range.start..self.offset + range.end;
+        let sum = self.sum.map(|_| BodySum::default());
+        Self { object: self.object.clone(), offset: range.start, range, block: self.block, sum }
+    }
+
+    /// Moves to the end, past `parts` that have covered all the rest between them.
+    pub(super) fn pass(&mut self, mut parts: Vec<Self>) -> Result<(), Error> {
+        parts.sort_unstable_by_key(|part| part.range.start);
+        if let Some(sum) = &mut self.sum {
+            *sum = parts.iter().filter_map(|part| part.sum).fold(*sum, BodySum::then);
+            check_if_whole(*sum, &self.object)?;
+        }
+        self.offset = self.range.end;
+        Ok(())
+    }
+}
+
+fn check_if_whole(sum: BodySum, object: &ObjectInfo) -> Result<(), Error> {
+    if sum.size == object.size && sum.checksum != object.checksum {
+        let reason = "the object's bytes do not match its checksum";
+        return Err(Error::new(ErrorKind::ChecksumMismatch, reason));
+    }
+    Ok(())
 }
 
 const WRONG_HEAD: Fault = Fault::Garbled("the gateway offered other bytes than were asked for");
@@ -143,6 +166,23 @@ mod tests {
         cursor.object.checksum ^= 1;
         assert!(feed(&mut cursor, 0).is_ok() && feed(&mut cursor, 4).is_ok());
         assert_eq!(feed(&mut cursor, 8).unwrap_err().kind(), ErrorKind::ChecksumMismatch);
+    }
+
+    #[test]
+    fn p4_f_the_ranges_of_an_object_are_held_to_its_checksum_together() {
+        for damage in [0, 1] {
+            let mut whole = cursor(0..12);
+            feed(&mut whole, 0).unwrap();
+            let parts = [8, 4].map(|start| {
+                let mut part = whole.part(start - 4..start);
+                part.resume(&head(start..start + 4)).unwrap();
+                feed(&mut part, start as usize).unwrap();
+                part
+            });
+            whole.object.checksum ^= damage;
+            assert_eq!(whole.pass(parts.into()).is_ok(), damage == 0);
+            assert_eq!(whole.rest().is_empty(), damage == 0);
+        }
     }
 
     #[test]

@@ -1,6 +1,8 @@
 //! Downloads: a stream of verified bytes that outlives any one connection.
 
 mod cursor;
+mod file;
+mod ranges;
 mod reclaim;
 
 use std::future::poll_fn;
@@ -20,6 +22,7 @@ use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
 
 use self::cursor::Cursor;
+pub use self::ranges::Sink;
 pub(crate) use self::reclaim::Downloads;
 use self::reclaim::{SharedStream, StreamSlot};
 use crate::error::Fault;
@@ -44,14 +47,7 @@ impl Client {
         let may_be_small = self.read_ahead.is_none();
         let (exchange, cursor) = fetcher.open(&options, wait, may_be_small, accept).await?;
         fetcher.operation.retry.waits_until = None;
-        let stream_slot = Arc::new(StreamSlot::new(SharedStream {
-            exchange: Some(exchange),
-            unread_since: None,
-        }));
-        if self.read_ahead.is_none() {
-            self.shared.downloads.watch(&stream_slot);
-        }
-        let mut download = Download { fetcher, cursor, stream_slot, error: None };
+        let mut download = Download::new(fetcher, cursor, Some(exchange));
         download.close_if_done();
         Ok(download)
     }
@@ -71,6 +67,15 @@ pub struct Download {
 }
 
 impl Download {
+    fn new(fetcher: Fetcher, cursor: Cursor, exchange: Option<Exchange>) -> Self {
+        let stream_slot = Arc::new(StreamSlot::new(SharedStream { exchange, unread_since: None }));
+        let client = &fetcher.operation.client;
+        if client.read_ahead.is_none() {
+            client.shared.downloads.watch(&stream_slot);
+        }
+        Self { fetcher, cursor, stream_slot, error: None }
+    }
+
     /// The object that is being read.
     pub fn info(&self) -> &ObjectInfo {
         &self.cursor.object
@@ -154,7 +159,8 @@ impl Download {
         has_arrived.then(|| self.next().now_or_never()?.ok()?)?
     }
 
-    fn remaining(&self) -> u64 {
+    /// How many bytes are still to come.
+    pub fn remaining(&self) -> u64 {
         let rest = self.cursor.rest();
         rest.end.saturating_sub(rest.start)
     }

@@ -13,9 +13,6 @@ use keelhaul_node::files;
 use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
 
-/// The most chunks in one write. They hold the download's credit until it returns.
-const WRITE_CHUNKS: usize = 32;
-
 const READ_BYTES: usize = 128 << 10;
 
 /// Where a download is written, until it is whole.
@@ -49,10 +46,17 @@ impl<'a> Staged<'a> {
         })
     }
 
-    pub(super) fn file(&self) -> &File {
+    pub(super) async fn fill(
+        &self,
+        mut download: Download,
+        bar: &ProgressBar,
+    ) -> anyhow::Result<()> {
         match self {
-            Self::Beside { file, .. } => file.as_file(),
-            Self::Direct(file) => file,
+            Self::Beside { file, .. } => {
+                let bar = bar.clone();
+                Ok(download.write_to_file(file.as_file(), move |bytes| bar.inc(bytes)).await??)
+            }
+            Self::Direct(file) => drain(download, file, bar).await,
         }
     }
 
@@ -83,9 +87,7 @@ pub(crate) async fn drain(
     file: &File,
     bar: &ProgressBar,
 ) -> anyhow::Result<()> {
-    while let Some(first) = download.next().await? {
-        let mut chunks = vec![first];
-        chunks.extend(std::iter::from_fn(|| download.try_next()).take(WRITE_CHUNKS - 1));
+    while let Some(chunks) = download.next_chunks().await? {
         let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
         block_in_place(|| write_all(file, &mut slices))?;
         bar.inc(chunks.iter().map(|chunk| chunk.len() as u64).sum());

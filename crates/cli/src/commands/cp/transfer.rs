@@ -124,7 +124,7 @@ impl Copier {
         self.bar.inc_length(object.size);
         if let Local(path) = dest {
             let staged = Staged::create(path, may_replace)?;
-            local::drain(download, staged.file(), &self.bar).await?;
+            staged.fill(download, &self.bar).await?;
             staged.commit()?;
         } else {
             local::drain(download, &local::stdout()?, &self.bar).await?;
