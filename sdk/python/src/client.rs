@@ -135,7 +135,6 @@ impl Client {
         })
     }
 
-    /// A negative `start` counts from the end.
     fn get(
         &self,
         py: Python,
@@ -145,19 +144,22 @@ impl Client {
         version: Option<u64>,
         wait: f64,
     ) -> PyResult<Call> {
-        let wait = seconds(wait)?;
-        let range = match (u64::try_from(start), end) {
-            (Ok(0), None) => None,
-            (Ok(start), None) => Some(Range::From(start)),
-            (Ok(start), Some(end)) => Some(Range::Bounded(start..end)),
-            (Err(_), None) => Some(Range::Suffix(start.unsigned_abs())),
-            (Err(_), Some(_)) => return Err(PyValueError::new_err("a negative start has no end")),
-        };
-        let client = self.pool(py)?;
-        Call::new(py, at.url(), async move {
-            let options = GetOptions { range, version, wait, ..GetOptions::default() };
-            Ok(Opened { download: client.get(&at.0, &at.1, options).await?, url: at.url() })
-        })
+        let (options, client) = (get_options(start, end, version, wait)?, self.pool(py)?);
+        Call::new(py, at.url(), open(client, at, options))
+    }
+
+    /// Like `get`, but gives the bytes themselves if they are few.
+    fn fetch(
+        &self,
+        py: Python,
+        at: At,
+        start: i64,
+        end: Option<u64>,
+        version: Option<u64>,
+        wait: f64,
+    ) -> PyResult<Call> {
+        let (options, client) = (get_options(start, end, version, wait)?, self.pool(py)?);
+        Call::new(py, at.url(), async { Ok(open(client, at, options).await?.fetch().await?) })
     }
 
     fn head(&self, py: Python, at: At, version: Option<u64>) -> PyResult<Call> {
@@ -286,6 +288,27 @@ impl Client {
 
 fn connect(py: Python, config: &Config) -> PyResult<Local<client::Client>> {
     Local::new(py, || client::Client::new(config.clone()).map_err(bad_config))
+}
+
+async fn open(client: client::Client, at: At, options: GetOptions) -> Result<Opened, Failure> {
+    Ok(Opened { download: client.get(&at.0, &at.1, options).await?, url: at.url() })
+}
+
+/// A negative `start` counts from the end.
+fn get_options(
+    start: i64,
+    end: Option<u64>,
+    version: Option<u64>,
+    wait: f64,
+) -> PyResult<GetOptions> {
+    let range = match (u64::try_from(start), end) {
+        (Ok(0), None) => None,
+        (Ok(start), None) => Some(Range::From(start)),
+        (Ok(start), Some(end)) => Some(Range::Bounded(start..end)),
+        (Err(_), None) => Some(Range::Suffix(start.unsigned_abs())),
+        (Err(_), Some(_)) => return Err(PyValueError::new_err("a negative start has no end")),
+    };
+    Ok(GetOptions { range, version, wait: seconds(wait)?, ..GetOptions::default() })
 }
 
 /// Infinity is as long as can be.

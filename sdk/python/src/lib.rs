@@ -7,6 +7,7 @@
 //! with it, or meet an interpreter that is shutting down.
 
 mod bell;
+mod blank;
 mod call;
 mod client;
 mod convert;

@@ -1,18 +1,20 @@
 //! Bodies that Python reads or writes piece by piece.
 
-use std::io::{BufWriter, Write};
+use std::io::Write;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use keelhaul_client::{self as client, BLOCK_SIZE, Chunk};
+use keelhaul_client::{self as client, Chunk};
+use keelhaul_model::limits::SMALL_BYTES;
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
 use tokio::sync::Mutex;
-use tokio::task::spawn_blocking;
 
+use crate::blank::Blank;
 use crate::call::Call;
 use crate::convert::{self, Failure, Info, Subject};
 use crate::process::Local;
@@ -24,6 +26,24 @@ const MAX_PIECE_BYTES: usize = 1 << 20;
 pub(crate) struct Opened {
     pub(crate) download: client::Download,
     pub(crate) url: String,
+}
+
+/// What a get of a whole body gives first: all of a small one, so that it takes the GIL only once.
+#[derive(IntoPyObject)]
+#[allow(clippy::large_enum_variant, reason = "it is moved once")]
+pub(crate) enum Fetched {
+    Small(Vec<u8>),
+    Large(Opened),
+}
+
+impl Opened {
+    pub(crate) async fn fetch(self) -> client::Result<Fetched> {
+        let Range { start, end } = self.download.range();
+        if end - start > SMALL_BYTES {
+            return Ok(Fetched::Large(self));
+        }
+        Ok(Fetched::Small(self.download.bytes().await?.into()))
+    }
 }
 
 impl<'py> IntoPyObject<'py> for Opened {
@@ -60,23 +80,26 @@ impl Download {
         Call::new(py, self.url.clone(), async move { Ok(body.lock().await.read(limit).await?) })
     }
 
+    /// `limit` bytes, or fewer only at the end. If the call is cancelled, bytes are lost.
+    fn read_fully(&mut self, py: Python, limit: u64) -> PyResult<Call> {
+        let busy = |_| PyRuntimeError::new_err("another read is under way");
+        let mut body = self.body.get()?.clone().try_lock_owned().map_err(busy)?;
+        let len = limit.min(body.remaining());
+        let (bytes, blank) = Blank::new(py, len.try_into()?)?;
+        let work = async move { body.fill(blank).await.map(|()| bytes) };
+        if len > SMALL_BYTES {
+            Call::spawned(py, self.url.clone(), work)
+        } else {
+            Call::new(py, self.url.clone(), work)
+        }
+    }
+
     /// Writes the rest to the file at `path`, which exists.
     fn save(&mut self, py: Python, path: PathBuf) -> PyResult<Call> {
         let body = self.body.get()?.clone();
         Call::spawned(py, self.url.clone(), async move {
             let file = tokio::fs::File::options().write(true).open(path).await?.into_std().await;
-            let mut file = BufWriter::with_capacity(8 * BLOCK_SIZE, file);
-            loop {
-                let piece = body.lock().await.read(MAX_PIECE_BYTES).await?;
-                if piece.len == 0 {
-                    return Ok(());
-                }
-                let write = move || {
-                    piece.slices().try_for_each(|slice| file.write_all(slice))?;
-                    file.flush().map(|()| file)
-                };
-                file = spawn_blocking(write).await??;
-            }
+            Ok(body.lock().await.download.write_to_file(&file, drop).await??)
         })
     }
 
@@ -92,6 +115,24 @@ struct Body {
 }
 
 impl Body {
+    fn remaining(&self) -> u64 {
+        self.rest.len() as u64 + self.download.remaining()
+    }
+
+    /// Writes all of `blank`, which is no longer than what remains, or fails.
+    async fn fill(&mut self, mut blank: Blank) -> Result<(), Failure> {
+        if blank.len() as u64 == self.remaining() {
+            blank.put(&std::mem::take(&mut self.rest));
+            let sink_for =
+                move |range: Range<u64>| blank.split_to((range.end - range.start) as usize);
+            return Ok(self.download.write_ranges(sink_for).await??);
+        }
+        while blank.len() > 0 {
+            self.read(blank.len()).await?.slices().for_each(|slice| blank.put(slice));
+        }
+        Ok(())
+    }
+
     /// Cancel-safe: it waits only before it has taken anything.
     async fn read(&mut self, limit: usize) -> client::Result<Piece> {
         let limit = limit.min(MAX_PIECE_BYTES);

@@ -8,6 +8,7 @@ import itertools
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import keelhaul
@@ -190,8 +191,10 @@ def test_a_cancelled_read_loses_nothing(bucket):
             await writer.write(body)
         async with client.reader(bucket, "a") as reader:
             task = asyncio.create_task(reader.read())
-            while not reader._held.tell():
-                await asyncio.sleep(0)
+            # It polls its call in its second step, and the bytes then come while the loop is held.
+            await asyncio.sleep(0)
+            await asyncio.sleep(0)
+            time.sleep(0.05)  # noqa: ASYNC251
             assert task.cancel()
             assert await reader.read(3) + b"".join([it async for it in reader]) == body
 

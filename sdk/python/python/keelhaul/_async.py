@@ -113,9 +113,11 @@ class AsyncClient(_core.BaseClient):
 
         If there is no such object yet, it waits for one for up to `wait` seconds.
         """
-        opening = self.reader(bucket, name, start=start, end=end, version=version, wait=wait)
-        async with opening as reader:
-            return await reader.read()
+        fetched = await run(self._pool.fetch((bucket, name), start, end, version, wait))
+        if isinstance(fetched, bytes):
+            return fetched
+        with closing(fetched):
+            return await run(fetched.read_fully(_core.ALL_BYTES))
 
     async def get_file(
         self, bucket: str, name: str, path: StrPath, *, version: int | None = None, wait: float = 0

@@ -1,41 +1,57 @@
 """Objects as asyncio streams."""
 
-import io
 from collections.abc import AsyncIterable, Coroutine, Generator
 from typing import Any, Self
 
 from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
-from ._loop import run
+from ._loop import result_of, run
 
 
 class AsyncReader:
     """One version of an object, from an offset on. `async for` gives its bytes as they come."""
 
     def __init__(self, download: _native.Download):
-        self._download, self._held = download, io.BytesIO()
+        self._download = download
+        # What a cancelled read has left: its call, and then the bytes that the next did not want.
+        self._call: _native.Call[bytes] | None = None
+        self._held = memoryview(b"")
         self.info: ObjectInfo = _core.object_info(download.info)
 
     async def read(self, size: int = -1) -> bytes:
         """`size` bytes, fewer only at the end, or else all. If it is cancelled, none are lost."""
-        size = self.info.size if size < 0 else size
-        while (missing := size - self._held.tell()) > 0:
-            if not self._held.write(await run(self._download.read(missing))):
-                break
-        held = self._held.getvalue()
-        self._held = io.BytesIO()
-        self._held.write(held[size:])
-        return held[:size]
+        size = self.info.size if size < 0 else min(size, self.info.size)
+        if self._call is not None:
+            self._held = memoryview(await self._finish(self._call))
+        if size > len(self._held):
+            return await self._finish(self._download.read_fully(size - len(self._held)))
+        piece, self._held = bytes(self._held[:size]), self._held[size:] or memoryview(b"")
+        return piece
+
+    async def _finish(self, call: "_native.Call[bytes]") -> bytes:
+        """Takes the bytes that are held, and those of `call`, which goes on if this is cancelled."""
+        self._call = call
+        try:
+            piece = await result_of(call)
+        except Exception:
+            self._call = None
+            raise
+        held, self._held, self._call = bytes(self._held), memoryview(b""), None
+        return held + piece
 
     def close(self) -> None:
+        self._call = None
         self._download.close()
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> bytes:
-        left_by_a_cancel = await self.read(self._held.tell())
-        if piece := left_by_a_cancel or await run(self._download.read(PIECE_BYTES)):
+        if self._call is not None or self._held:
+            piece = await self.read(PIECE_BYTES)
+        else:
+            piece = await run(self._download.read(PIECE_BYTES))
+        if piece:
             return piece
         raise StopAsyncIteration
 

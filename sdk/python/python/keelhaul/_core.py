@@ -7,7 +7,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -30,6 +30,8 @@ RawChanges: TypeAlias = tuple[list[tuple[str, ChangeKind, int, int, int, str]], 
 
 PIECE_BYTES = 1 << 20
 """How much to ask for at a time, when all is wanted."""
+
+ALL_BYTES = 1 << 63
 
 _GATHER_BYTES = 64 << 10
 _WATCH_SECONDS = 60.0
@@ -234,6 +236,14 @@ class BaseClient:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def whole(fetched: bytes | _native.Download) -> bytes:
+    """Waits for the rest of what a `fetch` has begun."""
+    if isinstance(fetched, bytes):
+        return fetched
+    with closing(fetched):
+        return fetched.read_fully(ALL_BYTES).wait()
 
 
 def frozen(data: Buffer) -> bytes:

@@ -5,7 +5,7 @@ import io
 import os
 import warnings
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import TracebackType
 from typing import IO, Any, NoReturn, Self
 
@@ -41,28 +41,25 @@ class _RawReader(io.RawIOBase):
 
     def readinto(self, buffer: Any) -> int:
         view = memoryview(buffer).cast("B")
-        piece = self._next(len(view))
+        piece = self._next(lambda download: download.read(len(view)))
         view[: len(piece)] = piece
         return len(piece)
 
     def readall(self) -> bytes:
-        whole = io.BytesIO()
-        while piece := self._next(PIECE_BYTES):
-            whole.write(piece)
-        return whole.getvalue()
+        return self._next(lambda download: download.read_fully(_core.ALL_BYTES))
 
     def close(self) -> None:
         self._hang_up()
         super().close()
 
-    def _next(self, limit: int) -> bytes:
+    def _next(self, read: "Callable[[_native.Download], _native.Call[bytes]]") -> bytes:
         if self._position >= self.info.size:
             return b""
         if self._download is None:
             reopen = self._pool.get(self._at, self._position, None, self.info.version, 0)
             self._download = reopen.wait()
         try:
-            piece = self._download.read(limit).wait()
+            piece = read(self._download).wait()
         except BaseException:
             # The piece may have been taken and lost, so a later read starts from our position.
             self._hang_up()

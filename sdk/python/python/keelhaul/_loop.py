@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
-from typing import TypeVar
+from collections.abc import Coroutine
+from contextvars import ContextVar, copy_context
+from typing import Any, TypeVar, cast
 from weakref import WeakKeyDictionary
 
 from . import _native
@@ -26,10 +28,19 @@ class _Porter:
 
 
 _porters: WeakKeyDictionary[asyncio.AbstractEventLoop, _Porter] = WeakKeyDictionary()
+_is_blocking = ContextVar("keelhaul_is_blocking", default=False)
 
 
 async def run(call: "_native.Call[_T]") -> _T:
     """Awaits `call`. If the task is cancelled, so is the call."""
+    try:
+        return call.wait() if _is_blocking.get() else await result_of(call)
+    finally:
+        call.cancel()
+
+
+async def result_of(call: "_native.Call[_T]") -> _T:
+    """Awaits `call`. If the task is cancelled, the call can be awaited again."""
     loop = asyncio.get_running_loop()
     porter = _porters.get(loop) or _porters.setdefault(loop, _Porter(loop))
     token = next(porter.tokens)
@@ -42,4 +53,14 @@ async def run(call: "_native.Call[_T]") -> _T:
         return result[0]
     finally:
         porter.waiting.pop(token, None)
-        call.cancel()
+
+
+def block_on(work: Coroutine[Any, Any, _T]) -> _T:
+    """Runs `work`, which awaits nothing but `run`, on this thread and with no event loop."""
+    context = copy_context()
+    context.run(_is_blocking.set, True)
+    try:
+        context.run(work.send, None)
+    except StopIteration as end:
+        return cast(_T, end.value)
+    raise RuntimeError(f"{work} needs an event loop")

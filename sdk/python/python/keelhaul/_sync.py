@@ -1,6 +1,5 @@
 """The blocking client."""
 
-import io
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing
 from datetime import datetime
@@ -8,7 +7,6 @@ from typing import IO, Self, Unpack, cast
 
 from . import _core, _native, _versions
 from ._core import (
-    PIECE_BYTES,
     Buffer,
     Change,
     Entry,
@@ -105,11 +103,7 @@ class Client(_core.BaseClient):
         A `version` stays readable for the cluster's grace time after it is replaced.
         If there is no such object yet, it waits for one for up to `wait` seconds.
         """
-        whole = io.BytesIO()
-        with closing(self._pool.get((bucket, name), start, end, version, wait).wait()) as download:
-            while piece := download.read(PIECE_BYTES).wait():
-                whole.write(piece)
-        return whole.getvalue()
+        return _core.whole(self._pool.fetch((bucket, name), start, end, version, wait).wait())
 
     def get_file(
         self, bucket: str, name: str, path: StrPath, *, version: int | None = None, wait: float = 0

@@ -7,11 +7,12 @@ import asyncio
 import errno
 import inspect
 import os
+import re
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, suppress
 from fnmatch import fnmatchcase
-from functools import partial
+from functools import partial, update_wrapper
 from glob import has_magic
 from itertools import takewhile
 from typing import Any
@@ -20,14 +21,31 @@ from fsspec import asyn
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.spec import AbstractBufferedFile
+from fsspec.utils import stringify_path
 
 from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound
 from . import _fsspec_layers as layers
 from ._core import BegunKey, Options, create_folder
 from ._fsspec_files import Codec, DeferredFile, File, Transaction
+from ._fsspec_reading import Ranges, SmallReadCache
+from ._loop import block_on
 from .errors import _from_kind
 
+_PROTOCOL = re.compile("^kh(://|::)")
 _WRITING = frozenset(Options.__slots__)
+
+_ON_ONE_PATH = (
+    "cat_file",
+    "pipe_file",
+    "rm_file",
+    "info",
+    "exists",
+    "isfile",
+    "isdir",
+    "size",
+    "ls",
+)
+"""These await one call after another, so they need not go to fsspec's thread and back."""
 
 layers.register()
 
@@ -56,7 +74,24 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         self.put = partial(layers.upload_if_whole, partial(self._wait, self._put))
         self.put_file = partial(layers.upload_if_whole, partial(self._wait, self._put_file))
         self.walk = self._blocking_walk
+        # A subclass may await anything.
+        if type(self) is KeelhaulFileSystem:
+            for name in _ON_ONE_PATH:
+                here = partial(self._wait_here, getattr(self, f"_{name}"))
+                setattr(self, name, update_wrapper(here, getattr(self, name)))
+            self.cat = update_wrapper(partial(self._blocking_cat), self.cat)
         Codec.register()
+
+    def _wait_here(self, call: Any, /, *arguments: object, **options: object) -> Any:
+        if "timeout" in options:
+            return self._wait(call, *arguments, **options)
+        return block_on(call(*arguments, **options))
+
+    def _blocking_cat(self, path: Any, *arguments: object, **options: object) -> Any:
+        """A mapping reads each key with this."""
+        if isinstance(path, str) and not (has_magic(path) or arguments or options):
+            return block_on(self._cat_file(path))
+        return self._wait(self._cat, path, *arguments, **options)
 
     def _wait(self, call: Any, *arguments: object, **options: object) -> Any:
         return asyn.sync(self.loop, call, *arguments, **options)
@@ -74,7 +109,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         return super()._strip_protocol(path)
 
     def _split(self, path):
-        bucket, _, name = self._strip_protocol(path).lstrip("/").partition("/")
+        # `_strip_protocol` looks at its callers, which takes longer than a small get does.
+        bucket, _, name = _PROTOCOL.sub("", stringify_path(path)).strip("/").partition("/")
         return bucket, name
 
     async def _info(self, path, version=None, **options):
@@ -481,11 +517,17 @@ class _File(AbstractBufferedFile):
         if self.details["type"] != "file":
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
         version, size = self.details["version"], self.details["size"]
+        self._ranges = Ranges(fs.client._pool, fs._split(path), version, size)
+        options.setdefault("cache_type", SmallReadCache.name)
         # The base class keeps `version` among the options that a pickled file is reopened with.
         super().__init__(fs, path, mode, block_size, version=version, size=size, **options)
 
     def _fetch_range(self, start, end):
-        return self.fs.cat_file(self.path, start, end, version=self.kwargs["version"])
+        return self._ranges.fetch(start, end)
+
+    def close(self) -> None:
+        self._ranges.close()
+        super().close()
 
 
 def _describe(bucket, entry):

@@ -1,0 +1,63 @@
+"""How a file that fsspec has opened fetches its bytes: as one download, while it is read in order."""
+
+import os
+from typing import cast
+from weakref import WeakKeyDictionary
+
+from fsspec.caching import ReadAheadCache, register_cache
+
+from . import _core, _native
+
+_MAX_PAUSED = 32
+"""A download holds a slot between reads, and a program may have more files open than it has slots."""
+
+_LARGE_READ_BYTES = 64 << 10
+
+_paused: WeakKeyDictionary["Ranges", tuple[int, _native.Download]] = WeakKeyDictionary()
+"""The downloads that are between two reads, each with the offset of its next byte."""
+
+os.register_at_fork(after_in_child=_paused.clear)
+
+
+class Ranges:
+    """Fetches ranges of one version. Threads can share it, and a forked child can go on with it."""
+
+    def __init__(self, pool: _native.Client, at: tuple[str, str], version: int, size: int):
+        self._pool, self._at, self._version, self._size = pool, at, version, size
+        self._last_end = 0
+
+    def fetch(self, start: int, end: int) -> bytes:
+        if start >= (end := min(end, self._size)):
+            return b""
+        is_in_order, self._last_end = start == self._last_end, end
+        offset, download = _paused.pop(self, (0, None))
+        if download is None or offset != start:
+            if not is_in_order or end == self._size or len(_paused) >= _MAX_PAUSED:
+                return _core.whole(self._pool.fetch(self._at, start, end, self._version, 0).wait())
+            download = self._pool.get(self._at, start, None, self._version, 0).wait()
+        piece = download.read_fully(end - start).wait()
+        if end < self._size and len(_paused) < _MAX_PAUSED:
+            _paused[self] = end, download
+        return piece
+
+    def close(self) -> None:
+        _paused.pop(self, None)
+
+
+class SmallReadCache(ReadAheadCache):  # type: ignore[misc]
+    """fsspec's usual cache, but a large read goes past it, and so is not copied again."""
+
+    name = "keelhaul"
+
+    def _fetch(self, start: int | None, end: int | None) -> bytes:
+        start, end = start or 0, self.size if end is None else min(end, self.size)
+        if end - start < _LARGE_READ_BYTES:
+            return cast(bytes, super()._fetch(start, end))
+        held: bytes = (
+            self.cache[start - self.start : end - self.start] if start >= self.start else b""
+        )
+        rest: bytes = self.fetcher(start + len(held), end)
+        return held + rest
+
+
+register_cache(SmallReadCache, clobber=True)
