@@ -62,18 +62,18 @@ impl<'a> Staged<'a> {
 
     /// Renames the file into place, durably. With no sync before the rename, a power cut could
     /// leave an empty or partial file where a whole one was.
-    pub(super) fn commit(self) -> anyhow::Result<()> {
+    pub(super) async fn commit(self) -> anyhow::Result<()> {
         let Self::Beside { file, dest, may_replace } = self else { return Ok(()) };
         block_in_place(|| {
             file.as_file().sync_all()?;
             let renamed =
                 if may_replace { file.persist(dest) } else { file.persist_noclobber(dest) };
             match renamed.map_err(|failure| failure.error) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Err(exists()),
-                renamed => drop(renamed?),
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(exists()),
+                renamed => Ok(renamed.map(drop)?),
             }
-            Ok(files::sync_folder(files::folder_of(dest))?)
-        })
+        })?;
+        Ok(super::folders::sync(files::folder_of(dest)).await?)
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A large file goes up over all the connections at once.
 
+mod folders;
 pub(super) mod local;
 pub(super) mod metadata;
 mod original;

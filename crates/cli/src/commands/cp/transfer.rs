@@ -125,7 +125,7 @@ impl Copier {
         if let Local(path) = dest {
             let staged = Staged::create(path, may_replace)?;
             staged.fill(download, &self.bar).await?;
-            staged.commit()?;
+            staged.commit().await?;
         } else {
             local::drain(download, &local::stdout()?, &self.bar).await?;
         }
