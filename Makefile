@@ -57,6 +57,7 @@ demo: build
 ## Keelhaul beside its peers; rewrites docs/benchmarks.md. bench/README.md says what BENCH may hold.
 bench: build
 	$(CARGO) build --locked --release --package keelhaul-bare-relay
+	bench/compare/build-drivers $(TARGET)
 	bench/compare/setup $(TARGET)/bench-venv
 	$(TARGET)/bench-venv/bin/python -m bench.compare compare $(BENCH)
 

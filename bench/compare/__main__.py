@@ -11,7 +11,7 @@ import signal
 import sys
 from pathlib import Path
 
-from . import catalog, coding, drills, faults, floor, sizes, tables, thumbnails
+from . import catalog, coding, drills, faults, floor, interfaces, sizes, tables, thumbnails
 from .failover import FAULTS, elections, longest_waits
 from .figures import number, one_line, values
 from .plans import PLANS, ROOT, plan_for
@@ -57,7 +57,19 @@ def compare(options: argparse.Namespace, rig: Rig) -> int:
                     print(f"{plan.name}, {system}, round {round_}: {one_line(result)}", flush=True)
                     results["trials"].append(result)
                     results_file(options).write_text(json.dumps(results) + "\n")
+    if options.interfaces:
+        results["interfaces"] = interfaces.measure(
+            rig, [TARGET], options.rounds, list(interfaces.CASES), options.interfaces
+        )
+        results_file(options).write_text(json.dumps(results) + "\n")
     return draw(options, rig)
+
+
+def clients(options: argparse.Namespace, rig: Rig) -> int:
+    """Times each library and `cp`, with this build and an earlier one in turn."""
+    targets = [*map(Path.resolve, options.before), TARGET]
+    interfaces.measure(rig, targets, options.rounds, options.only, options.interfaces)
+    return 0
 
 
 def names(options: argparse.Namespace, rig: Rig) -> int:
@@ -159,7 +171,8 @@ def draw(options: argparse.Namespace, _: Rig) -> int:
     results = json.loads(results_file(options).read_text())
     drawn = plots.draw_all(results["trials"], results_file(options).parent)
     links = [str(path.relative_to(options.page.parent)) for path in drawn]
-    tables.replace_section(options.page, tables.markdown(results, links))
+    libraries = interfaces.markdown(results["interfaces"]) if "interfaces" in results else ""
+    tables.replace_section(options.page, tables.markdown(results, links) + libraries)
     print(f"wrote {options.page}")
     return 0
 
@@ -220,6 +233,12 @@ def parser() -> argparse.ArgumentParser:
         rows.add_argument("--only", nargs="+", choices=choices)
         rows.add_argument("--before", type=Path, help="an earlier build's binary, to compare with")
         rows.add_argument("--rounds", type=int, default=1)
+    each = command(clients)
+    each.add_argument("--only", nargs="+", choices=interfaces.CASES, default=list(interfaces.CASES))
+    each.add_argument("--before", nargs="+", type=Path, default=[], help="earlier target folders")
+    each.add_argument("--rounds", type=int, default=3)
+    for it in (many, each):
+        it.add_argument("--interfaces", nargs="*", choices=interfaces.ALL, default=interfaces.ALL)
     command(relay)
     command(drill).add_argument("name", choices=drills.DRILLS)
     command(endure).add_argument("--only", nargs="+", choices=faults.SCENARIOS)
