@@ -63,7 +63,7 @@ impl Config {
     }
 
     pub(crate) fn drain_delay(&self) -> Duration {
-        self.drain_delay.unwrap_or(Duration::from_secs(if self.metrics.is_some() { 2 } else { 0 }))
+        self.drain_delay.or(self.metrics.map(|_| default_drain_delay().0)).unwrap_or_default()
     }
 }
 
@@ -83,7 +83,8 @@ pub struct ConfigFile {
     #[serde(default = "default_max_clients")]
     max_clients: u32,
     memory: Option<Size>,
-    drain_delay: Option<Time>,
+    #[serde(default = "default_drain_delay")]
+    drain_delay: Time,
     /// Worker threads. By default, one for each core.
     pub threads: Option<usize>,
 }
@@ -99,7 +100,7 @@ impl ConfigFile {
             return Err(Error::Config("max_clients must be from 1 to a million".into()));
         }
         let (listen, keys) = (self.listen.to_string(), AccessKey::load(&self.keys)?);
-        let (keys_file, drain_delay) = (Some(self.keys.0), self.drain_delay.map(|it| it.0));
+        let (keys_file, drain_delay) = (Some(self.keys.0), Some(self.drain_delay.0));
         Ok(Config {
             name,
             listen,
@@ -132,6 +133,10 @@ pub(crate) fn host<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Erro
 
 pub(crate) fn default_domain() -> String {
     Config::DOMAIN.into()
+}
+
+fn default_drain_delay() -> Time {
+    Time(Duration::from_secs(2))
 }
 
 fn default_max_clients() -> u32 {
