@@ -14,6 +14,7 @@ const TYPED_FIELDS: &[(&str, &[&str])] = &[
         "ColumnId",
         &[
             "Read.column",
+            "AwaitGrowth.column",
             "Damage.column",
             "GroupDigest.column",
             "Inventory.column",

@@ -3,8 +3,8 @@
 use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU32};
 use std::task::Context;
 use std::time::Duration;
 
@@ -65,13 +65,22 @@ pub(crate) struct Destination {
     pub(crate) storage: StorageClient,
     pub(crate) upload: Upload,
     next_sequence: AtomicU32,
+    /// The most extents that the layout of its durable chunks may have.
+    pub(crate) most_extents: AtomicU8,
     /// Most uploads never need it, and every parked one pays for this field.
     patience: Mutex<Option<Box<Patience>>>,
 }
 
 impl Destination {
     pub(crate) fn new(storage: StorageClient, upload: Upload) -> Self {
-        Self { storage, upload, next_sequence: AtomicU32::new(0), patience: Mutex::default() }
+        let most_extents = AtomicU8::new(u8::MAX);
+        Self {
+            storage,
+            upload,
+            next_sequence: AtomicU32::new(0),
+            most_extents,
+            patience: Mutex::default(),
+        }
     }
 
     /// Writes and seals a chunk in one request to each replica. The blocks are kept until that
@@ -122,7 +131,7 @@ impl Destination {
         }
     }
 
-    fn new_chunk(&self, group: GroupId, scheme: Scheme, origin: BlockPosition) -> Chunk {
+    pub(crate) fn new_chunk(&self, group: GroupId, scheme: Scheme, origin: BlockPosition) -> Chunk {
         let sequence = self.next_sequence.fetch_add(1, Relaxed);
         let id = Some(ChunkId { upload: Some(self.upload.id), sequence });
         Chunk {
@@ -134,6 +143,16 @@ impl Destination {
             origin: origin.offset,
             scheme: scheme.into(),
         }
+    }
+
+    /// Frees what `nodes` have of a chunk, unless they have sealed it.
+    pub(crate) fn abandon(&self, chunk: &Chunk, nodes: Box<[Arc<Node>]>) {
+        let request = Operation::Abandon(Abandon { id: chunk.id });
+        let scope = self.storage.scope.clone().with_priority(Priority::Background);
+        self.storage.run_background_request(STALL, async move {
+            let abandon = |node| Node::call(node, &scope, request.clone(), Vec::new());
+            join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
+        });
     }
 
     fn seal_request(&self, chunk: &Chunk, epoch: Epoch, piece: Option<Piece>) -> Seal {
@@ -166,6 +185,7 @@ pub(crate) struct OpenChunk {
     too_old: Pin<Box<Sleep>>,
     cut_short: bool,
     sealed: bool,
+    is_live: bool,
 }
 
 impl OpenChunk {
@@ -175,6 +195,15 @@ impl OpenChunk {
         let chunk = destination.new_chunk(group, Scheme::Copies, origin);
         let nodes = topology.writers(topology.group(chunk.group)?);
         Ok(Self::on(destination, chunk, nodes, topology.quorum()))
+    }
+
+    /// Opens a chunk of copies that a live upload has planned.
+    pub(crate) fn live(destination: Arc<Destination>, chunk: Chunk) -> Result<Self, Error> {
+        let topology = destination.storage.topology();
+        let nodes = topology.writers(topology.group(chunk.group)?);
+        let mut open = Self::on(destination, chunk, nodes, topology.quorum());
+        open.is_live = true;
+        Ok(open)
     }
 
     /// A chunk that takes stripes. `None` if no coded group can take it.
@@ -205,6 +234,7 @@ impl OpenChunk {
             too_old: Box::pin(sleep(destination.storage.shared.config.max_chunk_age)),
             cut_short: false,
             sealed: false,
+            is_live: false,
             destination,
         }
     }
@@ -284,7 +314,14 @@ impl OpenChunk {
         }
         let first_block = self.chunk.size.div_ceil(BLOCK_BYTES) - blocks.len() as u32;
         let append = |_| (append_request(&self.chunk, first_block, None), blocks.clone());
-        self.copies.append(&self.destination.storage.scope, (), append);
+        let scope = &self.destination.storage.scope;
+        // Followers are waiting for a trickle, so it does not queue behind bulk.
+        if self.is_live && self.copies.in_flight() == 0 {
+            let priority = Priority::of_size((blocks.len() * BLOCK_SIZE) as u64);
+            self.copies.append(&scope.clone().with_priority(priority), (), append);
+        } else {
+            self.copies.append(scope, (), append);
+        }
     }
 
     /// Drives the appends. Returns whether that has made room for another. `is_blocked` says whether
@@ -393,13 +430,7 @@ impl Drop for OpenChunk {
         if self.sealed && !self.copies.is_degraded() {
             return;
         }
-        let request = Operation::Abandon(Abandon { id: self.chunk.id });
-        let scope = self.destination.storage.scope.clone().with_priority(Priority::Background);
-        let nodes = mem::take(&mut self.nodes);
-        self.destination.storage.run_background_request(STALL, async move {
-            let abandon = |node| Node::call(node, &scope, request.clone(), Vec::new());
-            join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
-        });
+        self.destination.abandon(&self.chunk, mem::take(&mut self.nodes));
     }
 }
 

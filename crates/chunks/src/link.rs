@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_model::chunk::LinkHello;
+use keelhaul_model::limits::MAX_LINK_STREAMS;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Code, Connection, Dialer};
 use prost::Message;
@@ -18,7 +19,7 @@ use crate::timers::{DEAD_AFTER, POLL, RECHECK, SUSPECT_AFTER};
 
 pub(crate) fn mux_config() -> keelhaul_mux::Config {
     keelhaul_mux::Config {
-        max_streams: 1024,
+        max_streams: MAX_LINK_STREAMS,
         ping_after: SUSPECT_AFTER,
         dead_after: DEAD_AFTER,
         handshake_timeout: DEAD_AFTER,

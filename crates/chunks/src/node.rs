@@ -10,6 +10,7 @@ use bytes::Bytes;
 use keelhaul_model::chunk::Appended;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
+use keelhaul_model::limits::MAX_LINK_STREAMS;
 use keelhaul_model::{Error, ErrorKind, NodeId, Priority};
 use keelhaul_mux::{Block, ClientStream, Cooldown, Credit, Health, Latency, Open};
 use keelhaul_queue::{FairQueue, Permit};
@@ -23,7 +24,7 @@ use crate::scope::RequestScope;
 use crate::timers::{POLL, RECHECK, REQUEST_TIMEOUT, STALL};
 use crate::waits::Call;
 
-/// For writes on each link. This is a part of a link's 1,024 slots: when the disk is behind, writes
+/// For writes on each link. This is only a part of a link's slots: when the disk is behind, writes
 /// would otherwise take them all, and reads that the cache could serve would wait for the disk too.
 const WRITE_PERMITS: u32 = 256;
 
@@ -35,6 +36,9 @@ const BLOCKS_PER_PERMIT: u32 = 8;
 /// share was a page or two and each byte cost twice as much to read.
 const BULK_READ_PERMITS: u32 = 48;
 const SMALL_READ_PERMITS: u32 = 128;
+
+/// Requests that wait for live uploads leave the rest of a link's slots to those that have work to do.
+const WAIT_PERMITS: u32 = MAX_LINK_STREAMS / 4 * 3;
 
 /// Trying a node again costs only a hedged read or a late copy, so its cooldowns are short.
 const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
@@ -78,6 +82,7 @@ pub(crate) struct Node {
     /// A small read waits in each attempt, and can thus be hedged meanwhile.
     pub(crate) read_queue: FairQueue,
     pub(crate) write_queue: FairQueue,
+    pub(crate) wait_queue: FairQueue,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
     seal_queue: FairQueue,
     /// An append that opens a chunk keeps its place here while the node has no room for it. So every
@@ -115,6 +120,7 @@ impl Node {
             writes_in_flight: AtomicU32::new(0),
             read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
             write_queue: FairQueue::new([WRITE_PERMITS; 2]),
+            wait_queue: FairQueue::new([WAIT_PERMITS]),
             seal_queue: FairQueue::new([WRITE_PERMITS]),
             opening_queue: FairQueue::new([WRITE_PERMITS; 2]),
             bulk_writes: Mutex::default(),

@@ -2,8 +2,10 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::{Chunk, Layout};
@@ -15,6 +17,7 @@ use crate::chunk::{Destination, OpenChunk, Upload};
 use crate::client::{StorageClient, for_client};
 use crate::coded::{Batch, Stripe, Striper};
 use crate::layout::{self, MAX_EXTENTS};
+use crate::live::LiveChunks;
 
 /// A prefix of a body that is durable.
 #[derive(Clone, Debug, Default)]
@@ -40,9 +43,11 @@ pub struct Writer {
     open: Option<OpenChunk>,
     sealing: Option<BoxFuture<'static, Result<Saved, Error>>>,
     coding: Option<Box<Coding>>,
-    /// The most extents that `saved` may have.
-    most_extents: u8,
+    live: Option<Box<LiveChunks>>,
 }
+
+// Every parked upload holds one, and the allocator's next size would take it past its 4 KiB (P5.l).
+const _: () = assert!(size_of::<Writer>() <= 320);
 
 /// What stands between the body and its chunks, if some of them may be coded.
 struct Coding {
@@ -56,23 +61,13 @@ impl Writer {
     pub fn new(storage: &StorageClient, upload: Upload, saved: Saved) -> Self {
         let destination = Arc::new(Destination::new(storage.clone(), upload));
         let (size, sum) = (saved.sum.size, saved.sum);
-        let most_extents = MAX_EXTENTS as u8;
-        Self {
-            destination,
-            size,
-            sum,
-            saved,
-            open: None,
-            sealing: None,
-            coding: None,
-            most_extents,
-        }
+        Self { destination, size, sum, saved, open: None, sealing: None, coding: None, live: None }
     }
 
     /// Keeps the layout to `most` extents from the next chunk on, by folding it into manifests
     /// sooner. So a body of any length can be written in the memory that its owner has.
     pub fn limit_extents(&mut self, most: usize) {
-        self.most_extents = most.min(MAX_EXTENTS) as u8;
+        self.destination.most_extents.store(most.min(MAX_EXTENTS) as u8, Relaxed);
     }
 
     /// Folds the layout that it was resumed with to `most` extents. Call it before any write.
@@ -90,6 +85,26 @@ impl Writer {
             self.coding = Some(Box::new(Coding { striper, next: None }));
         }
         self
+    }
+
+    /// Lets the body be read while it is written. It must not be [coded](Self::coding_bursts).
+    /// The pages of its previews come from `account`.
+    pub fn live(mut self, account: Account) -> Result<Self, Error> {
+        self.live =
+            Some(Box::new(LiveChunks::new(self.destination.clone(), account, self.position())?));
+        Ok(self)
+    }
+
+    /// The chunks in which a live body goes on after what is [saved](Self::saved). They have no sizes:
+    /// each ends at the next one's origin. The last is named before it has any bytes.
+    pub fn unsaved(&self) -> &[Chunk] {
+        self.live.as_ref().map_or(&[], |live| live.unsaved())
+    }
+
+    /// Shows followers of a live body how its next block begins.
+    pub fn preview(&mut self, bytes: Bytes) {
+        let position = self.position();
+        self.live.iter_mut().for_each(|live| live.preview(position, bytes.clone()));
     }
 
     /// Notes that the body's sender has so many more blocks ready, which may make a burst.
@@ -170,6 +185,8 @@ impl Writer {
         if self.coding.is_some() {
             last = Box::pin(self.drain(last)).await?;
         }
+        // Nothing drives it from here on, and its preview holds a page.
+        self.live.iter_mut().for_each(|live| live.end_previews());
         let origin = self.chunks_end();
         last.iter().for_each(|block| self.sum.update(block));
         compare(self.sum, expected)?;
@@ -235,7 +252,10 @@ impl Writer {
         blocks.iter().for_each(|block| self.sum.update(block));
         let open = match &mut self.open {
             Some(open) => open,
-            none => none.insert(OpenChunk::new(self.destination.clone(), origin)?),
+            none => none.insert(match &mut self.live {
+                Some(live) => live.open()?,
+                None => OpenChunk::new(self.destination.clone(), origin)?,
+            }),
         };
         open.append(blocks);
         Ok(())
@@ -303,6 +323,7 @@ impl Writer {
         {
             self.sealing = None;
             self.saved = saved?;
+            self.live.iter_mut().for_each(|live| live.note_saved(self.saved.sum.size));
             progressed = true;
         }
         // A few blocks cannot be held up often enough for the waits to be worth adding up.
@@ -317,10 +338,14 @@ impl Writer {
             && let Some(open) = self.open.take_if(|open| open.is_due())
         {
             let saved = Saved { sum: self.sum, layout: self.saved.layout.clone() };
-            let (most, destination) = (self.most_extents.into(), self.destination.clone());
+            let destination = self.destination.clone();
+            let most = MAX_EXTENTS.min(destination.most_extents.load(Relaxed).into());
             self.sealing = Some(Box::pin(save(open.seal(), saved, most, destination)));
+            let next = self.chunks_end();
+            self.live.iter_mut().try_for_each(|live| live.plan(next))?;
             progressed = true;
         }
+        self.live.iter_mut().for_each(|live| live.drive(context));
         Ok(progressed)
     }
 }

@@ -71,7 +71,7 @@ mod watch;
 pub use access_log::{LogTo, Proxied, ReportRefusal, Via};
 pub use client::{Builder, Client};
 pub use config::{Config, parse_secret_toml};
-pub use download::{Chunk, Download, Sink};
+pub use download::{Chunk, Download, Follow, Sink};
 pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;
 pub use keelhaul_model::object::{
@@ -87,8 +87,8 @@ pub use key::Key;
 pub use multipart::{CompleteOptions, Multipart, MultipartId, MultipartOptions};
 pub use observer::{Attempt, AttemptOutcome, Observer};
 pub use options::{
-    BucketOptions, Condition, CopyOptions, DeleteOptions, GetOptions, ListOptions, PutOptions,
-    Range,
+    BucketOptions, Condition, CopyOptions, DeleteOptions, FollowOptions, GetOptions, ListOptions,
+    PutOptions, Range,
 };
 pub use settings::{BucketSettings, LifecycleRule, RevokedUrl, Versioning};
 pub use source::{FileChanged, FileSource, Pages, ReaderSource, Source};

@@ -21,6 +21,19 @@ pub struct PutOptions {
     /// a round trip. The saved part is compared with the source; if they differ, a replayable
     /// source starts over. Any other throws that part away and fails, and the next call starts over.
     pub resume: bool,
+    /// Let others [follow](crate::Client::follow) the upload while it is written. Bytes are flushed
+    /// to them whenever the source has no more ready. The object is kept as copies, and never coded.
+    pub live: bool,
+}
+
+/// Options for [`Client::follow`](crate::Client::follow).
+#[derive(Clone, Debug, Default)]
+pub struct FollowOptions {
+    /// Where to begin. The upload need not have got that far yet.
+    pub offset: u64,
+    /// If there is neither a live upload nor an object, wait up to this long for one, and only then
+    /// fail with `NotFound`.
+    pub wait: Duration,
 }
 
 /// Options for [`Client::get`](crate::Client::get).

@@ -1,14 +1,15 @@
 //! Records in the catalog how much of a long upload is durable (O-26 to O-29).
 //!
 //! A checkpoint lets the upload go on through another gateway, and tells the collector that its
-//! chunks are not orphans. An upload that ends within its first chunk never makes one.
+//! chunks are not orphans. An upload that ends within its first chunk never makes one, unless it is
+//! live: its checkpoints also tell followers where to read.
 
 use std::future::{pending, poll_fn};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use keelhaul_catalog::{Checkpoint, Error as CatalogError, Write};
+use keelhaul_catalog::{Checkpoint, Error as CatalogError, Interruption, Live, Write};
 use keelhaul_chunks::{FEWEST_EXTENTS, MAX_EXTENTS, Saved, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Extent;
@@ -49,16 +50,18 @@ pub(crate) struct Checkpoints<'a> {
     /// The checkpoint that is due when the gateway drains has been asked for.
     has_drained: bool,
     /// Only a prefix whose size is a multiple of this is recorded.
-    alignment: u64,
+    alignment: u16,
     /// The length of the longest layout that has been paid for (P5.l). The slot pays for the first few.
-    charged_extents: usize,
+    charged_extents: u16,
+    /// What the next checkpoint tells followers.
+    live: Option<Box<Live>>,
 }
 
 impl<'a> Checkpoints<'a> {
     /// The layout of `saved` [has been paid for](pay_for_first_layout).
     pub(crate) fn new(call: Call<'a>, write: &'a Write, saved: &Saved) -> Self {
         // A client's body cannot go on after a short block.
-        let alignment = BLOCK_SIZE as u64;
+        let alignment = BLOCK_SIZE as u16;
         // By the key's age, or attempts that each ended within the time would never reserve it.
         let wait = REFRESH_EVERY.saturating_sub(write.key_age()).max(SLOW_CLIENT);
         let (latest, recording, reserve_at) = (None, None, Some(Instant::now() + wait));
@@ -73,13 +76,44 @@ impl<'a> Checkpoints<'a> {
             reserve_at,
             has_drained: false,
             alignment,
-            charged_extents: saved.layout.extents.len().max(FEWEST_EXTENTS),
+            charged_extents: saved.layout.extents.len().max(FEWEST_EXTENTS) as u16,
+            live: None,
         }
     }
 
     /// The source of a copy has a short block wherever one of its parts ended.
     pub(crate) fn for_copy(call: Call<'a>, write: &'a Write) -> Self {
         Self { alignment: 1, ..Self::new(call, write, &Saved::default()) }
+    }
+
+    /// Records a live upload's first checkpoint, which may be of no bytes (O-160).
+    pub(crate) async fn go_live(&mut self, live: Live, writer: &mut Writer) -> Result<(), Error> {
+        let Saved { sum, layout } = writer.saved().clone();
+        let checkpoint = Checkpoint { sum, salt: writer.position().salt, layout };
+        let live = Some(Box::new(Live { unsaved: writer.unsaved().to_vec(), ..live }));
+        let write = self.write;
+        let record = || write.checkpoint_with(checkpoint.clone(), live.clone());
+        if !self.call.work(record).await? {
+            return Err(held_by_another());
+        }
+        self.latest = Some(Box::new((checkpoint, Instant::now() + REFRESH_EVERY, None)));
+        (self.live, self.looked_up) = (live, true);
+        Ok(())
+    }
+
+    pub(crate) fn is_live(&self) -> bool {
+        self.live.is_some()
+    }
+
+    /// Tells a live upload's followers that this attempt has failed (O-167).
+    pub(crate) async fn interrupt(&mut self, interruption: Interruption) {
+        self.settle().await;
+        if let Some((mut live, latest)) = self.live.take().zip(self.latest.as_deref()) {
+            (live.interruption, live.revision) = (Some(interruption), live.revision + 1);
+            // Failing this, they wait until the checkpoint expires.
+            let write = self.write;
+            _ = self.call.work(|| write.checkpoint_with(latest.0.clone(), Some(live))).await;
+        }
     }
 
     pub(crate) fn want(&mut self, size: u64) {
@@ -91,12 +125,18 @@ impl<'a> Checkpoints<'a> {
         self.pay_for_layout(writer);
         let (saved, position) = (writer.saved(), writer.position());
         let known = self.latest.as_deref().map_or(0, |(checkpoint, ..)| checkpoint.sum.size);
-        if saved.sum.size > known && saved.sum.size.is_multiple_of(self.alignment) {
+        if saved.sum.size > known && saved.sum.size.is_multiple_of(self.alignment.into()) {
             let layout = saved.layout.clone();
             let checkpoint = Checkpoint { sum: saved.sum, salt: position.salt, layout };
             let earlier = self.latest.take().and_then(|latest| latest.2).or(self.sealing.take());
             let naming = earlier.unwrap_or_else(|| self.call.gateway.unnamed.begin());
             self.latest = Some(Box::new((checkpoint, Instant::now(), Some(naming))));
+        }
+        if let Some((live, latest)) = self.live.as_mut().zip(self.latest.as_mut())
+            && live.unsaved != writer.unsaved()
+        {
+            (live.unsaved, live.revision) = (writer.unsaved().to_vec(), live.revision + 1);
+            latest.1 = Instant::now();
         }
         let sealing = self.sealing.take();
         self.sealing = writer
@@ -130,7 +170,8 @@ impl<'a> Checkpoints<'a> {
                 // First, so that whoever settles the recording does not wait for memory.
                 let charge = self.call.charge_work().await;
                 *due = Instant::now() + REFRESH_EVERY;
-                let recording = record(self.write, latest.clone(), !self.looked_up);
+                let recording =
+                    record(self.write, latest.clone(), self.live.clone(), !self.looked_up);
                 let naming = naming.take();
                 idle.insert(Box::pin(recording.inspect(|_| drop(charge)).map(|it| (it, naming))))
             }
@@ -144,11 +185,8 @@ impl<'a> Checkpoints<'a> {
                 let stripe_bytes = self.call.gateway.storage.stripe_bytes();
                 self.call.stream.send_note(encode(&Progress { size, checksum, stripe_bytes }));
             }
-            Ok(None) if self.wanted == 0 => {}
-            Ok(None) => {
-                let reason = "another attempt holds the checkpoint: resume it";
-                return Err(Error::new(ErrorKind::Superseded, reason));
-            }
+            Ok(None) if self.wanted == 0 && self.live.is_none() => {}
+            Ok(None) => return Err(held_by_another()),
             Err(error) => {
                 let error = Error::from(error);
                 if error.outcome() == Outcome::Failed || error.kind == ErrorKind::Superseded {
@@ -169,11 +207,11 @@ impl<'a> Checkpoints<'a> {
     /// begun never needs more than it has (P5.g).
     fn pay_for_layout(&mut self, writer: &mut Writer) {
         let extents = MAX_EXTENTS.min(writer.saved().layout.extents.len() + 2);
-        let unpaid = extents.saturating_sub(self.charged_extents);
+        let unpaid = extents.saturating_sub(self.charged_extents.into());
         if unpaid > 0 && self.call.hold(unpaid as u64 * BYTES_PER_EXTENT).is_ok() {
-            self.charged_extents = extents;
+            self.charged_extents = extents as u16;
         }
-        writer.limit_extents(self.charged_extents);
+        writer.limit_extents(self.charged_extents.into());
     }
 
     async fn reserve(&mut self) -> Result<(), Error> {
@@ -215,10 +253,19 @@ pub(crate) async fn pay_for_first_layout(call: Call<'_>, writer: &mut Writer) ->
 
 /// Returns the checkpoint's sum, or `None` if another attempt holds the checkpoint or has
 /// committed. With `look_up`, a write that is bound to fail does so now, and not a terabyte later.
-async fn record(write: &Write, checkpoint: Checkpoint, look_up: bool) -> Recorded {
+async fn record(
+    write: &Write,
+    checkpoint: Checkpoint,
+    live: Option<Box<Live>>,
+    look_up: bool,
+) -> Recorded {
     if look_up && write.lookup().await?.is_some() {
         return Ok(None);
     }
     let sum = checkpoint.sum;
-    Ok(write.checkpoint(checkpoint).await?.then_some(sum))
+    Ok(write.checkpoint_with(checkpoint, live).await?.then_some(sum))
+}
+
+fn held_by_another() -> Error {
+    Error::new(ErrorKind::Superseded, "another attempt holds the checkpoint: resume it")
 }

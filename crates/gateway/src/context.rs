@@ -16,6 +16,7 @@ pub(crate) fn of(
     operation: Option<&Operation>,
 ) -> RequestContext {
     let priority = match operation {
+        Some(Operation::Put(put)) if put.live != 0 => Priority::Bulk,
         Some(Operation::Put(put)) => put.size.map_or(Priority::Bulk, Priority::of_size),
         Some(Operation::Copy(_) | Operation::CompleteMultipart(_)) => Priority::Bulk,
         _ => Priority::Small,
@@ -24,6 +25,7 @@ pub(crate) fn of(
     let waits = match operation {
         Some(Operation::Get(get)) => get.wait_ms > 0,
         Some(Operation::Watch(watch)) => watch.wait_ms > 0,
+        Some(Operation::Follow(_)) => true,
         _ => false,
     };
     // A put that only asks for its bucket's generation has no size, and no body either (O-72).

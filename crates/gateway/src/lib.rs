@@ -21,7 +21,9 @@ mod contact;
 mod context;
 mod copy;
 mod cpu_queue;
+mod follow;
 mod get;
+mod live;
 mod memory;
 mod metrics;
 mod multipart;
@@ -35,6 +37,7 @@ mod probe;
 mod put;
 mod quotas;
 mod reach;
+mod relay;
 mod renewal;
 mod revoking;
 mod service;
@@ -151,6 +154,7 @@ pub async fn run_with(
         contact: Contact::new(),
         prober: Prober::default(),
         unnamed: Default::default(),
+        relays: Default::default(),
         welcomes: Welcomes::default(),
         memory,
         next_report: NextReport::default(),

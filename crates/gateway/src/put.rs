@@ -22,8 +22,10 @@ use tokio::time::timeout;
 use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::{self, Checkpoints};
 use crate::cpu_queue::Step;
+use crate::live::{self, Previews};
 use crate::memory::WORK_BYTES;
 use crate::quotas::{self, Adding};
+use crate::timers::PEER_TIMEOUT;
 use crate::unnamed::Naming;
 use crate::validate;
 
@@ -46,12 +48,15 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
         Start::Writing(writer) => writer,
         Start::Committed(sum) => return Box::pin(replay(call, *put, write, sum)).await,
     };
-    let mut intake =
-        Intake { call, declared: put.size, next: writer.position(), blocks: Vec::new() };
+    let (blocks, previews) = (Vec::new(), (put.live != 0).then(Box::default));
+    let mut intake = Intake { call, declared: put.size, next: writer.position(), blocks, previews };
+    let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
+    if put.live != 0 {
+        Box::pin(checkpoints.go_live(live::describe(&put), &mut writer)).await?;
+    }
     // Encoded, it is one allocation in place of four.
     let metadata = put.metadata.take().map(|it| it.encode_to_vec().into_boxed_slice());
     drop(put);
-    let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
     // A result that was matched on would live across the next wait, and so be in every parked upload.
     let work = 'work: {
         if let Err(error) = intake.forward(&mut writer, &mut checkpoints).await {
@@ -70,10 +75,15 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
             Ok((work, Body { sum, layout: layout?, metadata, tag }))
         };
         let stored = stored.await;
-        match stored {
+        let answer = match stored {
             Ok((work, body)) => commit(call, &write, body, (work, naming)).await,
             Err(error) => Err(unless_decided(&write, error).await),
+        };
+        if let Some(error) = answer.as_ref().err().filter(|_| checkpoints.is_live()) {
+            let interrupt = checkpoints.interrupt(live::interruption(call, error));
+            _ = Box::pin(timeout(PEER_TIMEOUT, interrupt)).await;
         }
+        answer
     })
     .await
 }
@@ -146,7 +156,9 @@ async fn start(call: Call<'_>, put: &Put, is_slow: bool) -> Result<(Write, Start
     let upload = Upload { id, owner: write.owner(), salt };
     let mut writer = Writer::new(&call.storage(context), upload, saved);
     checkpoints::pay_for_first_layout(call, &mut writer).await?;
-    if put.size.is_none_or(|size| size > SMALL_BYTES) {
+    if put.live != 0 {
+        writer = writer.live(call.stream.small_account())?;
+    } else if put.size.is_none_or(|size| size > SMALL_BYTES) {
         writer = writer.coding_bursts(call.stream.account());
     }
     Ok((write, Start::Writing(Box::new(writer))))
@@ -188,6 +200,7 @@ async fn begin(
 ) -> Result<Write, Error> {
     validate::metadata(put.metadata.as_ref())?;
     validate::object_size(put.size.unwrap_or(0))?;
+    live::admit(call, put)?;
     let request = WriteRequest {
         bucket: call.session.object(Verb::Write, &put.bucket, &put.name)?,
         name: &put.name,
@@ -247,6 +260,8 @@ struct Intake<'a> {
     next: BlockPosition,
     /// Taken from the client, and not yet given to the writer.
     blocks: Vec<Block>,
+    /// Of a live upload.
+    previews: Option<Box<Previews>>,
 }
 
 impl Intake<'_> {
@@ -278,13 +293,16 @@ impl Intake<'_> {
                 }
             };
             if has_received {
-                self.verify(0)?;
                 pay_for_blocks(self.call, self.blocks.len(), writer).await?;
+                self.verify(0)?;
                 if self.has_ended().await? {
                     return Ok(());
                 }
                 writer.announce(|| stream.peer_wants());
-                writer.write(mem::take(&mut self.blocks))?;
+                if !self.blocks.is_empty() {
+                    writer.write(mem::take(&mut self.blocks))?;
+                }
+                self.previews.iter().for_each(|previews| writer.preview(previews.bytes()));
             }
         }
     }
@@ -303,7 +321,11 @@ impl Intake<'_> {
             };
             Box::pin(timeout(END_MARK_LINGER, rest)).await.unwrap_or(Ok(()))?;
         }
-        Ok(stream.trailer().is_some())
+        let has_ended = stream.trailer().is_some();
+        if has_ended && self.previews.as_ref().is_some_and(|it| !it.bytes().is_empty()) {
+            return Err(validate::invalid("the body lacks bytes that were previewed"));
+        }
+        Ok(has_ended)
     }
 
     /// No more blocks can come, or the body is small, and its client needs no more credit for the rest.
@@ -321,6 +343,9 @@ impl Intake<'_> {
     /// Checks the blocks from index `from` on (O-19, O-20).
     fn verify(&mut self, from: usize) -> Result<(), Error> {
         let start = self.next.offset;
+        if let Some(previews) = &mut self.previews {
+            previews.take_from(&mut self.blocks, from, self.next)?;
+        }
         for block in &self.blocks[from..] {
             let end = self.next.offset + block.len() as u64;
             if let Some(declared) = self.declared.filter(|declared| end > *declared) {

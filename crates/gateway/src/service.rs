@@ -25,7 +25,9 @@ use crate::clock::Reading;
 use crate::session::Session;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
-use crate::{admin, context, copy, get, multipart, names, put, settings, validate, versions, wait};
+use crate::{
+    admin, context, copy, follow, get, multipart, names, put, settings, validate, versions, wait,
+};
 
 /// How much of a WELCOME the gateways' addresses may take, which is enough for about 400. A client takes
 /// any that it is told of later for new ones, and moves connections to them.
@@ -45,7 +47,9 @@ impl Call<'_> {
         let step = match self.activity.kind() {
             // An operator who is only watching is not refused, and does not count as a second tenant.
             Kind::Admin => return Ok(()),
-            Kind::Get | Kind::WaitingGet | Kind::Head | Kind::Rejected => Step::Lookup,
+            Kind::Get | Kind::WaitingGet | Kind::Follow | Kind::Head | Kind::Rejected => {
+                Step::Lookup
+            }
             _ => Step::Write,
         };
         self.gateway.contact.check().await?;
@@ -221,7 +225,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
     }
     match operation {
         Operation::Put(_) | Operation::Get(_) | Operation::Head(_) | Operation::Delete(_) => {}
-        Operation::Watch(_) => {}
+        Operation::Watch(_) | Operation::Follow(_) => {}
         Operation::Copy(_) => call.hold(WORK_BYTES + COPY_SOURCE_BYTES)?,
         _ => call.hold(WORK_BYTES)?,
     }
@@ -229,6 +233,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::Put(put) => put::put(call, Box::new(put)).boxed(),
         Operation::Get(get) if get.wait_ms > 0 => wait::get(call, get).boxed(),
         Operation::Get(get) => get::get(call, get).boxed(),
+        Operation::Follow(it) => follow::follow(call, it).boxed(),
         Operation::Copy(copy) => copy::copy(call, copy).boxed(),
         Operation::Head(head) => call.work(move || names::head(call, head)).boxed(),
         Operation::Delete(delete) => call.work(move || names::delete(call, delete)).boxed(),

@@ -22,6 +22,7 @@ use crate::own_memory::OwnMemory;
 use crate::pins::Pins;
 use crate::probe::Prober;
 use crate::reach::Reachability;
+use crate::relay::Relays;
 use crate::unnamed::UnnamedChunks;
 
 pub(crate) struct Gateway {
@@ -36,6 +37,7 @@ pub(crate) struct Gateway {
     pub(crate) memory: OwnMemory,
     pub(crate) next_report: NextReport,
     pub(crate) pins: Pins,
+    pub(crate) relays: Relays,
     pub(crate) lifecycle_changes: FairQueue,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,

@@ -17,6 +17,7 @@ impl<'a> Target<'a> {
             Operation::Put(it) if it.part.is_some() => ("put_part", &it.bucket, &it.name),
             Operation::Put(it) => ("put", &it.bucket, &it.name),
             Operation::Get(it) => ("get", &it.bucket, &it.name),
+            Operation::Follow(it) => ("follow", &it.bucket, &it.name),
             Operation::Head(it) => ("head", &it.bucket, &it.name),
             Operation::Delete(it) => ("delete", &it.bucket, &it.name),
             Operation::List(it) => ("list", &it.bucket, &it.prefix),

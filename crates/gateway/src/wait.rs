@@ -82,7 +82,7 @@ async fn send_changes<'a>(
     body.send(page.encode_to_vec()).map(Some)
 }
 
-fn end_of_wait(call: Call<'_>, wait_ms: u32) -> Result<Instant, Error> {
+pub(crate) fn end_of_wait(call: Call<'_>, wait_ms: u32) -> Result<Instant, Error> {
     if wait_ms > 0 && call.stream.is_in_reserved_slot() {
         return Err(validate::invalid("a request that waits may not use a reserved slot"));
     }
@@ -90,7 +90,7 @@ fn end_of_wait(call: Call<'_>, wait_ms: u32) -> Result<Instant, Error> {
 }
 
 /// Returns when it is time to read again.
-async fn park(
+pub(crate) async fn park(
     call: Call<'_>,
     until: Instant,
     changed: impl Future<Output = Result<(), keelhaul_catalog::Error>>,

@@ -34,6 +34,12 @@ impl BlockPosition {
         Self { salt: self.salt, offset: self.offset.wrapping_add(bytes) }
     }
 
+    /// What a preview of the bytes at this position is bound to (O-162).
+    #[must_use]
+    pub fn for_preview(self) -> Self {
+        Self { salt: !self.salt, ..self }
+    }
+
     fn mask(self) -> u32 {
         let mut bytes = [0; 16];
         bytes[..8].copy_from_slice(&self.salt.to_be_bytes());

@@ -145,6 +145,7 @@ error_kinds! {
     UploadNotFound = 0x0224, "no such multipart upload";
     NoFeed = 0x0225, "the bucket keeps no feed of its changes";
     CursorExpired = 0x0226, "the feed no longer has all the changes after that cursor";
+    UploadAborted = 0x0227, "the upload that was being followed has not been saved";
     ConditionFailed = 0x0230, "condition failed";
     KeyReused = 0x0231, "the idempotency key was used for a different request";
     BucketExists = 0x0232, "the bucket exists";

@@ -53,7 +53,8 @@ impl Options {
 
     pub(crate) fn for_put(self) -> PutOptions {
         let (key, condition) = (self.key(), self.condition());
-        PutOptions { key, condition, metadata: self.metadata().unwrap_or_default(), resume: false }
+        let metadata = self.metadata().unwrap_or_default();
+        PutOptions { key, condition, metadata, ..PutOptions::default() }
     }
 }
 

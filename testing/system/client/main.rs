@@ -8,6 +8,7 @@ mod commands;
 mod doubt;
 mod exec;
 mod feeds;
+mod following;
 mod guides;
 mod links;
 mod memory;

@@ -14,6 +14,7 @@ mod history;
 pub(crate) mod indexes;
 pub(crate) mod leadership;
 pub(crate) mod list;
+pub(crate) mod live;
 pub(crate) mod multipart;
 pub(crate) mod objects;
 mod pinned;

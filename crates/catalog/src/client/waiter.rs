@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::select_all;
 
 use crate::format::keys::MoveKeys;
 use crate::map::routes::Range;
@@ -15,10 +16,10 @@ use crate::{Error, Result};
 /// that it must do is not stay silent after a change.
 #[derive(Default)]
 pub struct Waiter {
-    /// Where the last read went, and the key that it wanted.
-    target: Option<(Arc<Range>, Bytes)>,
-    /// To that key, and to the key that changes when its shard gives any range away.
-    subscriptions: Option<[Subscription; 2]>,
+    /// Where the last read went, and the keys that it wanted.
+    target: Option<(Arc<Range>, Vec<Bytes>)>,
+    /// To those keys, and to the key that changes when its shard gives any range away.
+    subscriptions: Vec<Subscription>,
     /// Whether the caller has been told to read again since the shard confirmed them.
     is_confirmed: bool,
 }
@@ -29,32 +30,40 @@ impl Waiter {
 
     /// Notes that `key` has just been read from `range`. It costs nothing until the caller waits.
     pub(super) fn follow(&mut self, range: &Arc<Range>, key: Bytes) {
+        self.follow_all(range, vec![key]);
+    }
+
+    /// The same for several keys, of which any may change.
+    pub(super) fn follow_all(&mut self, range: &Arc<Range>, keys: Vec<Bytes>) {
         let is_same =
-            |(old, old_key): &(Arc<Range>, Bytes)| old.epoch == range.epoch && *old_key == key;
-        let is_lost = self.subscriptions.iter().flatten().any(Subscription::is_lost);
+            |(old, old_keys): &(Arc<Range>, _)| old.epoch == range.epoch && *old_keys == keys;
+        let is_lost = self.subscriptions.iter().any(Subscription::is_lost);
         if is_lost || !self.target.as_ref().is_some_and(is_same) {
-            *self = Self { target: Some((range.clone(), key)), ..Self::default() };
+            *self = Self { target: Some((range.clone(), keys)), ..Self::default() };
         }
     }
 
     /// Returns when the last read may be out of date. It is safe to cancel.
     pub async fn changed(&mut self) -> Result<()> {
-        let Some((range, key)) = &self.target else { return Ok(()) };
-        let subscribe = || [key, &MoveKeys::RELEASED].map(|key| range.shard.0.subscribe(key));
-        let [own, released] = self.subscriptions.get_or_insert_with(subscribe);
-        if self.is_confirmed {
-            tokio::select! {
-                () = own.changed() => {}
-                () = released.changed() => {}
-            }
-        } else if own.confirmed().await && released.confirmed().await {
-            // The key may have changed between the read and the confirmation.
-            self.is_confirmed = true;
-        } else {
-            return Err(Error::Unavailable("a shard cannot report changes just now".into()));
+        let Some((range, keys)) = &self.target else { return Ok(()) };
+        if self.subscriptions.is_empty() {
+            let subscribe = |key: &Bytes| range.shard.0.subscribe(key);
+            self.subscriptions = keys.iter().chain([&MoveKeys::RELEASED]).map(subscribe).collect();
         }
-        own.mark_seen();
-        released.mark_seen();
+        if self.is_confirmed {
+            select_all(self.subscriptions.iter_mut().map(|it| Box::pin(it.changed()))).await;
+        } else {
+            for subscription in &mut self.subscriptions {
+                if !subscription.confirmed().await {
+                    return Err(Error::Unavailable(
+                        "a shard cannot report changes just now".into(),
+                    ));
+                }
+            }
+            // A key may have changed between the read and the confirmation.
+            self.is_confirmed = true;
+        }
+        self.subscriptions.iter_mut().for_each(Subscription::mark_seen);
         Ok(())
     }
 }

@@ -16,6 +16,7 @@ use super::commit::{Commit, Patience};
 use super::request::request_digest;
 use crate::format::commands::{self, Action, Completion, Content, Intent, PartNumber, WriteStep};
 use crate::format::keys;
+use crate::format::live::Live;
 use crate::format::records::{Multipart, Outcome, Progress, Receipt};
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
@@ -201,9 +202,18 @@ impl Write {
     ///
     /// Repeating a checkpoint renews its stamp, which tells the keeper that the upload is alive.
     pub async fn checkpoint(&self, checkpoint: Checkpoint) -> Result<bool> {
+        self.checkpoint_with(checkpoint, None).await
+    }
+
+    /// The same. With `live`, the upload can be followed.
+    pub async fn checkpoint_with(
+        &self,
+        checkpoint: Checkpoint,
+        live: Option<Box<Live>>,
+    ) -> Result<bool> {
         let Checkpoint { sum: BodySum { size, checksum }, salt, layout } = checkpoint;
         let holder = self.0.intent.upload.expect("every attempt has one");
-        let next = Progress { holder, size, checksum, salt, layout, ..Progress::default() };
+        let next = Progress { holder, size, checksum, salt, layout, live, ..Progress::default() };
         let is_recorded = self.step(WriteStep::Checkpoint(next)).await? == Reply::DONE;
         self.0.claims.settle(is_recorded);
         Ok(is_recorded)

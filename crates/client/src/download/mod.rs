@@ -2,6 +2,7 @@
 
 mod cursor;
 mod file;
+mod follow;
 mod ranges;
 mod reclaim;
 
@@ -22,6 +23,7 @@ use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
 
 use self::cursor::Cursor;
+pub use self::follow::Follow;
 pub use self::ranges::Sink;
 pub(crate) use self::reclaim::Downloads;
 use self::reclaim::{SharedStream, StreamSlot};

@@ -23,7 +23,8 @@ const LEAST_BYTES: u64 = 4 * PART_UNIT;
 const PARTS_PER_CONNECTION: usize = 2;
 
 impl Client {
-    /// Like [`put`](Self::put), but a large source goes over all the pool's connections at once.
+    /// Like [`put`](Self::put), but a large source goes over all the pool's connections at once,
+    /// unless the upload is [live](PutOptions::live).
     ///
     /// Nothing else differs. The object, the result and the meaning of the key are the same, so
     /// either call can replay the other; and with `resume`, only what is missing is sent.
@@ -37,6 +38,7 @@ impl Client {
         let is_large = |size: &u64| (LEAST_BYTES..=MAX_OBJECT_BYTES).contains(size);
         if let Some(size) = source.size().filter(is_large)
             && source.is_replayable()
+            && !options.live
             && self.connections() > 1
         {
             // A plain put that takes over must not go on in a later bucket.

@@ -35,7 +35,7 @@ impl RunningChecksum {
 
     /// Adds the next block, and returns its checksum.
     pub(super) fn add(&mut self, block: &[u8]) -> Result<u32, SourceChanged> {
-        let position = BlockPosition { salt: self.salt, offset: self.sent.size };
+        let position = self.position();
         self.sent.update(block);
         if position.offset == self.furthest.size {
             self.furthest = self.sent;
@@ -43,6 +43,11 @@ impl RunningChecksum {
             return Err(SourceChanged);
         }
         Ok(position.checksum(block))
+    }
+
+    /// Where the next block belongs.
+    pub(super) fn position(&self) -> BlockPosition {
+        BlockPosition { salt: self.salt, offset: self.sent.size }
     }
 
     /// The sum of the whole body, which has ended.

@@ -21,7 +21,7 @@ const MAX_WRITE_BYTES: usize = 16 * BLOCK_SIZE;
 /// then aborts it.
 ///
 /// As an [`AsyncWrite`], `shutdown` finishes it, and `flush` does nothing: no part of an object
-/// is visible before the whole.
+/// is visible before the whole, and a [live](PutOptions::live) upload flushes each write by itself.
 #[must_use = "an upload that is dropped is aborted"]
 pub struct Upload {
     pieces: PollSender<Piece>,

@@ -84,11 +84,11 @@ impl Client {
         let size = source.size();
         let is_key_kept = options.key.is_some();
         let mut operation = Operation::put(self, options.key);
-        operation.doubt.body_may_change = source.is_replayable();
-        let mut body = Body::new(source, self, options.resume);
+        let mut body = Body::new(source, self, options.resume, options.live);
+        operation.doubt.body_may_change = body.backlog.is_none();
         let mut is_small = false;
         loop {
-            let (resume, salt) = (body.should_resume(), rand::random());
+            let (resume, salt, live) = (body.should_resume(), rand::random(), body.live);
             let start_over = body.checkpoint == Checkpoint::Useless;
             let request = |key, resume, start_over| {
                 request::Operation::Put(Put {
@@ -101,6 +101,7 @@ impl Client {
                     salt,
                     resume,
                     start_over,
+                    live,
                     part: part.clone(),
                 })
             };
@@ -143,7 +144,7 @@ impl Client {
             let may_have_begun = exchange.has_ended_write()
                 && !matches!(fault.kind(), ErrorKind::Busy | ErrorKind::Draining)
                 && body.checkpoint != Checkpoint::Useless;
-            if may_have_begun || fault.kind() == ErrorKind::Superseded {
+            if may_have_begun || options.live || fault.kind() == ErrorKind::Superseded {
                 body.checkpoint = Checkpoint::Expected;
             }
             operation.recover(exchange, fault).await?;
@@ -230,8 +231,11 @@ impl From<SourceChanged> for Stop {
 struct Body<S> {
     reader: Reader<S>,
     sums: RunningChecksum,
-    /// There is one if the source cannot be read again.
+    /// There is one if the source cannot be read again, or must not be: it might give other bytes than
+    /// followers have seen (O-160).
     backlog: Option<Backlog>,
+    /// The request's `live`, which is 0 unless the upload is.
+    live: u64,
     account: Account,
     /// It stands in place of `account` while the source is slow.
     slow_account: Option<Account>,
@@ -250,13 +254,15 @@ enum Checkpoint {
 }
 
 impl<S: Source> Body<S> {
-    fn new(source: S, client: &Client, resume: bool) -> Self {
-        let account = match source.is_replayable() {
+    fn new(source: S, client: &Client, resume: bool, is_live: bool) -> Self {
+        let may_read_again = source.is_replayable() && !is_live;
+        let account = match may_read_again {
             true => client.shared.uploads.child(),
             false => memory::pipe_account(client.budget()),
         };
         Self {
-            backlog: (!source.is_replayable()).then(Backlog::new),
+            backlog: (!may_read_again).then(Backlog::new),
+            live: if is_live { rand::random_range(1..=u64::MAX) } else { 0 },
             reader: Reader::new(source),
             sums: RunningChecksum::default(),
             account,
@@ -278,6 +284,10 @@ impl<S: Source> Body<S> {
         self.sums.restart(salt, from)?;
         match self.backlog.as_mut().map(|backlog| backlog.rewind(from.size)) {
             None => self.reader.seek(from.size),
+            // Followers would see this body's bytes after another's, before the sums showed it.
+            Some(true) if self.live != 0 && self.sum_with_backlog(from) != self.sums.furthest => {
+                return Err(Stop::SourceChanged);
+            }
             Some(true) => {}
             Some(false) => {
                 let reason = "its checkpoint is gone, and its source cannot be read again";
@@ -285,6 +295,14 @@ impl<S: Source> Body<S> {
             }
         }
         Ok(())
+    }
+
+    /// The sum of the bytes that come to `start`, and of all that the backlog has after them.
+    fn sum_with_backlog(&self, mut start: BodySum) -> BodySum {
+        while let Some(block) = self.backlog.as_ref().and_then(|it| it.get(start.size)) {
+            start.update(block);
+        }
+        start
     }
 
     /// Opens an attempt's stream. With a `salt` it starts from the beginning, and a body that is
@@ -332,7 +350,7 @@ impl<S: Source> Body<S> {
     /// Starts from the beginning, and reads what the source has at once of a body that may be small.
     async fn start(&mut self, salt: u64) -> Result<Start, Stop> {
         self.rewind(salt, BodySum::default())?;
-        if self.reader.size().is_some_and(|size| size > SMALL_BYTES) {
+        if self.live != 0 || self.reader.size().is_some_and(|size| size > SMALL_BYTES) {
             return Ok(Start::Long(Vec::new()));
         }
         let blocks = self.replay(OPENING_BLOCKS)?;

@@ -29,6 +29,11 @@ impl<S: Source> Reader<S> {
         self.source.tag()
     }
 
+    /// What has been read of the next block.
+    pub(super) fn partial(&self) -> &[u8] {
+        &self.partial
+    }
+
     /// Only for a source that is replayable.
     pub(super) fn seek(&mut self, offset: u64) {
         self.offset = offset;

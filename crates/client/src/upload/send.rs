@@ -9,7 +9,7 @@ use bytes::Bytes;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::object::{CheckpointWanted, IdempotencyKey, Progress, PutStart, request};
-use keelhaul_mux::{Block, ClientStream, Lease};
+use keelhaul_mux::{Account, Block, ClientStream, Lease, Page};
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
@@ -53,6 +53,8 @@ pub(super) struct Sender<'a, S> {
     burst: Burst,
     /// For the source, since the last whole stripe.
     waited: Duration,
+    /// Where this attempt's last preview ended.
+    previewed: u64,
 }
 
 impl<'a, S: Source> Sender<'a, S> {
@@ -62,7 +64,8 @@ impl<'a, S: Source> Sender<'a, S> {
         exchange: &'a mut Exchange,
         resumption: Resumption<'a>,
     ) -> Self {
-        Self { operation, body, exchange, resumption, burst: Burst::new(0), waited: Duration::ZERO }
+        let (burst, waited) = (Burst::new(0), Duration::ZERO);
+        Self { operation, body, exchange, resumption, burst, waited, previewed: 0 }
     }
 
     /// `first_blocks` have been read and not sent. `None` says that the whole body left with the
@@ -104,6 +107,7 @@ impl<'a, S: Source> Sender<'a, S> {
         }
 
         // An earlier process got further than this one. Read up to there, and compare.
+        self.previewed = size;
         self.body.rewind(start.salt, furthest)?;
         while self.body.sums.sent.size < size {
             let left = (size - self.body.sums.sent.size).div_ceil(BLOCK_SIZE as u64);
@@ -179,7 +183,10 @@ impl<'a, S: Source> Sender<'a, S> {
         if self.body.reader.ends_at(at_hand) {
             return self.flush();
         }
-        let stripe_bytes = self.operation.client.pool().stripe_size().bytes();
+        let stripe_bytes = match self.body.live != 0 {
+            true => BLOCK_SIZE as u64,
+            false => self.operation.client.pool().stripe_size().bytes(),
+        };
         let stripes = self.burst.take_stripes(at_hand, stripe_bytes);
         if stripes.is_empty() {
             return Ok(());
@@ -204,6 +211,17 @@ impl<'a, S: Source> Sender<'a, S> {
         if self.burst.is_empty() { Ok(()) } else { self.exchange.send(self.burst.take_all()) }
     }
 
+    /// Shows followers what they have not seen of the unfinished block (O-162).
+    fn preview(&mut self, mut page: Page) -> Result<(), Fault> {
+        let start = self.body.sums.position();
+        let shown = self.previewed.saturating_sub(start.offset);
+        let bytes = &self.body.reader.partial()[shown as usize..];
+        page.extend(bytes);
+        self.previewed = start.offset + shown + bytes.len() as u64;
+        let checksum = start.advance(shown).for_preview().checksum(bytes);
+        Ok(self.exchange.stream.send(page.into_block(checksum))?)
+    }
+
     /// Waits for the source, however long it takes. Meanwhile an upload that is idle does not sit on
     /// memory that others need.
     async fn ready(&mut self) -> Result<u64, Fault> {
@@ -221,14 +239,18 @@ impl<'a, S: Source> Sender<'a, S> {
 
     async fn wait_for_source(&mut self) -> Result<u64, Fault> {
         loop {
-            let Body { reader, backlog, checkpoint, .. } = &mut *self.body;
+            let Body { reader, backlog, checkpoint, account, sums, live, .. } = &mut *self.body;
+            let shown = self.previewed.max(sums.sent.size);
+            let is_unflushed = *live != 0 && sums.sent.size + reader.partial().len() as u64 > shown;
+            let stream = &self.exchange.stream;
             let is_gathering = !self.burst.is_empty();
             let holds_memory = is_gathering || backlog.as_ref().is_some_and(Backlog::has_unasked);
             let client = &self.operation.client;
             let ready = async {
                 tokio::select! {
                     biased;
-                    ready = reader.ready() => ready.map(Wake::Ready),
+                    ready = reader.ready() => ready.map(Wake::Ready).map_err(Fault::from),
+                    page = async { Box::pin(page_to_send(stream, account)).await }, if is_unflushed => page.map(Wake::Flush),
                     // Lazily boxed, since a fast source never gets this far.
                     wake = async { Box::pin(idle(client, is_gathering)).await }, if holds_memory => Ok(wake),
                 }
@@ -238,6 +260,7 @@ impl<'a, S: Source> Sender<'a, S> {
                 self.operation.wait_without_timeout("the source", listener.during(ready)).await;
             match wake? {
                 Wake::Ready(ready) => return Ok(ready),
+                Wake::Flush(page) => self.preview(page)?,
                 Wake::Stopped => self.flush()?,
                 Wake::ShortOfMemory => {
                     self.flush()?;
@@ -306,8 +329,16 @@ pub(super) const EARLY_ANSWER: Fault =
 enum Wake {
     /// The source has so many bytes.
     Ready(u64),
+    /// It is live, and a preview in this page could leave now.
+    Flush(Page),
     Stopped,
     ShortOfMemory,
+}
+
+/// Waits for credit and for a page. The backlog has pages of `account`, but a new child is sure of one.
+async fn page_to_send(stream: &ClientStream, account: &Account) -> Result<Page, Fault> {
+    stream.ready(BLOCKS_AHEAD).await?;
+    Ok(account.child().lease(1).await.page().expect("a new lease has a page"))
 }
 
 /// Resolves when an upload whose source gives nothing should let go of what it holds.

@@ -43,6 +43,7 @@ impl Activity {
             object: match operation {
                 Some(Operation::Put(put)) => object(&put.bucket, &put.name),
                 Some(Operation::Get(get)) => object(&get.bucket, &get.name),
+                Some(Operation::Follow(it)) => object(&it.bucket, &it.name),
                 Some(Operation::Head(head)) => object(&head.bucket, &head.name),
                 Some(Operation::Delete(delete)) => object(&delete.bucket, &delete.name),
                 _ => String::new(),
@@ -127,9 +128,9 @@ impl Activity {
             Wait::Network
         } else if stream.queued > 0 || is_download && stream.credit == 0 {
             Wait::Client
-        } else if is_download {
+        } else if is_download && (memory_is_short || !matches!(self.kind, Kind::Follow)) {
             if memory_is_short { Wait::Credit } else { Wait::Cpu }
-        } else if matches!(self.kind, Kind::WaitingGet | Kind::Watch) {
+        } else if matches!(self.kind, Kind::WaitingGet | Kind::Watch | Kind::Follow) {
             Wait::Write
         } else {
             // All that is left: a lookup, a commit, or an operation that moves no object.

@@ -16,12 +16,13 @@ pub(crate) enum Kind {
     /// Apart from other gets, whose times it would hide.
     WaitingGet,
     Watch,
+    Follow,
     Admin,
     /// Turned away before its operation was known.
     Rejected,
 }
 
-pub(super) const KINDS: [&str; 12] = [
+pub(super) const KINDS: [&str; 13] = [
     "put",
     "get",
     "copy",
@@ -32,6 +33,7 @@ pub(super) const KINDS: [&str; 12] = [
     "bucket",
     "waiting_get",
     "watch",
+    "follow",
     "admin",
     "rejected",
 ];
@@ -42,6 +44,7 @@ impl Kind {
             Operation::Put(_) => Self::Put,
             Operation::Get(get) if get.wait_ms > 0 => Self::WaitingGet,
             Operation::Watch(_) => Self::Watch,
+            Operation::Follow(_) => Self::Follow,
             Operation::Get(_) => Self::Get,
             Operation::Copy(_) | Operation::Set(_) => Self::Copy,
             Operation::Head(_) => Self::Head,

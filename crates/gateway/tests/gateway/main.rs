@@ -5,6 +5,7 @@
 mod bad_input;
 mod cache;
 mod cluster;
+mod live;
 mod operations;
 mod overload;
 mod peer;

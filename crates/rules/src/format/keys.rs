@@ -85,6 +85,8 @@ pub enum Space {
     Receipt = b'r',
     /// Suffix: the digest of the idempotency key.
     Checkpoint = b'c',
+    /// Which of a name's checkpoints new followers are to read.
+    Live = b'l',
     /// Suffix: the multipart upload's id.
     Multipart = b'm',
     /// Suffix: the multipart upload's id, and the part's number.
@@ -133,10 +135,11 @@ pub enum Space {
 
 impl Space {
     /// The spaces that are keyed by position, and so move with their range, in the order of keys.
-    pub const BY_POSITION: [Self; 10] = [
+    pub const BY_POSITION: [Self; 11] = [
         Self::Checkpoint,
         Self::Fence,
         Self::Garbage,
+        Self::Live,
         Self::Multipart,
         Self::Object,
         Self::Part,
@@ -353,6 +356,10 @@ impl NamePosition {
 
     pub fn checkpoint(&self, digest: &[u8]) -> Bytes {
         Space::Checkpoint.suffixed(&self.0, digest)
+    }
+
+    pub fn live(&self) -> Bytes {
+        Space::Live.key(&self.0)
     }
 
     pub fn fence(&self, upload: UploadId) -> Bytes {

@@ -8,6 +8,7 @@ pub mod footprint;
 pub mod guard;
 pub mod index;
 pub mod keys;
+pub mod live;
 pub mod records;
 pub mod referrer;
 pub mod replies;

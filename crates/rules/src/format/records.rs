@@ -8,6 +8,7 @@ use keelhaul_model::{BucketId, Stamp, Version};
 use prost::{Enumeration, Message};
 
 use super::guard::Guard;
+use super::live::Live;
 use super::write_key::WriteKey;
 use crate::{Error, Result};
 
@@ -60,6 +61,9 @@ pub struct Record {
     /// The number of the [`SharedLayout`] that owns its chunks, unless it owns them itself.
     #[prost(uint64, optional, tag = "8")]
     pub shared: Option<u64>,
+    /// As in [`Receipt`].
+    #[prost(fixed64, tag = "9")]
+    pub live_id: u64,
 }
 
 impl Record {
@@ -81,6 +85,7 @@ impl Record {
             brief,
             date_offset_ms: date_ms.wrapping_sub(modified_ms).cast_signed(),
             shared: None,
+            live_id: receipt.live_id,
         }
     }
 
@@ -109,6 +114,7 @@ impl Record {
             started_ms: (!self.brief).then_some(date_ms),
             tag: self.info.tag.clone().map(Box::new),
             versioned: self.info.versioned,
+            live_id: self.live_id,
             ..Receipt::default()
         }
     }
@@ -199,6 +205,9 @@ pub struct Receipt {
     /// When the version was written, if this write only changed it in place.
     #[prost(uint64, optional, tag = "17")]
     pub written_ms: Option<u64>,
+    /// The [id](Live::id) of the live upload whose bytes were stored; 0 for none.
+    #[prost(fixed64, tag = "18")]
+    pub live_id: u64,
 }
 
 impl Receipt {
@@ -332,6 +341,8 @@ pub struct Progress {
     /// The [generation](Bucket::generation) of the bucket in which it was saved.
     #[prost(uint64, tag = "8")]
     pub generation: u64,
+    #[prost(message, optional, boxed, tag = "9")]
+    pub live: Option<Box<Live>>,
 }
 
 /// A multipart upload. Once it has ended, the record stays only until its parts are cleared.

@@ -5,7 +5,7 @@
 
 use super::view::View;
 use super::write::{State, check_layout};
-use super::{collect, multipart};
+use super::{collect, live, multipart};
 use crate::format::commands::{ExpireCheckpoint, Intent};
 use crate::format::keys::{NamePosition, Note};
 use crate::format::records::{Progress, Receipt};
@@ -27,7 +27,7 @@ pub(super) fn resume(view: &mut View<'_>, intent: &Intent, state: State) -> Resu
     let upload = intent.upload.ok_or_else(|| Error::Invalid("a delete cannot resume".into()))?;
     let Some(mut progress) = state.progress else { return Ok(Reply::DONE) };
     if progress.generation != view.generation(position)? {
-        give_up(view, position, &digest, progress);
+        give_up(view, position, &digest, progress)?;
         return Ok(Reply::DONE);
     }
     if progress.holder != upload {
@@ -39,11 +39,11 @@ pub(super) fn resume(view: &mut View<'_>, intent: &Intent, state: State) -> Resu
 }
 
 /// Throws away the key's checkpoint, if another attempt holds one.
-pub(super) fn start_over(view: &mut View<'_>, intent: &Intent, state: State) -> Reply {
+pub(super) fn start_over(view: &mut View<'_>, intent: &Intent, state: State) -> Result<Reply> {
     if let Some(progress) = state.progress.filter(|old| Some(old.holder) != intent.upload) {
-        give_up(view, &intent.position, &intent.key.digest(), progress);
+        give_up(view, &intent.position, &intent.key.digest(), progress)?;
     }
-    Reply::DONE
+    Ok(Reply::DONE)
 }
 
 /// Records a checkpoint, unless another attempt holds the key's.
@@ -51,7 +51,7 @@ pub(super) fn save(
     view: &mut View<'_>,
     intent: &Intent,
     state: State,
-    next: Progress,
+    mut next: Progress,
 ) -> Result<Reply> {
     let position = &intent.position;
     check_layout(&next.layout, next.size)?;
@@ -60,21 +60,22 @@ pub(super) fn save(
     if let Some(part) = intent.part {
         multipart::keep_alive(view, position, part.multipart)?;
     }
-    match state.progress {
+    match &state.progress {
         Some(old) if old.holder != next.holder => return Ok(Reply::DECLINED),
-        Some(old) if old.size > next.size => return Ok(Reply::DONE),
+        Some(old) if old.size > next.size || live::is_later(old, &next) => return Ok(Reply::DONE),
         Some(_) => {}
         None => view.need_room()?,
     }
-    let (stamp_ms, generation) = (view.stamp_ms(), view.generation(position)?);
-    view.put(position.checkpoint(&intent.key.digest()), &Progress { stamp_ms, generation, ..next });
+    (next.stamp_ms, next.generation) = (view.stamp_ms(), view.generation(position)?);
+    live::publish(view, intent, state.progress.as_ref(), &mut next)?;
+    view.put(position.checkpoint(&intent.key.digest()), &next);
     Ok(Reply::DONE)
 }
 
 pub(super) fn expire(view: &mut View<'_>, seen: &ExpireCheckpoint) -> Result<Reply> {
     match view.get::<Progress>(&seen.position.checkpoint(&seen.digest))? {
         Some(now) if (now.holder, now.stamp_ms) == (seen.holder, seen.stamp_ms) => {
-            give_up(view, &seen.position, &seen.digest, now);
+            give_up(view, &seen.position, &seen.digest, now)?;
             Ok(Reply::DONE)
         }
         _ => Ok(Reply::DECLINED),
@@ -82,10 +83,26 @@ pub(super) fn expire(view: &mut View<'_>, seen: &ExpireCheckpoint) -> Result<Rep
 }
 
 /// Removes the checkpoint of a key that has no result, and keeps the key usable.
-fn give_up(view: &mut View<'_>, at: &NamePosition, digest: &[u8], progress: Progress) {
-    view.remove(at.checkpoint(digest));
+fn give_up(
+    view: &mut View<'_>,
+    at: &NamePosition,
+    digest: &[u8],
+    progress: Progress,
+) -> Result<()> {
+    remove(view, at, digest, &progress)?;
     view.put(at.receipt(digest), &Receipt::reservation(view.stamp_ms()));
     evict(view, at, progress);
+    Ok(())
+}
+
+pub(super) fn remove(
+    view: &mut View<'_>,
+    at: &NamePosition,
+    digest: &[u8],
+    progress: &Progress,
+) -> Result<()> {
+    view.remove(at.checkpoint(digest));
+    live::withdraw(view, at, digest, progress)
 }
 
 /// Must go with removing a checkpoint from under its holder.

@@ -10,6 +10,7 @@ mod collect;
 mod expiry;
 mod feed;
 mod ledger;
+mod live;
 mod moves;
 mod multipart;
 mod purge;

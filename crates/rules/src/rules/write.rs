@@ -11,7 +11,7 @@ use keelhaul_model::{Version, etag_digest};
 
 use super::versions::Versions;
 use super::view::View;
-use super::{checkpoints, collect, feed, multipart, revise};
+use super::{checkpoints, collect, feed, live, multipart, revise};
 use crate::format::commands::{Content, Intent, Removal, Write, WriteStep};
 use crate::format::keys::{NamePosition, Note, Space};
 use crate::format::records::{BucketState, GarbageRecord, Outcome, Progress, Receipt, Record};
@@ -93,7 +93,7 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
         WriteStep::Lookup(()) => return Ok(Reply::DONE),
         WriteStep::Reserve(()) => return Ok(checkpoints::reserve(view, &intent, &state)),
         WriteStep::Resume(()) => return checkpoints::resume(view, &intent, state),
-        WriteStep::StartOver(()) => return Ok(checkpoints::start_over(view, &intent, state)),
+        WriteStep::StartOver(()) => return checkpoints::start_over(view, &intent, state),
         WriteStep::Checkpoint(next) => return checkpoints::save(view, &intent, state, next),
         WriteStep::Store(content) => store(view, &intent, &mut state, content)?,
         WriteStep::Delete(()) => delete(view, &intent, &mut state, false)?,
@@ -111,7 +111,7 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
         assert!(is_readable, "a pinned download would lose its version");
     }
     if let Some(progress) = state.progress {
-        view.remove(intent.position.checkpoint(&intent.key.digest()));
+        checkpoints::remove(view, &intent.position, &intent.key.digest(), &progress)?;
         if Some(progress.holder) != intent.upload {
             checkpoints::evict(view, &intent.position, progress);
         }
@@ -187,6 +187,7 @@ fn store(
     let versions = state.versions(intent);
     receipt.version = versions.advance(view, state.record.take())?;
     receipt.versioned = versions.are_kept();
+    receipt.live_id = live::committed_id(intent, state.progress.as_ref());
     // The receipt lives in the object's record, so a fresh upload adds one key.
     let Content { layout, metadata, tag, .. } = content;
     let mut record = Record::new(&intent.key, &receipt, layout, metadata, tag);

@@ -66,6 +66,9 @@ impl StorageService {
                 send_result(stream, fetched).await
             }
             Operation::Append(_)
+            | Operation::Preview(_)
+            | Operation::AwaitGrowth(_)
+            | Operation::ReadOpen(_)
             | Operation::Read(_)
             | Operation::Abandon(_)
             | Operation::Echo(_) => Err(ErrorKind::Unsupported.into()),

@@ -3,6 +3,7 @@
 mod fetch;
 mod idle_time;
 mod keeper;
+mod live;
 mod metrics;
 mod notes;
 mod rate_limiter;
@@ -18,7 +19,7 @@ use keelhaul_catalog::Catalog;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{LinkHello, Request};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
+use keelhaul_model::limits::{MAX_LINK_STREAMS, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority, time_left};
 use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, ServerStream, Service};
 use keelhaul_node::{LinkThread, LinkThreads, Node, Peer, Role, Shutdown};
@@ -30,6 +31,7 @@ use tokio::time::Instant;
 use tracing::{Instrument, Span};
 
 use self::idle_time::{IdleTime, Load, Turn};
+use self::live::Watchers;
 use self::metrics::Metrics;
 use self::rate_limiter::RateLimiter;
 use crate::disk::Activity;
@@ -39,7 +41,7 @@ use crate::timers::RECENT;
 /// The settings of a storage node's end of a link.
 pub(crate) fn link_config() -> keelhaul_mux::Config {
     keelhaul_mux::Config {
-        max_streams: 1024,
+        max_streams: MAX_LINK_STREAMS,
         // No body is longer, so no append need wait for credit twice.
         first_window: MAX_TRANSFER_BLOCKS,
         max_window: MAX_TRANSFER_BLOCKS,
@@ -89,6 +91,7 @@ pub(crate) struct StorageService {
     idle_time: IdleTime,
     /// When a gateway's bulk request last came.
     bulk_at: Mutex<Option<Instant>>,
+    watchers: Watchers,
     metrics: Metrics,
 }
 
@@ -115,6 +118,7 @@ impl StorageService {
             rate_limiter: RateLimiter::default(),
             idle_time: IdleTime::default(),
             bulk_at: Mutex::default(),
+            watchers: Watchers::default(),
         }
     }
 
@@ -151,9 +155,14 @@ impl StorageService {
         }
         let done = match operation {
             Operation::Append(append) => {
+                let key = append.id.try_into()?;
                 self.append(append, context, stream).await?;
+                self.watchers.wake(key);
                 return Ok(self.appended());
             }
+            Operation::Preview(preview) => Box::pin(self.preview(preview, context, stream)).await,
+            Operation::AwaitGrowth(wait) => return Box::pin(self.await_growth(wait, stream)).await,
+            Operation::ReadOpen(read) => Box::pin(self.read_open(read, context, stream)).await,
             Operation::Read(read) if caller.role == Role::Storage => {
                 let _turn = self.idle_turn(read.urgent).await;
                 Box::pin(self.read(read, context, stream)).await

@@ -1,10 +1,12 @@
 //! Chunks that have been begun and not sealed. Each costs a table entry and 16 bytes a block, and
-//! none outlives the process.
+//! that of a live upload also its preview. None outlives the process.
 
 use std::collections::hash_map::Entry;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_mux::{Budget, Charge};
 use keelhaul_queue::Tenant;
@@ -54,6 +56,20 @@ pub(super) struct HeapBlock {
     pub(super) length: u16,
 }
 
+/// The start of a block that a live upload has yet to complete.
+pub(super) struct Preview {
+    pub(super) number: u16,
+    pub(super) checksum: u32,
+    pub(super) bytes: Box<[u8]>,
+}
+
+impl Preview {
+    /// Where in its chunk it ends.
+    fn end(&self) -> usize {
+        usize::from(self.number) * BLOCK_SIZE + self.bytes.len()
+    }
+}
+
 pub(super) struct OpenChunks {
     table: Mutex<Table>,
 }
@@ -86,7 +102,8 @@ impl Table {
             }
             Entry::Vacant(entry) => {
                 memory.take(tenant, chunk_bytes(places), true)?;
-                entry.insert(OpenChunk { tenant, position, blocks: Vec::new(), places, touched })
+                let (blocks, preview) = Default::default();
+                entry.insert(OpenChunk { tenant, position, blocks, preview, places, touched })
             }
         };
         if chunk.position != position {
@@ -103,7 +120,7 @@ impl Table {
 
     fn remove(&mut self, draft: Draft) -> Option<OpenChunk> {
         let chunk = self.chunks.remove(&draft)?;
-        self.memory.give_back(chunk.tenant, chunk_bytes(chunk.places));
+        self.memory.give_back(chunk.tenant, chunk_bytes(chunk.places) + chunk.preview_bytes());
         Some(chunk)
     }
 }
@@ -168,6 +185,7 @@ struct OpenChunk {
     position: BlockPosition,
     /// In order of number.
     blocks: Vec<HeapBlock>,
+    preview: Option<Arc<Preview>>,
     /// For how many blocks it has been charged.
     places: usize,
     touched: Instant,
@@ -234,6 +252,49 @@ impl OpenChunks {
         Ok(())
     }
 
+    /// Gives a chunk a preview, unless it has one that goes further.
+    pub(super) fn set_preview(
+        &self,
+        draft: Draft,
+        tenant: Tenant,
+        position: BlockPosition,
+        preview: Preview,
+    ) -> Result<(), Error> {
+        let table = &mut *self.table.lock();
+        let chunk = table.reserve(draft, tenant, position, 0)?;
+        match (&chunk.preview, chunk.tenant) {
+            (Some(old), _) if old.end() >= preview.end() => return Ok(()),
+            (Some(_), _) => {}
+            (None, tenant) => table.memory.take(tenant, BLOCK_SIZE as u64, true)?,
+        }
+        table.chunks.entry(draft).and_modify(|chunk| chunk.preview = Some(Arc::new(preview)));
+        Ok(())
+    }
+
+    /// How many bytes a chunk has before its first gap.
+    pub(super) fn readable_size(&self, draft: Draft) -> Option<u32> {
+        let table = self.table.lock();
+        let (blocks, preview) = table.chunks.get(&draft)?.readable();
+        let end =
+            |last: &HeapBlock| usize::from(last.number) * BLOCK_SIZE + usize::from(last.length);
+        Some(preview.map(|it| it.end()).or(blocks.last().map(end)).unwrap_or(0) as u32)
+    }
+
+    /// Up to `most` of the blocks before a chunk's first gap, from `first` on. The preview counts as one.
+    pub(super) fn readable(
+        &self,
+        draft: Draft,
+        first: usize,
+        most: usize,
+    ) -> Option<(BlockPosition, Vec<HeapBlock>, Option<Arc<Preview>>)> {
+        let table = self.table.lock();
+        let chunk = table.chunks.get(&draft)?;
+        let (blocks, preview) = chunk.readable();
+        let blocks = Vec::from_iter(blocks.get(first..)?.iter().take(most).copied());
+        let preview = preview.filter(|_| blocks.len() < most).cloned();
+        Some((chunk.position, blocks, preview))
+    }
+
     /// Takes a chunk's blocks out, if they are exactly what `label` describes.
     pub(super) fn take(&self, draft: Draft, label: &Label) -> Result<Vec<HeapBlock>, Error> {
         let mut table = self.table.lock();
@@ -278,6 +339,18 @@ impl OpenChunks {
 }
 
 impl OpenChunk {
+    /// Its blocks before the first that is missing, and the preview of that one.
+    fn readable(&self) -> (&[HeapBlock], Option<&Arc<Preview>>) {
+        let is_in_place = |(index, block): (usize, &HeapBlock)| usize::from(block.number) == index;
+        let count =
+            self.blocks.iter().enumerate().rposition(is_in_place).map_or(0, |last| last + 1);
+        (&self.blocks[..count], self.preview.as_ref().filter(|it| usize::from(it.number) == count))
+    }
+
+    fn preview_bytes(&self) -> u64 {
+        self.preview.as_ref().map_or(0, |_| BLOCK_SIZE as u64)
+    }
+
     fn slots(&self) -> impl Iterator<Item = HeapSlot> {
         self.blocks.iter().map(|block| block.slot)
     }

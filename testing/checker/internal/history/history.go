@@ -155,7 +155,7 @@ func (h *History) add(line *Line) error {
 }
 
 func (h *History) addAttempt(line *Line) error {
-	if !slices.Contains([]string{"put", "delete", "get", "range", "head", "list"}, line.Op) {
+	if !slices.Contains([]string{"put", "delete", "get", "range", "head", "list", "follow"}, line.Op) {
 		return fmt.Errorf("the operation %q is unknown", line.Op)
 	}
 	scoped := scopedKey{line.Client, line.Key, line.IdempotencyKey}

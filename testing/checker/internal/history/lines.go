@@ -114,6 +114,8 @@ type Result struct {
 	BytesChecked uint64  `json:"bytes_checked"`
 	Removed      uint64  `json:"removed"`
 	Page         *Page   `json:"page"`
+	// Followed names the put whose bytes a follow was given, however it ended.
+	Followed string `json:"followed"`
 }
 
 // IsAnswer says whether the store carried the call out.

@@ -22,6 +22,9 @@ func (j *judge) checkCall(operation *history.Operation, call *history.Call) {
 	if operation.IsWrite() && result.Status == "failed" && slices.ContainsFunc(call.Attempts, mayCount) {
 		find("P2.b", "reported as failed, though an attempt may have taken effect")
 	}
+	if operation.Op == "follow" {
+		j.checkFollow(operation, result, find)
+	}
 	if result.Status != "ok" {
 		return
 	}

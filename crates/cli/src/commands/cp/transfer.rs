@@ -190,6 +190,7 @@ impl Copier {
         let size = self.extras.size.or(source.size());
         self.bar.inc_length(size.unwrap_or(0));
         let options = PutOptions {
+            live: false,
             key: self.extras.key.clone(),
             condition: self.condition,
             metadata,

@@ -86,6 +86,14 @@ impl Body {
         Self { declares_size, is_replayable, stalls, is_broken, ..Self::plain(bytes) }
     }
 
+    /// The same, but it is sure to stall, as a live upload's source does.
+    pub(super) fn trickling(bytes: &'static [u8]) -> Self {
+        let mut body = Self::draw(bytes);
+        body.stalls.extend([(); 2].map(|()| (kernel::fraction() * bytes.len() as f64) as usize));
+        body.stalls.sort_unstable_by(|a, b| b.cmp(a));
+        body
+    }
+
     /// Whether the cluster is right to fail an upload of it, even when all is well.
     pub(super) fn may_fail(&self) -> bool {
         self.is_broken || !self.stalls.is_empty()

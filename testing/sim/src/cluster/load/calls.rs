@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keelhaul_client::{
-    Client, CompleteOptions, Condition, DeleteOptions, Error, ErrorKind, GetOptions, Key,
-    ListOptions, Metadata, MultipartOptions, ObjectInfo, PutOptions, Written,
+    Client, CompleteOptions, Condition, DeleteOptions, Error, ErrorKind, FollowOptions, GetOptions,
+    Key, ListOptions, Metadata, MultipartOptions, ObjectInfo, PutOptions, Written,
 };
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -74,7 +74,8 @@ impl Worker {
             0..7 => self.write(name, Some(size)).await,
             7 => self.put_in_parts(name, size).await,
             8 | 9 => self.write(name, None).await,
-            10..15 => self.get(&name, None, "load").await,
+            10..14 => self.get(&name, None, "load").await,
+            14 => self.follow(&name, below(size as f64) * below(2.0)).await,
             15 | 16 => {
                 let start = below(size as f64);
                 self.get(&name, Some(start..start + 1 + below(size as f64)), "load").await
@@ -134,7 +135,13 @@ impl Worker {
                 .await;
         };
         let body = Body::draw(content(id, size));
-        let options = PutOptions { key, condition, metadata: metadata(id), resume: is_resent };
+        let options = PutOptions {
+            key,
+            condition,
+            metadata: metadata(id),
+            resume: is_resent,
+            live: kernel::chance(0.15),
+        };
         self.record(request, is_resent || body.may_fail(), async |client| {
             Ok(written(&client.put(BUCKET, &name, body, options).await?))
         })
@@ -207,6 +214,36 @@ impl Worker {
                     sleep(time).await;
                 }
             }
+        })
+        .await
+    }
+
+    async fn follow(&self, name: &str, offset: u64) -> Value {
+        let mut request = self.request(next_number(), "follow", name);
+        request["range"] = json!([offset, u64::MAX]);
+        // It fails if the upload that it finds does.
+        self.record(request, true, async |client| {
+            let options = FollowOptions { offset, ..Default::default() };
+            let mut follow = client.follow(BUCKET, name, options).await?;
+            let write = follow.metadata().attributes.get(WRITE_ATTRIBUTE);
+            let expected = content(write.and_then(|id| id.parse().ok()).unwrap_or(0), usize::MAX);
+            let (mut result, mut checked) = (json!({"followed": write}), 0);
+            let (status, reason) = loop {
+                match follow.next().await {
+                    Ok(Some(chunk))
+                        if expected[offset as usize + checked..].starts_with(&chunk) =>
+                    {
+                        checked += chunk.len()
+                    }
+                    Ok(Some(_)) => break ("wrong", "wrong bytes".to_owned()),
+                    Err(error) => break ("failed", error.to_string()),
+                    Ok(None) => break ("ok", String::new()),
+                }
+            };
+            (result["status"], result["reason"]) = (status.into(), reason.into());
+            (result["object"], result["bytes_checked"]) =
+                (follow.info().map(object).into(), checked.into());
+            Ok(result)
         })
         .await
     }

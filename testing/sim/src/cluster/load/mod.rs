@@ -4,6 +4,7 @@
 //! - `scripts` are short sequences that check their own results.
 //! - `crowd` reads one object many times at once.
 //! - `feeds` follows the changes to its own names, and waits for them.
+//! - `follows` has rivals for one live upload, and followers of it.
 //! - `front` has scripts that go through an S3 front.
 //! - `facts` takes the place of all these while shards go back in time.
 //! - `at_risk` does so in a history of restarts.
@@ -17,6 +18,7 @@ mod calls;
 mod crowd;
 mod facts;
 mod feeds;
+mod follows;
 mod front;
 mod history;
 mod neighbours;
@@ -110,6 +112,7 @@ impl Application {
         }
         tasks.spawn(feeds::run(client.clone(), self.load.rest, self.feed_retention));
         if self.number == 0 {
+            tasks.spawn(follows::run(client.clone(), self.load));
             tasks.spawn(front::run(client.clone(), self.config, address, self.load));
         }
         if self.has_crowds {

@@ -76,6 +76,7 @@ pub(crate) async fn try_everything(client: &Client) {
     };
     let result = attempt.await;
     require!(result.is_ok(), Check::Recovery, "a healthy cluster fails: {result:?}");
+    super::follows::try_flushes(client).await;
 }
 
 /// It is never replaced, so whatever is lost of it shows at the end. Its upload may be very slow.

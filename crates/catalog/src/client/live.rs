@@ -1,0 +1,131 @@
+//! Finding a live upload, and what has become of it.
+
+use bytes::Bytes;
+use keelhaul_model::chunk::Layout;
+
+use super::router::Destination;
+use crate::format::decode_value;
+use crate::format::keys::{self, NamePosition};
+use crate::format::live::{Interruption, Live, LivePointer};
+use crate::format::records::{BucketState, Counter, Progress, Receipt, Record};
+use crate::map::routes::Range;
+use crate::transport::{Query, Work};
+use crate::{BucketName, Object, Objects, Result, Waiter};
+
+/// Names one live upload among those of an object's name, through all its attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LiveUpload {
+    /// The digest of its idempotency key.
+    pub key: [u8; 16],
+    /// See [`Live::id`]. Not 0.
+    pub id: u64,
+}
+
+/// What a new follower of a name is to read.
+#[derive(Debug, PartialEq)]
+pub enum Followable {
+    /// The name's newest live upload.
+    Upload(LiveUpload),
+    /// It has none, but it has this.
+    Object(Box<Object>),
+}
+
+/// How far a live upload has come.
+#[derive(Debug, PartialEq)]
+pub enum LiveState {
+    /// It has a checkpoint.
+    Writing {
+        /// How many bytes are durable.
+        saved: u64,
+        /// Where those are.
+        layout: Layout,
+        /// Where the rest are.
+        live: Live,
+    },
+    /// It has become this version, which may have been replaced since.
+    Committed(Object),
+    /// It will never be committed, or its version was replaced so long ago that its receipt has gone.
+    Gone,
+}
+
+impl Objects<'_> {
+    /// The name's live upload or else its object, in one linearizable read. If there is neither, `waiter`
+    /// can wait until there may be one. An upload that nobody is expected to resume by `date_ms` is passed over.
+    pub async fn followable(
+        self,
+        (bucket, name): (BucketName<'_>, &str),
+        date_ms: u64,
+        waiter: &mut Waiter,
+    ) -> Result<Option<Followable>> {
+        let keys = |at: &NamePosition| vec![at.live(), at.object()];
+        let (generation, values) = self.read_and_watch((bucket, name), keys, 2, waiter).await?;
+        let is_awaited = |it: Interruption| {
+            it.may_resume && date_ms.abs_diff(it.date_ms) < it.patience_ms.into()
+        };
+        if let Some(pointer) = decode_value::<LivePointer>(&values[0])?
+            && pointer.generation == generation
+            && pointer.interruption.is_none_or(is_awaited)
+            && let Ok(key) = pointer.key[..].try_into()
+        {
+            return Ok(Some(Followable::Upload(LiveUpload { key, id: pointer.id })));
+        }
+        let object = values[1].as_ref().map(Object::decode).transpose()?;
+        Ok(object.map(|object| Followable::Object(Box::new(object))))
+    }
+
+    /// The state of `upload`, in one linearizable read. `waiter` can then wait until it may have changed.
+    pub async fn live_state(
+        self,
+        (bucket, name): (BucketName<'_>, &str),
+        LiveUpload { key, id }: LiveUpload,
+        waiter: &mut Waiter,
+    ) -> Result<LiveState> {
+        let keys = |at: &NamePosition| vec![at.checkpoint(&key), at.object(), at.receipt(&key)];
+        let (generation, values) = self.read_and_watch((bucket, name), keys, 1, waiter).await?;
+        let progress = decode_value::<Progress>(&values[0])?;
+        if let Some(Progress { size, layout, live: Some(live), .. }) =
+            progress.filter(|it| it.generation == generation)
+            && live.id == id
+        {
+            return Ok(LiveState::Writing { saved: size, layout, live: *live });
+        }
+        let record = decode_value::<Record>(&values[1])?;
+        if let Some(Record { info, layout, .. }) = record.filter(|it| it.live_id == id) {
+            return Ok(LiveState::Committed(Object { info, layout }));
+        }
+        match decode_value::<Receipt>(&values[2])?.filter(|it| it.live_id == id) {
+            Some(Receipt { version, .. }) => {
+                Box::pin(self.get_version(bucket, name, version)).await.map(LiveState::Committed)
+            }
+            None => Ok(LiveState::Gone),
+        }
+    }
+
+    /// Reads the bucket's generation and some `keys` of a name, of which `waiter` gets the first `watched`.
+    async fn read_and_watch(
+        self,
+        (bucket, name): (BucketName<'_>, &str),
+        keys: impl FnOnce(&NamePosition) -> Vec<Bytes>,
+        watched: usize,
+        waiter: &mut Waiter,
+    ) -> Result<(u64, Vec<Option<Bytes>>)> {
+        let buckets = self.0.buckets();
+        let retry = &mut buckets.router.retry();
+        let (bucket, position) = buckets.locate(bucket, name, retry).await?;
+        buckets.router.admit(Work::Read, &position, retry).await?;
+        let own = keys(&position);
+        let query = |range: &Range| {
+            let of_bucket =
+                [keys::bucket_state, keys::generation].map(|key| key(&range.start, bucket.id));
+            Query::keys(of_bucket.into_iter().chain(own.iter().cloned()))
+        };
+        let (range, _, mut answer) =
+            buckets.router.read(Destination::At(position.as_bytes()), retry, query).await?;
+        waiter.follow_all(&range, own[..watched].to_vec());
+        if BucketState::shows_closed(&answer.values[0])? {
+            buckets.current_record(&bucket, retry).await?;
+        }
+        let generation = decode_value::<Counter>(&answer.values[1])?.unwrap_or_default().value;
+        Ok((generation, answer.values.split_off(2)))
+    }
+}

@@ -1,0 +1,7 @@
+//! Chunks that are read while they are written. `docs/design/live.md` has the whole path.
+
+mod read;
+mod write;
+
+pub use read::Tail;
+pub(crate) use write::LiveChunks;

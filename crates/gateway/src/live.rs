@@ -1,0 +1,84 @@
+//! What a live upload has that other uploads do not (O-160 to O-162).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use keelhaul_catalog::{Interruption, Live};
+use keelhaul_model::checksum::BlockPosition;
+use keelhaul_model::object::Put;
+use keelhaul_model::{BLOCK_SIZE, Error, Outcome};
+use keelhaul_mux::Block;
+use prost::Message;
+
+use crate::call::Call;
+use crate::{clock, validate};
+
+/// The latest preview and the one that is being sent, and the requests that carry it.
+const LIVE_BYTES: usize = 2 * BLOCK_SIZE + (8 << 10);
+
+/// How long followers wait for a writer that is expected to resume. It is a client's usual timeout.
+/// Longer outlasts longer outages, and tells followers later of a writer that has died.
+const RESUME_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The same for one that has cancelled. It may only be moving to another gateway.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Checks a put that may be live, and charges for what it will then hold.
+pub(crate) fn admit(call: Call<'_>, put: &Put) -> Result<(), Error> {
+    match (put.live, &put.part) {
+        (0, _) => Ok(()),
+        (_, Some(_)) => Err(validate::invalid("a part cannot be live")),
+        (_, None) => call.hold((LIVE_BYTES + 2 * put.encoded_len()) as u64),
+    }
+}
+
+pub(crate) fn describe(put: &Put) -> Live {
+    Live { writer: put.live, metadata: put.metadata.clone(), ..Live::default() }
+}
+
+/// What followers are told of an attempt that has ended with `error` (O-167).
+pub(crate) fn interruption(call: Call<'_>, error: &Error) -> Interruption {
+    let ending = call.stream.closed().now_or_never();
+    let was_cancelled = matches!(ending, Some(keelhaul_mux::Error::Closed { .. }));
+    let may_resume = !was_cancelled && error.outcome() != Outcome::Failed;
+    let patience = if may_resume { RESUME_PATIENCE } else { CANCEL_PATIENCE };
+    let date_ms = clock::date_ms(&call.gateway.maps);
+    Interruption { date_ms, patience_ms: patience.as_millis() as u32, may_resume }
+}
+
+/// The start of the body's next block, as far as the client has previewed it.
+#[derive(Default)]
+pub(crate) struct Previews(Bytes);
+
+impl Previews {
+    pub(crate) fn bytes(&self) -> Bytes {
+        self.0.clone()
+    }
+
+    /// Takes the previews out of `blocks[from..]`, whose first block of the body belongs at `next`.
+    /// A damaged preview is left there, and fails as a block of the body.
+    pub(crate) fn take_from(
+        &mut self,
+        blocks: &mut Vec<Block>,
+        from: usize,
+        mut next: BlockPosition,
+    ) -> Result<(), Error> {
+        for block in blocks.split_off(from) {
+            let fits = next.offset.is_multiple_of(BLOCK_SIZE as u64)
+                && self.0.len() + block.len() < BLOCK_SIZE;
+            let position = next.advance(self.0.len() as u64).for_preview();
+            if fits && position.checksum(&block) == block.checksum() {
+                self.0 = [&self.0[..], &block[..]].concat().into();
+            } else if block.starts_with(&std::mem::take(&mut self.0))
+                || next.checksum(&block) != block.checksum()
+            {
+                next = next.advance(block.len() as u64);
+                blocks.push(block);
+            } else {
+                return Err(validate::invalid("a block differs from its previews"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! What the catalog knows of a live upload, besides what any checkpoint holds.
+
+use bytes::Bytes;
+use keelhaul_model::chunk::{Chunk, UploadId};
+use keelhaul_model::object::Metadata;
+use prost::Message;
+
+/// The part of a checkpoint that is for followers.
+#[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub struct Live {
+    /// The client's `Put.live`. Attempts that share it send the same bytes.
+    #[prost(fixed64, tag = "1")]
+    pub writer: u64,
+    /// Stands for one sequence of bytes: it changes whenever another writer has had the checkpoint.
+    /// The rules set it.
+    #[prost(fixed64, tag = "2")]
+    pub id: u64,
+    /// The attempt that recorded this, which may have lost the checkpoint since. The rules set it.
+    #[prost(message, required, tag = "3")]
+    pub attempt: UploadId,
+    /// Orders what that attempt records.
+    #[prost(uint64, tag = "4")]
+    pub revision: u64,
+    #[prost(message, optional, tag = "5")]
+    pub metadata: Option<Metadata>,
+    /// The chunks that follow the checkpoint's layout, with no sizes: each ends at the next one's
+    /// origin. They are only a hint of where to read, and keep nothing from being collected.
+    #[prost(message, repeated, tag = "6")]
+    pub unsaved: Vec<Chunk>,
+    #[prost(message, optional, tag = "7")]
+    pub interruption: Option<Interruption>,
+}
+
+/// An attempt has ended with no commit. Another may yet resume the upload.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Interruption {
+    /// By its gateway's clock.
+    #[prost(uint64, tag = "1")]
+    pub date_ms: u64,
+    /// How long followers wait for another.
+    #[prost(uint32, tag = "2")]
+    pub patience_ms: u32,
+    /// The client is expected to try again, so new followers wait too.
+    #[prost(bool, tag = "3")]
+    pub may_resume: bool,
+}
+
+/// The live upload that a name's new followers get. It exists only while that one's checkpoint does.
+#[derive(Clone, PartialEq, Message)]
+pub struct LivePointer {
+    /// The digest of its idempotency key.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    /// These three are as in its checkpoint.
+    #[prost(fixed64, tag = "2")]
+    pub id: u64,
+    #[prost(uint64, tag = "3")]
+    pub generation: u64,
+    #[prost(message, optional, tag = "4")]
+    pub interruption: Option<Interruption>,
+}

@@ -1,0 +1,219 @@
+//! Live uploads and their followers, through the library.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keelhaul_client::{
+    BLOCK_SIZE, Client, Condition, ErrorKind, Follow, FollowOptions, Pages, PutOptions, Source,
+    Upload,
+};
+use keelhaul_lab::farm::{BUCKET, Farm, Gated, client_at, connect, keyed};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, MIB, random_bytes};
+use tokio::time::timeout;
+
+/// Only a test that is failing waits for so long. It is less than the age at which a chunk is sealed.
+const LONG: Duration = Duration::from_secs(50);
+
+fn live() -> PutOptions {
+    PutOptions { live: true, ..PutOptions::default() }
+}
+
+async fn follow(client: &Client, name: &str, offset: usize) -> Follow {
+    client.follow(BUCKET, name, FollowOptions { offset: offset as u64, wait: LONG }).await.unwrap()
+}
+
+/// Reads until the follow has had `body[..end]`.
+async fn read_to(follow: &mut Follow, body: &[u8], end: usize) {
+    while (follow.offset() as usize) < end {
+        let rest = &body[follow.offset() as usize..];
+        let chunk = timeout(LONG, follow.next()).await.unwrap().unwrap().unwrap();
+        assert!(rest.starts_with(&chunk), "wrong bytes before {}", follow.offset());
+    }
+}
+
+/// Reads to the end, and gives the version. Whatever comes must be of `body`.
+async fn read_rest(follow: &mut Follow, body: &[u8]) -> Result<u64, ErrorKind> {
+    let mut rest = body.get(follow.offset() as usize..).unwrap_or_default();
+    while let Some(chunk) = timeout(LONG, follow.next()).await.unwrap().map_err(|it| it.kind())? {
+        rest = rest.strip_prefix(&chunk[..]).expect("the bytes are the upload's");
+    }
+    assert!(rest.is_empty());
+    Ok(follow.info().unwrap().version)
+}
+
+/// Writes `body[start..end]`, and waits until `follow` has it.
+async fn pass(upload: &mut Upload, follow: &mut Follow, body: &Bytes, start: usize, end: usize) {
+    let (written, ()) =
+        tokio::join!(upload.write(body.slice(start..end)), read_to(follow, body, end));
+    written.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_a_followers_at_any_offset_get_each_flush_and_nothing_else_sees_it() {
+    let farm = Farm::replicated(|_| {}).await;
+    let [writer, reader] = ["gateway-0", "gateway-1"].map(|it| client_at(&farm.cluster, it));
+    let body = random_bytes(1, 34 * MIB + 5);
+    let mut options = live();
+    options.metadata.content_type = "video/mp4".into();
+    let offsets = [0, 3, BLOCK_SIZE, 33 * MIB + 1, body.len(), body.len() + 1];
+    let begin = async {
+        let waiting =
+            || farm.cluster.metric("gateway-1", "keelhaul_open_requests{operation=\"follow\"}");
+        eventually("all are waiting", async || waiting() == offsets.len() as f64).await;
+        writer.upload(BUCKET, "a", None, options)
+    };
+    let (mut follows, mut upload) =
+        tokio::join!(join_all(offsets.map(|it| follow(&reader, "a", it))), begin);
+    assert_eq!((&*follows[0].metadata().content_type, follows[0].info()), ("video/mp4", None));
+
+    let ends = [
+        0,
+        1,
+        400,
+        BLOCK_SIZE - 1,
+        BLOCK_SIZE,
+        40_000,
+        40_001,
+        32 * MIB + 7,
+        32 * MIB + 9,
+        34 * MIB,
+    ];
+    for pair in ends.windows(2) {
+        pass(&mut upload, &mut follows[0], &body, pair[0], pair[1]).await;
+        read_to(&mut follow(&writer, "a", pair[0]).await, &body, pair[1]).await;
+        assert_eq!(farm.read("a").await, Err(ErrorKind::NotFound));
+    }
+    upload.write(body.slice(34 * MIB..)).await.unwrap();
+    let version = upload.finish().await.unwrap().version;
+    assert_eq!(read_rest(&mut follows.pop().unwrap(), &body).await, Err(ErrorKind::BadRange));
+    let late = follow(&reader, "a", 7).await;
+    assert_eq!(late.info().map(|it| it.size), Some(body.len() as u64));
+    farm.put("a", &Bytes::from("newer")).await;
+    for mut follow in follows.into_iter().chain([late]) {
+        assert_eq!(read_rest(&mut follow, &body).await, Ok(version));
+    }
+    let none = reader.follow(BUCKET, "none", FollowOptions::default()).await;
+    assert_eq!(none.unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_b_a_follow_keeps_to_its_upload_and_fails_unless_that_is_committed() {
+    let farm = Farm::single().await;
+    let (body, other) = (random_bytes(1, 50_000), random_bytes(2, 90_000));
+    let begin = async |name, options| {
+        let mut upload = farm.client.upload(BUCKET, name, None, options);
+        let mut follow = follow(&farm.client, name, 10).await;
+        pass(&mut upload, &mut follow, &body, 0, body.len()).await;
+        (upload, follow)
+    };
+    let (upload, mut dropped) = begin("dropped", live()).await;
+    drop(upload);
+
+    let (upload, mut loser) =
+        begin("lost", PutOptions { condition: Some(Condition::Absent), ..live() }).await;
+    farm.put("lost", &other).await;
+    assert_eq!(upload.finish().await.unwrap_err().kind(), ErrorKind::ConditionFailed);
+    assert_eq!(read_rest(&mut loser, &body).await, Err(ErrorKind::UploadAborted));
+
+    for (name, live, resume) in
+        [("a", false, false), ("b", false, true), ("c", true, false), ("d", true, true)]
+    {
+        let (_upload, mut follow) = begin(name, PutOptions { live: true, ..keyed("shared") }).await;
+        let rival = PutOptions { live, resume, ..keyed("shared") };
+        farm.client.put(BUCKET, name, other.clone(), rival).await.unwrap();
+        assert_eq!(read_rest(&mut follow, &body).await, Err(ErrorKind::UploadAborted), "{name}");
+    }
+
+    let (older, mut first) = begin("twice", live()).await;
+    farm.client.put(BUCKET, "twice", other.clone(), live()).await.unwrap();
+    let version = older.finish().await.unwrap().version;
+    assert_eq!(read_rest(&mut first, &body).await, Ok(version));
+
+    assert_eq!(read_rest(&mut dropped, &body).await, Err(ErrorKind::UploadAborted));
+    let again = farm.client.follow(BUCKET, "dropped", FollowOptions::default()).await;
+    assert_eq!(again.unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+/// A file in which whatever has been read is then overwritten.
+struct Changing(Gated, u64);
+
+impl Source for Changing {
+    fn size(&self) -> Option<u64> {
+        self.0.size()
+    }
+
+    fn is_replayable(&self) -> bool {
+        true
+    }
+
+    async fn ready(&mut self, offset: u64) -> io::Result<u64> {
+        self.0.ready(offset).await
+    }
+
+    async fn fill(&mut self, offset: u64, pages: Pages) -> io::Result<Pages> {
+        if offset < self.1 {
+            let zeros = vec![0; pages.len()];
+            return Ok(pages.copy_from(&zeros[..]));
+        }
+        self.1 = offset + pages.len() as u64;
+        self.0.fill(offset, pages).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_b_a_resumed_upload_sends_the_bytes_that_were_followed_though_its_source_has_changed() {
+    let farm = Farm::replicated(|config| config.connections = 1).await;
+    let body = random_bytes(1, MIB);
+    let (source, gate) = Gated::new(&body, true, 100_000);
+    let put = farm.client.put(BUCKET, "a", Changing(source, 0), live());
+    let follow = async {
+        let mut follow = follow(&farm.client, "a", 1).await;
+        read_to(&mut follow, &body, 100_000).await;
+        farm.cluster.kill(&farm.log.gateway_at(0));
+        gate.open();
+        read_rest(&mut follow, &body).await
+    };
+    let (written, version) = tokio::join!(put, follow);
+    assert_eq!(version, Ok(written.unwrap().version));
+    farm.assert_holds("a", &body).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_c_a_follow_goes_on_through_the_loss_of_either_gateway_and_of_each_storage_node() {
+    let farm = Farm::replicated(|config| config.connections = 1).await;
+    let (cluster, body) = (&farm.cluster, random_bytes(1, 2 * MIB));
+    let (reader, reader_log) = connect(cluster, |config| config.connections = 1);
+    let mut upload = farm.client.upload(BUCKET, "a", None, live());
+    let (mut follower, mut stalled) =
+        (follow(&reader, "a", 0).await, follow(&reader, "a", 5).await);
+    let mut sent = 0;
+    let mut go_on = async || {
+        for bytes in [300, 50_000, 300] {
+            pass(&mut upload, &mut follower, &body, sent, sent + bytes).await;
+            sent += bytes;
+        }
+    };
+    go_on().await;
+    for log in [&farm.log, &reader_log] {
+        let gateway = log.gateway_at(0);
+        cluster.kill(&gateway);
+        go_on().await;
+        cluster.start_node(&gateway);
+    }
+    type Act = fn(&Cluster, &str);
+    let (crash, pause): ((Act, Act), (Act, Act)) =
+        ((Cluster::kill, Cluster::start_node), (Cluster::pause, Cluster::resume));
+    for (node, (fail, mend)) in [("storage-0", crash), ("storage-1", pause), ("storage-2", crash)] {
+        fail(cluster, node);
+        go_on().await;
+        mend(cluster, node);
+        go_on().await;
+    }
+    upload.write(body.slice(sent..)).await.unwrap();
+    let version = upload.finish().await.unwrap().version;
+    assert_eq!(read_rest(&mut follower, &body).await, Ok(version));
+    assert_eq!(read_rest(&mut stalled, &body).await, Ok(version));
+}
