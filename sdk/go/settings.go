@@ -64,7 +64,26 @@ func (c *Client) KeepOld(ctx context.Context, bucket string, keep time.Duration,
 		_, err = c.configure(ctx, &pb.ConfigureBucket{Bucket: bucket, Revision: &settings.Revision, Change: change})
 		return err
 	}
-	// Each round that fails is another change that has succeeded, or this one's lost attempt.
+	return untilUnopposed(round)
+}
+
+// AddFeed has a bucket record its changes for Watch, if it does not yet. The feed has every write that
+// begins after this returns, and lasts as long as the bucket (O-107).
+func (c *Client) AddFeed(ctx context.Context, bucket string) error {
+	return untilUnopposed(func() error {
+		settings, err := c.configure(ctx, &pb.ConfigureBucket{Bucket: bucket})
+		if err != nil {
+			return err
+		}
+		change := &pb.ConfigureBucket_Feed{Feed: true}
+		_, err = c.configure(ctx, &pb.ConfigureBucket{Bucket: bucket, Revision: &settings.Revision, Change: change})
+		return err
+	})
+}
+
+// untilUnopposed repeats a change of settings. Each round that fails is another change that has
+// succeeded, or this one's lost attempt.
+func untilUnopposed(round func() error) error {
 	for isInDoubt := false; ; {
 		err := round()
 		failure, ok := errors.AsType[*Error](err)

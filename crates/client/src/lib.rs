@@ -49,10 +49,12 @@ mod keep_old;
 mod key;
 mod memory;
 mod multipart;
+mod object_source;
 mod observer;
 mod operation;
 mod options;
 mod pool;
+mod probe;
 mod profile;
 mod requests;
 mod retry;
@@ -85,6 +87,7 @@ pub use keelhaul_mux::tls::RecordLayer;
 pub use keep_old::KeepOld;
 pub use key::Key;
 pub use multipart::{CompleteOptions, Multipart, MultipartId, MultipartOptions};
+pub use object_source::ObjectSource;
 pub use observer::{Attempt, AttemptOutcome, Observer};
 pub use options::{
     BucketOptions, Condition, CopyOptions, DeleteOptions, FollowOptions, GetOptions, ListOptions,

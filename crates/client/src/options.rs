@@ -127,6 +127,9 @@ pub enum Condition {
     /// The object exists, and its [ETag](crate::ObjectInfo::etag) has this digest. See
     /// [`Condition::etag`].
     Etag(u64),
+    /// There is no such object, and has been none since [`Client::probe`](crate::Client::probe) gave
+    /// this number. It can also be false after another name's delete.
+    AbsentSince(u64),
 }
 
 impl Condition {
@@ -142,6 +145,7 @@ impl Condition {
             Self::Version(version) => condition::Test::Version(version),
             Self::NotVersion(version) => condition::Test::NotVersion(version),
             Self::Etag(digest) => condition::Test::Etag(digest),
+            Self::AbsentSince(number) => condition::Test::AbsentSince(number),
         };
         object::Condition { test: Some(test) }
     }

@@ -30,6 +30,12 @@ impl Client {
         self.change(bucket, Change::Lifecycle(Lifecycle { rules })).await
     }
 
+    /// Has a bucket keep a feed of its changes, if it keeps none yet. The feed has every write that
+    /// begins after this returns, and lasts as long as the bucket.
+    pub async fn add_feed(&self, bucket: &str) -> Result<()> {
+        self.change(bucket, Change::Feed(true)).await
+    }
+
     /// Changes how a bucket keeps replaced and deleted versions, and returns once that holds for every
     /// name. `edit` is given the present setting, or the default if there is none, and may run again.
     pub async fn set_versioning(&self, bucket: &str, edit: impl Fn(&mut Versioning)) -> Result<()> {

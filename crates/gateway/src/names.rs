@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES, SETTINGS_LEASE};
-use keelhaul_model::object::{CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets};
+use keelhaul_model::object::{CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets, Probe};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
 use prost::Message;
@@ -24,6 +24,11 @@ pub(crate) async fn head(call: Call<'_>, head: Head) -> Answer {
     let info = get::find(call, (&head.bucket, &head.name), versions, head.condition).await?.info;
     call.activity.reads(info.version);
     Ok(encode(&info))
+}
+
+pub(crate) async fn probe(call: Call<'_>, probe: Probe) -> Answer {
+    let bucket = call.session.object(Verb::Read, &probe.bucket, &probe.name)?;
+    Ok(encode(&call.catalog().objects().probe(bucket, &probe.name).await?))
 }
 
 pub(crate) async fn delete(call: Call<'_>, delete: Delete) -> Answer {

@@ -225,7 +225,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
     }
     match operation {
         Operation::Put(_) | Operation::Get(_) | Operation::Head(_) | Operation::Delete(_) => {}
-        Operation::Watch(_) | Operation::Follow(_) => {}
+        Operation::Watch(_) | Operation::Follow(_) | Operation::Probe(_) => {}
         Operation::Copy(_) => call.hold(WORK_BYTES + COPY_SOURCE_BYTES)?,
         _ => call.hold(WORK_BYTES)?,
     }
@@ -236,6 +236,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::Follow(it) => follow::follow(call, it).boxed(),
         Operation::Copy(copy) => copy::copy(call, copy).boxed(),
         Operation::Head(head) => call.work(move || names::head(call, head)).boxed(),
+        Operation::Probe(probe) => call.work(move || names::probe(call, probe)).boxed(),
         Operation::Delete(delete) => call.work(move || names::delete(call, delete)).boxed(),
         Operation::List(list) => names::list(call, list).boxed(),
         Operation::Set(it) => versions::set(call, it).boxed(),

@@ -62,10 +62,13 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
             let permit = if is_of_rules { Some(queue_for_lifecycle(call).await?) } else { None };
             let is_of_versioning = matches!(change, Change::Versioning(_));
             let is_of_log = matches!(change, Change::LogTo(_));
+            let is_of_feed = matches!(change, Change::Feed(_));
             commit(&catalog, bucket, revision, change).await?;
             let rest = async {
                 if is_of_versioning {
                     catalog.buckets().spread_versioning(bucket).await?;
+                } else if is_of_feed {
+                    catalog.buckets().add_feed(bucket).await?;
                 }
                 if is_of_log {
                     log::copy_to_map(&catalog, bucket).await?;
@@ -113,7 +116,7 @@ fn authorize<'a>(call: Call<'a>, request: &'a ConfigureBucket) -> Result<BucketN
     let (session, name) = (call.session, &*request.bucket);
     let verbs: &[Verb] = match request.change {
         None => &[],
-        Some(Change::RevokeUrl(_)) => &[Verb::Manage],
+        Some(Change::RevokeUrl(_) | Change::Feed(_)) => &[Verb::Manage],
         Some(Change::Document(_) | Change::LogTo(_)) => &[Verb::Manage, Verb::Read, Verb::List],
         Some(Change::Lifecycle(_) | Change::Versioning(_)) => &[Verb::Manage, Verb::Delete],
     };
@@ -189,6 +192,9 @@ async fn commit(
             _ = settings.documents.insert(name, content)
         }
         Change::LogTo(to) => settings.log_to = log::changed(settings.log_to.take(), to),
+        // The feed is in the bucket's own record. The new revision ties the request to this bucket.
+        Change::Feed(true) => {}
+        Change::Feed(false) => return Err(invalid("a feed ends only with its bucket")),
         Change::RevokeUrl(url) if settings.revoked_urls.contains(&url) => {}
         Change::RevokeUrl(url) => settings.revoked_urls.push(url),
     }

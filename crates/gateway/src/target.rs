@@ -19,6 +19,7 @@ impl<'a> Target<'a> {
             Operation::Get(it) => ("get", &it.bucket, &it.name),
             Operation::Follow(it) => ("follow", &it.bucket, &it.name),
             Operation::Head(it) => ("head", &it.bucket, &it.name),
+            Operation::Probe(it) => ("head", &it.bucket, &it.name),
             Operation::Delete(it) => ("delete", &it.bucket, &it.name),
             Operation::List(it) => ("list", &it.bucket, &it.prefix),
             Operation::Watch(it) => ("watch", &it.bucket, &it.prefix),

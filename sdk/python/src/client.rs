@@ -237,6 +237,11 @@ impl Client {
         })
     }
 
+    fn add_feed(&self, py: Python, bucket: String) -> PyResult<Call> {
+        let client = self.pool(py)?;
+        Call::new(py, format!("kh://{bucket}"), async move { Ok(client.add_feed(&bucket).await?) })
+    }
+
     fn delete_bucket(&self, py: Python, bucket: String) -> PyResult<Call> {
         let client = self.pool(py)?;
         Call::new(py, format!("kh://{bucket}"), async move {

@@ -18,6 +18,7 @@ pub(crate) mod live;
 pub(crate) mod multipart;
 pub(crate) mod objects;
 mod pinned;
+mod probe;
 pub(crate) mod purge;
 mod refusals;
 pub(crate) mod request;

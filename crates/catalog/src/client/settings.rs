@@ -124,6 +124,39 @@ impl Buckets<'_> {
         }
     }
 
+    /// Gives a bucket a feed (O-107). Any number of processes may do so at once.
+    ///
+    /// The root's record changes last. A range with no state takes each caller's word for whether there
+    /// is a feed, so a reader who had seen the record sooner would miss the writes of one who had not.
+    pub async fn add_feed(self, bucket: BucketName<'_>) -> Result<()> {
+        let (name, retry) = (bucket.tuple(), &mut self.router.retry());
+        let (root, key) = (&self.router.maps.root.shard, Space::Bucket.key(&name));
+        loop {
+            let [value] = root.with(Proof::Confirmed).values([key.clone()], retry).await?;
+            let record: Bucket = format::decode_value(&value)?.ok_or(Error::BucketNotFound)?;
+            if record.has_feed {
+                return Ok(());
+            } else if record.deleter.is_some() {
+                self.finish_delete(&name, record).await?;
+            } else if self
+                .everywhere(Action::AddFeed(record))
+                .await?
+                .iter()
+                .all(|it| *it == Reply::DONE)
+            {
+                let writes =
+                    vec![Entry::new(key.clone(), Some(&Bucket { has_feed: true, ..record }))];
+                let checks = vec![Entry { key: key.clone(), value }];
+                if root.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
+                    return Ok(());
+                }
+            } else {
+                self.reopen_everywhere(record).await;
+            }
+            retry.pause("the bucket is being changed or deleted").await?;
+        }
+    }
+
     /// The settings, and the checks that hold while neither they nor their bucket change.
     async fn read_settings(
         self,

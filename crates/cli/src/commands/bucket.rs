@@ -34,6 +34,9 @@ enum Command {
         /// Log every request to the bucket, under kh://OTHER[/PREFIX], for `keelhaul log`
         #[arg(long, value_name = "URL|off", group = "setting", value_parser = parse_log_to)]
         log_to: Option<LogTo>,
+        /// Keep a feed of its changes from now on, for `watch` and `mirror`. It ends only with the bucket
+        #[arg(long, group = "setting")]
+        feed: bool,
     },
     /// Print a bucket's settings
     #[command(alias = "get")]
@@ -66,6 +69,9 @@ pub(crate) async fn run(Args { command, cluster }: Args) -> anyhow::Result<()> {
                     client
                         .log_to(&url.bucket, to.as_ref().map(|it| (&*it.bucket, &*it.name)))
                         .await?;
+                }
+                if feed {
+                    client.add_feed(&url.bucket).await?;
                 }
                 if keep_old.is_some() || lock {
                     set(&client, &url.bucket, keep_old, lock).await?;

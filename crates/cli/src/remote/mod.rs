@@ -1,6 +1,7 @@
 //! What the client commands share: finding the cluster, naming things, and reporting.
 
 pub(crate) mod batch;
+mod dest;
 mod filter;
 pub(crate) mod output;
 pub(crate) mod part;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_model::units::Time;
 
+pub(crate) use self::dest::{Clients, DestCluster, have_same_buckets};
 pub(crate) use self::filter::Patterns;
 pub(crate) use self::url::{Location, Url};
 

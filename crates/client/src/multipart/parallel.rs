@@ -54,6 +54,27 @@ impl Client {
         self.put(bucket, name, source, options).await
     }
 
+    /// The first half of a [`put_parallel`](Self::put_parallel), for a caller that chooses its
+    /// condition only afterwards. Unless the upload is completed with the parts that this gives, it
+    /// expires in a few minutes.
+    pub async fn stage<S: Source + Clone + Sync>(
+        &self,
+        bucket: &str,
+        name: &str,
+        source: &S,
+    ) -> Result<(Multipart, Vec<PartInfo>)> {
+        let size = source.size().filter(|size| *size > 0 && source.is_replayable());
+        let unfit = || {
+            Error::new(ErrorKind::Invalid, "the source must be replayable, and have a size above 0")
+        };
+        let size = size.ok_or_else(unfit)?;
+        let upload = self.begin_multipart(bucket, name, MultipartOptions::default(), true).await?;
+        let upload =
+            upload.ok_or_else(|| Error::new(ErrorKind::KeyReused, "a new key has a result"))?;
+        let parts = upload.send_parts(source, size, false).await?;
+        Ok((upload, parts))
+    }
+
     /// Gives `None` if a put with the key has a result or a checkpoint already.
     async fn put_in_parts<S: Source + Clone + Sync>(
         &self,

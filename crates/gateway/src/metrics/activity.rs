@@ -45,6 +45,7 @@ impl Activity {
                 Some(Operation::Get(get)) => object(&get.bucket, &get.name),
                 Some(Operation::Follow(it)) => object(&it.bucket, &it.name),
                 Some(Operation::Head(head)) => object(&head.bucket, &head.name),
+                Some(Operation::Probe(probe)) => object(&probe.bucket, &probe.name),
                 Some(Operation::Delete(delete)) => object(&delete.bucket, &delete.name),
                 _ => String::new(),
             }

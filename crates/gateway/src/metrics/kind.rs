@@ -47,7 +47,7 @@ impl Kind {
             Operation::Follow(_) => Self::Follow,
             Operation::Get(_) => Self::Get,
             Operation::Copy(_) | Operation::Set(_) => Self::Copy,
-            Operation::Head(_) => Self::Head,
+            Operation::Head(_) | Operation::Probe(_) => Self::Head,
             Operation::Delete(_) | Operation::RemoveVersion(_) => Self::Delete,
             Operation::List(_) | Operation::ListVersions(_) => Self::List,
             Operation::CreateBucket(_)

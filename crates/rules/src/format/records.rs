@@ -307,6 +307,16 @@ pub struct Tombstone {
     pub version: Version,
 }
 
+impl Tombstone {
+    /// The number that the next version of a name with no object will follow. It never falls.
+    pub fn last_version(marker: &Option<Bytes>, own: &Option<Bytes>, guard: &Guard) -> Result<u64> {
+        Ok(match super::decode_value::<Kept>(marker)? {
+            Some(marker) => marker.record.info.version,
+            None => super::decode_value::<Self>(own)?.map_or(guard.floor, |it| it.version).0,
+        })
+    }
+}
+
 /// Its upload may never again cause a chunk to be named.
 #[derive(Clone, Copy, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
@@ -438,7 +448,7 @@ pub struct Bucket {
     /// How many deletes have succeeded. It tells a bucket from earlier ones of its name and id.
     #[prost(uint64, tag = "5")]
     pub generation: u64,
-    /// It never changes within a generation.
+    /// Within a generation it can only be set, and only once every range has a state that says so.
     #[prost(bool, tag = "6")]
     pub has_feed: bool,
     /// No write with a bound key found it missing later than this, before it was made (O-74).
@@ -449,8 +459,8 @@ pub struct Bucket {
 
 /// What one range knows of a bucket. Every write reads it.
 ///
-/// A range has none until the bucket's first delete, versioning or feed entry. Until then the
-/// bucket has had only one generation, so a caller's word on whether it has a feed cannot be stale.
+/// A range has none until the bucket's first delete, versioning, added feed or feed entry. Until then
+/// the bucket has had only one generation, so a caller's word on whether it has a feed cannot be stale.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct BucketState {
     /// The number of the last delete that the range has heard of: see [`Bucket::closings`].

@@ -4,6 +4,7 @@
 //! function of the command, the keys that it reads and the [`Context`]. A command may arrive twice,
 //! or long after it was sent, so every rule must be safe whenever it runs.
 
+mod absence;
 mod buckets;
 mod checkpoints;
 mod collect;
@@ -96,6 +97,7 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::ReopenBucket(open) => buckets::reopen(view, &open),
         Action::NoteRefusal(note) => buckets::note_refusal(view, &note),
         Action::SetVersioning(set) => buckets::set_versioning(view, set),
+        Action::AddFeed(bucket) => feed::add(view, &bucket),
         Action::Suspect(suspect) => Ok(collect::suspect(view, &suspect)),
         Action::Collect(collect) => collect::collect(view, collect),
         Action::RenewVersion(renew) => collect::renew_version(view, &renew),

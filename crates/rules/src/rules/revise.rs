@@ -174,7 +174,7 @@ fn promote(
 }
 
 /// The same version, with the number that follows `last`.
-fn renumbered(info: ObjectInfo, last: u64) -> ObjectInfo {
+pub(super) fn renumbered(info: ObjectInfo, last: u64) -> ObjectInfo {
     ObjectInfo { first_version: info.id(), version: Version(last).next().0, ..info }
 }
 

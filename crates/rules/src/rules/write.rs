@@ -11,7 +11,7 @@ use keelhaul_model::{Version, etag_digest};
 
 use super::versions::Versions;
 use super::view::View;
-use super::{checkpoints, collect, feed, live, multipart, revise};
+use super::{absence, checkpoints, collect, feed, live, multipart, revise};
 use crate::format::commands::{Content, Intent, Removal, Write, WriteStep};
 use crate::format::keys::{NamePosition, Note, Space};
 use crate::format::records::{BucketState, GarbageRecord, Outcome, Progress, Receipt, Record};
@@ -23,11 +23,18 @@ pub fn holds(condition: Option<&Condition>, object: Option<&ObjectInfo>) -> bool
     let version = object.map(|object| object.version);
     match condition.and_then(|condition| condition.test) {
         None => true,
-        Some(Test::Absent(_)) => version.is_none(),
+        Some(Test::Absent(_) | Test::AbsentSince(_)) => version.is_none(),
         Some(Test::Present(_)) => version.is_some(),
         Some(Test::Version(wanted)) => version == Some(wanted),
         Some(Test::NotVersion(unwanted)) => version != Some(unwanted),
         Some(Test::Etag(wanted)) => object.is_some_and(|it| etag_digest(&it.etag()) == wanted),
+    }
+}
+
+fn absent_since(intent: &Intent) -> Option<u64> {
+    match intent.condition?.test? {
+        Test::AbsentSince(number) => Some(number),
+        _ => None,
     }
 }
 
@@ -39,6 +46,8 @@ pub(super) struct State {
     pub(super) progress: Option<Progress>,
     /// A reservation holds the place of the key's receipt.
     pub(super) is_reserved: bool,
+    /// The write asks for a name that has stayed absent, and this one may not have (O-108).
+    is_disturbed: bool,
 }
 
 impl State {
@@ -57,7 +66,8 @@ impl State {
     }
 
     fn meets(&self, intent: &Intent) -> bool {
-        holds(intent.condition.as_ref(), self.record.as_ref().map(|record| &record.info))
+        !self.is_disturbed
+            && holds(intent.condition.as_ref(), self.record.as_ref().map(|record| &record.info))
     }
 
     /// Makes `receipt` that of a write whose condition is false.
@@ -154,7 +164,11 @@ fn admit(view: &mut View<'_>, intent: &Intent) -> Result<ControlFlow<Reply, Stat
     {
         return Err(Error::Superseded);
     }
-    Ok(Continue(State { bucket, record, progress, is_reserved }))
+    let is_disturbed = match absent_since(intent) {
+        Some(number) => absence::number(view, position)? != number,
+        None => false,
+    };
+    Ok(Continue(State { bucket, record, progress, is_reserved, is_disturbed }))
 }
 
 /// Makes `content` the object or the part, if the write's condition holds.
@@ -216,6 +230,8 @@ fn delete(
     } else if always_mark && versions.versioning.is_some() {
         view.need_room()?;
         receipt.marker = versions.delete(view, None)?;
+    } else if absent_since(intent).is_some() {
+        absence::raise(view, versions)?;
     }
     Ok(keep(view, intent, receipt))
 }

@@ -260,6 +260,10 @@ class AsyncClient(_core.BaseClient):
         """Makes a bucket. With `feed`, it records its changes for `watch`."""
         await run(self._pool.create_bucket(bucket, feed))
 
+    async def add_feed(self, bucket: str) -> None:
+        """Has a bucket that exists record its changes from now on, for `watch`."""
+        await run(self._pool.add_feed(bucket))
+
     async def delete_bucket(self, bucket: str) -> None:
         """Removes a bucket, if it is empty."""
         await run(self._pool.delete_bucket(bucket))

@@ -239,6 +239,10 @@ class Client(_core.BaseClient):
         """Makes a bucket. With `feed`, it records its changes for `watch`."""
         self._pool.create_bucket(bucket, feed).wait()
 
+    def add_feed(self, bucket: str) -> None:
+        """Has a bucket that exists record its changes from now on, for `watch`."""
+        self._pool.add_feed(bucket).wait()
+
     def delete_bucket(self, bucket: str) -> None:
         """Removes a bucket, if it is empty."""
         self._pool.delete_bucket(bucket).wait()

@@ -28,7 +28,7 @@ use self::plan::Tree;
 pub(super) use self::transfer::Copier;
 use crate::exit::Interrupted;
 use crate::remote::part::Part;
-use crate::remote::{Cluster, Location, Patterns, batch};
+use crate::remote::{Clients, Cluster, DestCluster, Location, Patterns, batch};
 
 #[derive(clap::Args)]
 #[command(override_usage = "keelhaul cp [OPTIONS] <SOURCE>... <DEST>
@@ -111,6 +111,8 @@ pub(super) struct Job {
     pub(super) patterns: Patterns,
     #[command(flatten)]
     cluster: Cluster,
+    #[command(flatten)]
+    dest_cluster: DestCluster,
 }
 
 /// How long an interrupted download gets to remove its temporary files.
@@ -156,8 +158,14 @@ impl Job {
             ensure!(!has_condition, "a part has no condition: give it to `upload finish`");
         }
         let absent = self.if_absent.then_some(Condition::Absent);
+        ensure!(!(is_download && self.dest_cluster.is_named()), "a download has no second cluster");
+        let reads_objects = sources.iter().any(|it| matches!(it, Location::Remote(_)));
+        let Clients { source: client, other, are_apart } =
+            self.dest_cluster.connect(&self.cluster, reads_objects)?;
         let copier = Arc::new(Copier {
-            client: self.cluster.connect()?,
+            client,
+            other,
+            are_apart,
             mode,
             extras,
             condition: self.if_version.map(Condition::Version).or(absent),
@@ -176,9 +184,10 @@ impl Job {
         let makes_files = matches!(dest, Location::Local(_));
         // A move would otherwise remove files that are outside its folder.
         let follows_links = mode == Mode::Copy;
-        let tree = self.recursive.then_some(Tree { patterns: self.patterns, follows_links });
+        let tree =
+            self.recursive.then_some(Tree { patterns: self.patterns, follows_links, are_apart });
         let roots = plan::roots(sources, dest)?;
-        if self.recursive {
+        if self.recursive && !are_apart {
             plan::expect_apart(&roots)?;
         }
         let work = copy(copier.clone(), roots, tree, self.jobs);

@@ -29,6 +29,8 @@ const WALK_AHEAD: usize = 1024;
 pub(super) struct Tree {
     pub(super) patterns: Patterns,
     pub(super) follows_links: bool,
+    /// The copies go to another cluster, so none can replace a source.
+    pub(super) are_apart: bool,
 }
 
 /// Where each source goes: a single one to `dest`, and several into it, under their own names.
@@ -121,7 +123,7 @@ pub(super) fn all(client: Client, roots: Vec<Pair>, tree: Option<Tree>, has_key:
 }
 
 /// A key is scoped to one name (O-15), so without the names nothing tells what became of it.
-fn unless_resent(error: anyhow::Error, has_key: bool) -> anyhow::Error {
+pub(super) fn unless_resent(error: anyhow::Error, has_key: bool) -> anyhow::Error {
     let doubt = "an earlier run with this key may have found what this one could not";
     if has_key { anyhow!("{}: {doubt}: {error:#}", ErrorKind::OutcomeUnknown) } else { error }
 }
@@ -133,7 +135,7 @@ async fn expand(
     has_key: bool,
 ) -> anyhow::Result<Pairs> {
     let alone = |root| Ok(stream::iter([Ok(one(root))]).boxed());
-    let Some(Tree { patterns, follows_links }) = tree else { return alone(root) };
+    let Some(Tree { patterns, follows_links, are_apart }) = tree else { return alone(root) };
     match (&root.source, &root.dest) {
         (Local(folder), Remote(url)) if folder.is_dir() => {
             // With a slash or a dot at its end, a link would pass for its folder.
@@ -149,7 +151,9 @@ async fn expand(
                 let missing = unless_resent(missing.context(url.clone()), has_key);
                 Ok(stream::iter([Ok(Err(missing))]).boxed())
             }
-            Found::Nothing | Found::Folder => list(&client, url.folder(), dest.clone(), patterns),
+            Found::Nothing | Found::Folder => {
+                list(&client, url.folder(), dest.clone(), patterns, are_apart)
+            }
             Found::Object if patterns.is_empty() => alone(root),
             Found::Object => bail!("{url} is not a folder, so patterns do not apply"),
         },
@@ -207,8 +211,16 @@ fn upload_of(entry: &walkdir::DirEntry, folder: &Path, dest: &Url) -> anyhow::Re
     Ok(Pair { dest: Remote(dest.join(name)), source })
 }
 
-fn list(client: &Client, folder: Url, dest: Location, patterns: Patterns) -> anyhow::Result<Pairs> {
-    if let Remote(dest) = &dest {
+fn list(
+    client: &Client,
+    folder: Url,
+    dest: Location,
+    patterns: Patterns,
+    are_apart: bool,
+) -> anyhow::Result<Pairs> {
+    if let Remote(dest) = &dest
+        && !are_apart
+    {
         // The list would meet the copies, and never end.
         let is_inside =
             dest.bucket == folder.bucket && dest.folder().name.starts_with(&folder.name);
@@ -224,12 +236,12 @@ fn list(client: &Client, folder: Url, dest: Location, patterns: Patterns) -> any
     let entries = client.list(&folder.bucket, folder.as_prefix()).try_filter(is_wanted);
     let pairs = entries.map(move |entry| {
         let source = folder.with_name(entry.with_context(|| folder.clone())?.name);
-        Ok(copy_of(source, &folder, &dest))
+        Ok(copy_of(source, &folder, &dest, are_apart))
     });
     Ok(pairs.boxed())
 }
 
-fn copy_of(source: Url, folder: &Url, dest: &Location) -> anyhow::Result<Pair> {
+fn copy_of(source: Url, folder: &Url, dest: &Location, are_apart: bool) -> anyhow::Result<Pair> {
     let name = source.name.strip_prefix(&folder.name);
     let name = name.with_context(|| format!("{source} is not in {folder}"))?;
     let dest = match dest {
@@ -240,7 +252,7 @@ fn copy_of(source: Url, folder: &Url, dest: &Location) -> anyhow::Result<Pair> {
             // From `logs/` up to its bucket, `logs/logs/a` would replace `logs/a`, perhaps unread.
             let copy = url.folder().join(name);
             let is_inside = copy.bucket == folder.bucket && copy.name.starts_with(&folder.name);
-            ensure!(!is_inside, "cannot copy {source} into {folder} itself");
+            ensure!(are_apart || !is_inside, "cannot copy {source} into {folder} itself");
             Remote(copy)
         }
         Standard => Standard,

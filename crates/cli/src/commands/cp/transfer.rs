@@ -6,8 +6,8 @@ use std::io;
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use keelhaul_client::{
-    Client, Condition, CopyOptions, FileSource, GetOptions, Metadata, ObjectInfo, Pages,
-    PutOptions, ReaderSource, Source,
+    Client, Condition, CopyOptions, FileSource, GetOptions, Metadata, ObjectInfo, ObjectSource,
+    Pages, PutOptions, ReaderSource, Source, Tag,
 };
 use keelhaul_s3::content_type_of;
 use tokio::task::spawn_blocking;
@@ -15,11 +15,11 @@ use tokio_util::task::TaskTracker;
 
 use super::local::{self, Staged};
 use super::original::Original;
-use super::plan::Pair;
+use super::plan::{Pair, unless_resent};
 use super::program::Program;
 use super::{Extras, Mode, metadata};
 use crate::remote::Location::{self, Local, Remote, Standard};
-use crate::remote::{Url, output};
+use crate::remote::{Clients, Url, output};
 
 /// A smaller file is sent again sooner than the gateway could say how much of it is saved.
 const WORTH_RESUMING: u64 = 1 << 20;
@@ -27,6 +27,10 @@ const WORTH_RESUMING: u64 = 1 << 20;
 /// What the copies of one command share.
 pub(crate) struct Copier {
     pub(crate) client: Client,
+    /// That of DEST, if it has one of its own.
+    pub(super) other: Option<Client>,
+    /// Whether one URL means different objects to the two.
+    pub(super) are_apart: bool,
     pub(super) mode: Mode,
     pub(super) extras: Extras,
     pub(super) condition: Option<Condition>,
@@ -40,9 +44,11 @@ pub(crate) struct Copier {
 
 impl Copier {
     /// One that sets no key, condition or metadata, and prints nothing.
-    pub(crate) fn plain(client: Client, bar: ProgressBar) -> Self {
+    pub(crate) fn plain(Clients { source, other, are_apart }: Clients, bar: ProgressBar) -> Self {
         Self {
-            client,
+            client: source,
+            other,
+            are_apart,
             mode: Mode::Copy,
             extras: Extras::default(),
             condition: None,
@@ -54,11 +60,15 @@ impl Copier {
         }
     }
 
+    pub(crate) fn dest_client(&self) -> &Client {
+        self.other.as_ref().unwrap_or(&self.client)
+    }
+
     pub(crate) async fn copy(&self, Pair { source, dest }: Pair) -> anyhow::Result<()> {
         let original = match self.mode {
             Mode::Copy => None,
             Mode::Move => {
-                ensure!(source != dest, "cannot move {source} to itself");
+                ensure!(self.are_apart || source != dest, "cannot move {source} to itself");
                 Some(
                     Original::find(&self.client, &source)
                         .await
@@ -93,6 +103,20 @@ impl Copier {
 
     async fn copy_object(&self, from: &Url, to: &Url) -> anyhow::Result<ObjectInfo> {
         ensure!(self.extras.size.is_none(), "--size is for uploads");
+        if let Some(other) = &self.other {
+            let source =
+                ObjectSource::open(&self.client, &from.bucket, &from.name, self.extras.version);
+            let source =
+                source.await.map_err(|it| unless_resent(it.into(), self.extras.key.is_some()))?;
+            let kept = source.info().metadata.clone().filter(|_| !self.replaces_metadata);
+            let stored = match &self.metadata {
+                Some(changes) => metadata::merged(kept, changes, to),
+                None => kept.unwrap_or_default(),
+            };
+            let (source, options) = self.prepare(source, stored);
+            let put = Box::pin(other.put_parallel(&to.bucket, &to.name, source, options));
+            return Ok(output::written(put.await?));
+        }
         let mut options = CopyOptions {
             key: self.extras.key.clone(),
             condition: self.condition,
@@ -153,7 +177,8 @@ impl Copier {
             return self.send(source, url, stored).await;
         }
         let (source, options) = self.prepare(source, stored);
-        let written = self.client.put_parallel(&url.bucket, &url.name, source, options).await?;
+        let written =
+            self.dest_client().put_parallel(&url.bucket, &url.name, source, options).await?;
         Ok(output::written(written))
     }
 
@@ -167,10 +192,10 @@ impl Copier {
         let (source, options) = self.prepare(source, stored);
         Ok(output::written(match self.extras.part {
             Some((id, number)) => {
-                let upload = self.client.multipart(bucket, name, id);
+                let upload = self.dest_client().multipart(bucket, name, id);
                 upload.put_part(number, source, options.key).await?.into()
             }
-            None => self.client.put(bucket, name, source, options).await?,
+            None => self.dest_client().put(bucket, name, source, options).await?,
         }))
     }
 
@@ -234,5 +259,9 @@ impl<S: Source> Source for Metered<'_, S> {
 
     async fn confirm(&mut self, checksum: u64) -> io::Result<()> {
         self.source.confirm(checksum).await
+    }
+
+    fn tag(&self) -> Option<Tag> {
+        self.source.tag()
     }
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use self::side::{Inventory, Item, Side};
 use super::cp::{self, Copier, Pair};
-use crate::remote::{Cluster, Location, Patterns, batch, output};
+use crate::remote::{Cluster, DestCluster, Location, Patterns, batch, output};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -43,22 +43,26 @@ pub(crate) struct Args {
     patterns: Patterns,
     #[command(flatten)]
     cluster: Cluster,
+    #[command(flatten)]
+    dest_cluster: DestCluster,
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
-    let client = args.cluster.connect()?;
     let (source, dest) = (Side::new(&args.source)?, Side::new(&args.dest)?);
+    let is_download = matches!(dest, Side::Disk(_));
+    ensure!(!(is_download && args.dest_cluster.is_named()), "a download has no second cluster");
+    let clients = args.dest_cluster.connect(&args.cluster, matches!(source, Side::Store(_)))?;
     match (&source, &dest) {
         (Side::Disk(_), Side::Disk(_)) => {
             bail!("one of SOURCE and DEST must be kh://BUCKET/FOLDER")
         }
-        (Side::Store(a), Side::Store(b)) if a.bucket == b.bucket => {
+        (Side::Store(a), Side::Store(b)) if a.bucket == b.bucket && !clients.are_apart => {
             let overlap = a.name.starts_with(&b.name) || b.name.starts_with(&a.name);
             ensure!(!overlap, "{a} and {b} overlap");
         }
         _ => {}
     }
-    let copier = Copier::plain(client, cp::progress_bar(false)?);
+    let copier = Copier::plain(clients, cp::progress_bar(false)?);
     let sync = Arc::new(Synchronizer { copier, source, dest, args });
     let (work, Copier { tasks, bar, .. }) = (sync.clone().run(), &sync.copier);
     let result = match sync.dest {
@@ -117,7 +121,7 @@ impl Synchronizer {
         let (client, patterns) = (&self.copier.client, &self.args.patterns);
         let (mut wanted, mut found) = tokio::try_join!(
             self.source.list_source(client, patterns),
-            self.dest.list_dest(client, patterns)
+            self.dest.list_dest(self.copier.dest_client(), patterns)
         )?;
         // A mistyped folder must not empty the other side.
         if let Side::Store(url) = &self.source
@@ -171,7 +175,7 @@ impl Synchronizer {
 
     async fn remove(self: Arc<Self>, name: String) -> anyhow::Result<()> {
         if !self.args.dry_run {
-            let removed = self.dest.remove(&self.copier.client, &name).await;
+            let removed = self.dest.remove(self.copier.dest_client(), &name).await;
             removed.with_context(|| format!("removing {}", output::printable(&name)))?;
         }
         self.report("delete", &name)

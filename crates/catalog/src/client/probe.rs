@@ -1,0 +1,38 @@
+//! Describes a name, even one that has no object (O-108).
+
+use keelhaul_model::object::Probed;
+
+use super::objects::{Object, Objects};
+use super::router::Destination;
+use crate::format::keys;
+use crate::format::records::{BucketState, Tombstone};
+use crate::map::routes::Range;
+use crate::transport::{Query, Work};
+use crate::{BucketName, Result};
+
+impl Objects<'_> {
+    /// The name's object or else its number, in one linearizable read.
+    pub async fn probe(self, bucket: BucketName<'_>, name: &str) -> Result<Probed> {
+        let buckets = self.0.buckets();
+        let retry = &mut buckets.router.retry();
+        let (bucket, at) = buckets.locate(bucket, name, retry).await?;
+        buckets.router.admit(Work::Read, &at, retry).await?;
+        let query = |range: &Range| {
+            let state = keys::bucket_state(&range.start, bucket.id);
+            Query::keys([state, at.object(), at.marker(), at.tombstone()])
+        };
+        let (_, guard, answer) =
+            buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;
+        let values = &answer.values;
+        if BucketState::shows_closed(&values[0])? {
+            buckets.current_record(&bucket, retry).await?;
+        }
+        Ok(match &values[1] {
+            Some(record) => Probed { object: Some(Object::decode(record)?.info), absent_since: 0 },
+            None => {
+                let absent_since = Tombstone::last_version(&values[2], &values[3], &guard)?;
+                Probed { object: None, absent_since }
+            }
+        })
+    }
+}

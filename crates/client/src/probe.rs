@@ -1,0 +1,27 @@
+//! What a writer needs in order to notice that something has changed since it looked.
+
+use keelhaul_model::object::request::Operation as Request;
+use keelhaul_model::object::{Probe, Probed};
+
+use crate::operation::Operation;
+use crate::requests::Reply;
+use crate::{Client, Condition, ObjectInfo, Result};
+
+impl Client {
+    /// Gives a name's object if it has one, and a condition that no longer holds once the name has
+    /// been written (O-108). Unlike [`Condition::Absent`], that notices a put and then a delete.
+    pub async fn probe(&self, bucket: &str, name: &str) -> Result<(Option<ObjectInfo>, Condition)> {
+        let request = |_| Request::Probe(Probe { bucket: bucket.into(), name: name.into() });
+        let version = |it: &Probed| Some(it.object.as_ref()?.version);
+        let probed = Operation::read(self).call(request, Reply::Answer, version).await?;
+        let absent = Condition::AbsentSince(probed.absent_since);
+        let unchanged = version(&probed).map_or(absent, Condition::Version);
+        Ok((probed.object, unchanged))
+    }
+
+    /// A number that changes when the cluster is recovered, and so may have lost writes (O-73). It
+    /// takes no request.
+    pub async fn origin(&self) -> Result<u64> {
+        Ok(self.new_key().await?.to_wire().origin.unwrap_or(0))
+    }
+}
