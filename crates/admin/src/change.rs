@@ -253,7 +253,7 @@ fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
         let domains = nodes.chunk_by(|a, b| topology.domain(a) == topology.domain(b));
         batches.extend(domains.map(<[_]>::to_vec));
     }
-    for role in [Role::Gateway, Role::S3, Role::Keeper] {
+    for role in [Role::Gateway, Role::S3, Role::Mirror, Role::Keeper] {
         batches.extend(topology.of(role).map(|it| vec![it]));
     }
     batches

@@ -22,12 +22,19 @@ pub enum Role {
     Keeper,
     /// An S3 front. To the cluster it is a client, so it has a token and no certificate.
     S3,
+    /// Copies a bucket from or to another cluster. It is a client too.
+    Mirror,
 }
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 5] =
-        [Self::Gateway, Self::Storage, Self::Catalog, Self::Keeper, Self::S3];
+    pub const ALL: [Self; 6] =
+        [Self::Gateway, Self::Storage, Self::Catalog, Self::Keeper, Self::S3, Self::Mirror];
+
+    /// Whether it has a token in place of a certificate, and no node dials it.
+    pub fn is_client(self) -> bool {
+        matches!(self, Self::S3 | Self::Mirror)
+    }
 
     /// Its name in configs, certificates and reports.
     pub fn as_str(self) -> &'static str {
@@ -37,6 +44,7 @@ impl Role {
             Self::Catalog => "catalog",
             Self::Keeper => "keeper",
             Self::S3 => "s3",
+            Self::Mirror => "mirror",
         }
     }
 
@@ -62,7 +70,9 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let role = Self::ALL.into_iter().find(|role| role.as_str() == text);
-        role.ok_or_else(|| format!("{text:?} is not gateway, storage, catalog, keeper or s3"))
+        role.ok_or_else(|| {
+            format!("{text:?} is not gateway, storage, catalog, keeper, s3 or mirror")
+        })
     }
 }
 
@@ -83,7 +93,7 @@ impl Peer {
         let peer = certificate.valid_dns_names().find_map(|dns_name| {
             let (name, role) = dns_name.strip_suffix(".keelhaul")?.split_once('.')?;
             Some(Self {
-                role: role.parse().ok().filter(|it| *it != Role::S3)?,
+                role: role.parse::<Role>().ok().filter(|it| !it.is_client())?,
                 name: name.to_owned(),
             })
         });

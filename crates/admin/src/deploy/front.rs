@@ -25,9 +25,30 @@ pub fn keys_path(dir: &Path, name: &str) -> PathBuf {
 
 /// For a front that is a node of its own.
 pub(super) fn write_credentials(topology: &Topology, dir: &Path, name: &str) -> anyhow::Result<()> {
+    write_keys(dir, name)?;
+    write_client(topology, dir, name)
+}
+
+/// A mirror has no keys. Its token has a subject of its own, so that it can be revoked alone.
+pub(super) fn write_for_mirror(topology: &Topology, dir: &Path, name: &str) -> anyhow::Result<()> {
+    write_token(dir, name, name)?;
+    write_client(topology, dir, name)
+}
+
+fn write_token(dir: &Path, name: &str, subject: &str) -> anyhow::Result<()> {
+    let path = node_dir(dir, name).join("token");
+    if !path.exists() {
+        let claims = Claims::unrestricted("default", subject, OWNER_TOKEN_LIFETIME);
+        let token =
+            Signer::load(&dir.join("token.key"))?.sign(&Claims { admin: false, ..claims })?;
+        files::write_private(&path, &token)?;
+    }
+    Ok(())
+}
+
+fn write_client(topology: &Topology, dir: &Path, name: &str) -> anyhow::Result<()> {
     let folder = node_dir(dir, name);
     update(&folder.join("ca.pem"), &files::read(&dir.join("ca.pem"))?)?;
-    write_keys(dir, name)?;
     let path = folder.join("client.toml");
     let client = match path.exists() {
         true => config::load(&path, &[])?,
@@ -38,14 +59,8 @@ pub(super) fn write_credentials(topology: &Topology, dir: &Path, name: &str) -> 
 
 /// The token and the keys are written once, and are then the operator's to change.
 pub(super) fn write_keys(dir: &Path, name: &str) -> anyhow::Result<()> {
-    let folder = node_dir(dir, name);
-    if !folder.join("token").exists() {
-        // An idempotency key must be known at any front, even one that runs on the owner's config.
-        let claims = Claims::unrestricted("default", OWNER, OWNER_TOKEN_LIFETIME);
-        let token =
-            Signer::load(&dir.join("token.key"))?.sign(&Claims { admin: false, ..claims })?;
-        files::write_private(&folder.join("token"), &token)?;
-    }
+    // An idempotency key must be known at any front, even one that runs on the owner's config.
+    write_token(dir, name, OWNER)?;
     let path = keys_path(dir, name);
     if path.exists() {
         change_keys(&path, |keys| give_twin(dir, keys))?;

@@ -116,6 +116,8 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
         }
         if node.role == Role::S3 {
             front::write_credentials(topology, dir, &node.name)?;
+        } else if node.role == Role::Mirror {
+            front::write_for_mirror(topology, dir, &node.name)?;
         } else if !folder.join("node.pem").exists() {
             authority(dir)?.issue(node.role, &node.name, &[])?.save(&folder, "node")?;
         }

@@ -27,6 +27,7 @@ pub(super) fn config(
 ) -> anyhow::Result<String> {
     let mut table = match node.role {
         Role::S3 => front_defaults(topology, node),
+        Role::Mirror => mirror_defaults(topology, node),
         _ => defaults(topology, life, roster, node)?,
     };
     for settings in [topology.settings.get(&node.role), node.settings.as_ref()] {
@@ -54,6 +55,14 @@ fn check(node: &Node, text: &str) -> anyhow::Result<()> {
             config::parse::<keelhaul_shard::Config>(text, name, &[])?.less_program()?.check()?
         }
         Role::S3 => drop(config::parse::<keelhaul_s3::ConfigFile>(text, name, &[])?),
+        Role::Mirror => {
+            let config: keelhaul_mirror::ConfigFile = config::parse(text, name, &[])?;
+            let names_other = *config.source_config != *config.dest_config;
+            anyhow::ensure!(
+                names_other,
+                "name the other cluster in `source_config` or `dest_config`"
+            );
+        }
     }
     Ok(())
 }
@@ -101,7 +110,7 @@ fn defaults(
         Role::Gateway => fields.push(("token_keys", vec!["token.pub"].into())),
         Role::Keeper => fields.push(("roster", Value::try_from(roster)?)),
         Role::Storage => fields.push(data_dir),
-        Role::S3 => {}
+        Role::S3 | Role::Mirror => {}
         Role::Catalog => {
             let shard = node.shard.unwrap_or(ShardId(0));
             let member =
@@ -127,6 +136,20 @@ fn front_defaults(topology: &Topology, node: &Node) -> Table {
         metrics = metrics
         client = "client.toml"
         keys = "keys.toml"
+    };
+    table.extend(thread_share(topology, node).map(|it| ("threads".into(), (it as i64).into())));
+    table
+}
+
+/// Both ends of a mirror are in this cluster, until its settings name another for one of them.
+fn mirror_defaults(topology: &Topology, node: &Node) -> Table {
+    let (name, metrics) =
+        (node.name.clone(), topology.machine(node).bind(node.metrics_port()).to_string());
+    let mut table = toml::toml! {
+        name = name
+        metrics = metrics
+        source_config = "client.toml"
+        dest_config = "client.toml"
     };
     table.extend(thread_share(topology, node).map(|it| ("threads".into(), (it as i64).into())));
     table
@@ -216,7 +239,7 @@ fn thread_share(topology: &Topology, node: &Node) -> Option<usize> {
         Role::Gateway => chosen_memory(topology, node)
             .map_or(8, |memory| (memory.0 / MEMORY_PER_GATEWAY_THREAD.0).max(8) as usize),
         Role::S3 => 8,
-        Role::Storage | Role::Catalog => 4,
+        Role::Storage | Role::Catalog | Role::Mirror => 4,
         Role::Keeper => 2,
     };
     Some((cores / neighbours(topology, node, node.role)).clamp(2, cap).min(cores))

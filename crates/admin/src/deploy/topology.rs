@@ -280,7 +280,7 @@ impl Topology {
     /// Every machine takes a loopback address, or 0.0.0.0, for itself.
     fn check_reach(&self) -> anyhow::Result<()> {
         // No node dials a front, and one process has no other machine.
-        let dialled = self.nodes.iter().filter(|it| it.role != Role::S3 && !self.single_process);
+        let dialled = self.nodes.iter().filter(|it| !it.role.is_client() && !self.single_process);
         let (inward, outward): (Vec<_>, Vec<_>) = dialled
             .filter_map(|node| Some((&node.machine, self.machine(node).ip()?)))
             .partition(|(_, ip)| ip.is_loopback() || ip.is_unspecified());

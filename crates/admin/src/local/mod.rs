@@ -239,8 +239,11 @@ impl Cluster {
     fn stop_nodes(&self, signal: Signal) -> anyhow::Result<()> {
         let _lock = lock(&self.dir)?;
         // Fronts and gateways need the others in order to drain, and keepers would set about repairs.
-        let order: [&[Role]; 3] =
-            [&[Role::S3], &[Role::Gateway, Role::Keeper], &[Role::Storage, Role::Catalog]];
+        let order: [&[Role]; 3] = [
+            &[Role::S3, Role::Mirror],
+            &[Role::Gateway, Role::Keeper],
+            &[Role::Storage, Role::Catalog],
+        ];
         for roles in order {
             let units = self.units.iter().filter(|unit| roles.contains(&unit.role));
             stop(&units.map(|unit| &unit.pid).collect::<Vec<_>>(), signal)?;

@@ -68,7 +68,7 @@ impl Shape {
             node.data_dir = match node.role {
                 Role::Storage => Some("../../data/chunks".into()),
                 Role::Catalog => Some("../../data/catalog".into()),
-                Role::Gateway | Role::Keeper | Role::S3 => None,
+                Role::Gateway | Role::Keeper | Role::S3 | Role::Mirror => None,
             };
         }
         if let Self::SingleProcess { listen: Some(listen) } = self {

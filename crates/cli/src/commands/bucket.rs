@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use clap::ArgGroup;
 use keelhaul_client::{Client, KeepOld, Versioning};
+use keelhaul_mirror::Report;
 use keelhaul_model::units::Time;
 use serde_json::json;
 
@@ -107,6 +108,7 @@ async fn set(
 async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
     let settings = client.bucket_settings(bucket).await?;
     let versioning = settings.versioning.unwrap_or_default();
+    let mirrors = Report::all_in(&settings);
     let log_to = settings.log_to.map(|to| format!("kh://{}/{}", to.bucket, to.prefix));
     let feed = client.list_buckets().await?.iter().any(|it| it.name == bucket && it.feed);
     let (keep_old, locked) = (KeepOld::from(&versioning).to_string(), versioning.locked);
@@ -119,6 +121,7 @@ async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
             "locked": locked,
             "s3_retention": retention,
             "log_to": log_to,
+            "mirrors": mirrors,
         }))?);
     }
     let field = |name: &str, value: &str| output::line(format!("{name:<13} {value}"));
@@ -127,6 +130,7 @@ async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
     field("keep old", &keep_old)?;
     field("locked", yes_or_no(locked))?;
     log_to.map_or(Ok(()), |url| field("log to", &url))?;
+    mirrors.iter().try_for_each(|it| field("mirror", &it.to_string()))?;
     Ok(retention.map_or(Ok(()), |time| field("S3 retention", &time))?)
 }
 

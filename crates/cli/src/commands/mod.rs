@@ -17,6 +17,7 @@ mod log;
 mod ls;
 mod machine;
 mod mb;
+mod mirror;
 mod mv;
 mod policy;
 mod presign;
@@ -61,6 +62,8 @@ pub(crate) enum Command {
     Mv(mv::Args),
     /// Make one folder like another, copying only what differs
     Sync(sync::Args),
+    /// Copy a bucket to another cluster, and go on copying its changes
+    Mirror(mirror::Args),
     /// Write an object to standard output
     Cat(cat::Args),
     /// Describe an object
@@ -139,6 +142,7 @@ impl Command {
             Self::Cp(args) => runtime::block_on(Some(CLIENT_THREADS), cp::run(args)),
             Self::Mv(args) => runtime::block_on(Some(CLIENT_THREADS), mv::run(args)),
             Self::Sync(args) => runtime::block_on(Some(CLIENT_THREADS), sync::run(args)),
+            Self::Mirror(args) => mirror::run(&args),
             Self::Cat(args) => runtime::block_on(Some(1), cat::run(args)),
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
@@ -180,6 +184,7 @@ impl Command {
                 Level::WARN
             }
             Self::Serve(_) | Self::Gateway(_) | Self::Storage(_) | Self::Keeper(_) => Level::INFO,
+            Self::Mirror(args) if args.serves() => Level::INFO,
             Self::S3(args) if args.is_node() => Level::INFO,
             Self::Catalog(args) if args.serves() => Level::INFO,
             _ => Level::WARN,

@@ -72,7 +72,9 @@ impl<E: Engine> Service for Run<E> {
             }
             Role::Keeper => Caller::Writer(None),
             Role::Storage => Caller::Reader,
-            Role::S3 => return Err(refuse("an S3 front is a client of the gateways".into())),
+            Role::S3 | Role::Mirror => {
+                return Err(refuse("that role is a client of the gateways".into()));
+            }
         };
         let session = Session { caller, is_known: AtomicBool::new(false) };
         Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })

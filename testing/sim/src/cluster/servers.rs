@@ -71,7 +71,7 @@ impl Server {
                     vec![credentials.token_key(machine.name).into()],
                 )
             }),
-            Role::S3 => unreachable!("a front is no part of the cluster"),
+            Role::S3 | Role::Mirror => unreachable!("a client is no part of the cluster"),
             Role::Keeper => Self::Keeper(keeper(node, catalog, settings, roster)),
             Role::Storage => {
                 let config = keelhaul_storage::Config {

@@ -160,7 +160,7 @@ impl World {
                 roster.storage.insert(name, Storage { address, domain, drain: false, class });
             }
             Role::Catalog => unreachable!("members come with their shard"),
-            Role::S3 => unreachable!("a front is no part of the cluster"),
+            Role::S3 | Role::Mirror => unreachable!("a client is no part of the cluster"),
         }
         machine
     }

@@ -1,0 +1,206 @@
+//! Brings one name up to date.
+//!
+//! It looks at the destination first and at the source second, and writes only if the destination has
+//! not changed since. So of two writes that succeed, the later one has read the source later.
+
+use keelhaul_client::{
+    Client, CompleteOptions, Condition, DeleteOptions, ErrorKind, Metadata, ObjectInfo,
+    ObjectSource, PutOptions, SetOptions, Tag,
+};
+
+use crate::error::{Error, Result};
+use crate::lanes::{LARGE_BYTES, Lanes};
+use crate::metrics::Metrics;
+use crate::route::Route;
+
+/// What else may be on its way to a name at the destination, from a mirror that is paused or dead.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Rivals {
+    /// Nothing that this look has to stop.
+    None,
+    /// This version of the source's, or with `None`, a delete.
+    Only(Option<u64>),
+    Any,
+}
+
+pub(crate) struct Copier {
+    pub(crate) source: Client,
+    pub(crate) dest: Client,
+    pub(crate) route: Route,
+    pub(crate) metrics: Metrics,
+    pub(crate) lanes: Lanes,
+    pub(crate) source_origin: u64,
+}
+
+/// A name in full, at the source and at the destination.
+struct Pair {
+    from: String,
+    to: String,
+}
+
+impl Copier {
+    /// Gives `name` a state that the source has had since this call. `size` is what it is likely to have.
+    pub(crate) async fn update(&self, name: &str, size: u64, rivals: Rivals) -> Result<()> {
+        let _turn = self.lanes.enter(size).await;
+        let pair =
+            Pair { from: self.route.source.full_name(name), to: self.route.dest.full_name(name) };
+        loop {
+            // Boxed, so that the many names which wait do not carry room for it.
+            match Box::pin(self.attempt(&pair, size, rivals)).await {
+                Err(Error::Dest(error)) if error.cause_kind() == ErrorKind::ConditionFailed => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn attempt(&self, pair: &Pair, size: u64, rivals: Rivals) -> Result<()> {
+        let probed = self.dest.probe(&self.route.dest.bucket, &pair.to).await;
+        let (found, unchanged) = probed.map_err(Error::Dest)?;
+        // A get saves a round trip if the bytes are needed, and wastes the link if they are not.
+        let is_new = size <= LARGE_BYTES && found.as_ref().is_none_or(|it| it.size != size);
+        let body = if is_new { if_found(self.open(pair, None).await)? } else { None };
+        let wanted = if is_new {
+            body.as_ref().map(|it| it.info().clone())
+        } else {
+            self.head(pair).await?
+        };
+        self.expect_same_source().await?;
+        self.metrics.compared.inc();
+
+        // Even if the two agree, a rival could land later, with nobody left to put that right.
+        let version = wanted.as_ref().map(|it| it.version);
+        let must_fence = rivals != Rivals::None && rivals != Rivals::Only(version);
+        match (wanted, found) {
+            (None, found) if self.route.deletes && (found.is_some() || must_fence) => {
+                self.delete(pair, unchanged).await
+            }
+            (None, _) => Ok(()),
+            (Some(wanted), Some(found))
+                if (wanted.size, wanted.checksum) == (found.size, found.checksum) =>
+            {
+                if labels(&wanted) != labels(&found) {
+                    self.set(pair, unchanged, relabelling(&wanted)).await?;
+                    self.metrics.copied.inc();
+                } else if must_fence {
+                    let renumber = SetOptions { in_place: true, ..SetOptions::default() };
+                    self.set(pair, unchanged, renumber).await?;
+                }
+                Ok(())
+            }
+            (Some(wanted), _) => {
+                let body = match body {
+                    Some(body) => body,
+                    None => self.open(pair, version).await.map_err(Error::Source)?,
+                };
+                match wanted.size <= LARGE_BYTES {
+                    true => self.put(pair, unchanged, body).await?,
+                    false => Box::pin(self.put_in_parts(pair, unchanged, body)).await?,
+                }
+                self.metrics.copied.inc();
+                self.metrics.copied_bytes.inc_by(wanted.size);
+                Ok(())
+            }
+        }
+    }
+
+    /// A recovery gives old bytes new versions, which must not replace what the source has lost.
+    pub(crate) async fn expect_same_source(&self) -> Result<()> {
+        let origin = self.source.origin().await.map_err(Error::Source)?;
+        if origin == self.source_origin { Ok(()) } else { Err(Error::SourceWentBack) }
+    }
+
+    async fn head(&self, pair: &Pair) -> Result<Option<ObjectInfo>> {
+        if_found(self.source.head(&self.route.source.bucket, &pair.from, None).await)
+    }
+
+    async fn open(
+        &self,
+        pair: &Pair,
+        version: Option<u64>,
+    ) -> keelhaul_client::Result<ObjectSource> {
+        ObjectSource::open(&self.source, &self.route.source.bucket, &pair.from, version).await
+    }
+
+    async fn delete(&self, pair: &Pair, unchanged: Condition) -> Result<()> {
+        let options = DeleteOptions { condition: Some(unchanged), ..DeleteOptions::default() };
+        let deleted = self.dest.delete(&self.route.dest.bucket, &pair.to, options).await;
+        self.metrics.deleted.inc_by(deleted.map_err(Error::Dest)?.is_some().into());
+        Ok(())
+    }
+
+    async fn set(&self, pair: &Pair, unchanged: Condition, options: SetOptions) -> Result<()> {
+        let options = SetOptions { condition: Some(unchanged), ..options };
+        self.dest
+            .set(&self.route.dest.bucket, &pair.to, options)
+            .await
+            .map(drop)
+            .map_err(Error::Dest)
+    }
+
+    async fn put(&self, pair: &Pair, unchanged: Condition, body: ObjectSource) -> Result<()> {
+        let (metadata, _) = labels(body.info());
+        let options = PutOptions { condition: Some(unchanged), metadata, ..PutOptions::default() };
+        let written = self.dest.put(&self.route.dest.bucket, &pair.to, body, options).await;
+        written.map(drop).map_err(Error::Dest)
+    }
+
+    /// An absent name's condition can become false through other names' deletes. In the hours that a
+    /// large object may take it surely would, so the look is repeated without the bytes.
+    async fn put_in_parts(
+        &self,
+        pair: &Pair,
+        mut unchanged: Condition,
+        opened: ObjectSource,
+    ) -> Result<()> {
+        // Each part has a download of its own, and a clone has none.
+        let (bucket, body) = (&self.route.dest.bucket, opened.clone());
+        drop(opened);
+        let (upload, parts) =
+            self.dest.stage(bucket, &pair.to, &body).await.map_err(Error::Dest)?;
+        loop {
+            let (metadata, tag) = (Some(labels(body.info()).0), body.info().tag.clone());
+            let options = CompleteOptions {
+                condition: Some(unchanged),
+                metadata,
+                tag,
+                ..CompleteOptions::default()
+            };
+            let refusal = match upload.complete(&parts, options).await {
+                Err(error) if error.kind() == ErrorKind::ConditionFailed => error,
+                result => return result.map(drop).map_err(Error::Dest),
+            };
+            let found;
+            (found, unchanged) = self.dest.probe(bucket, &pair.to).await.map_err(Error::Dest)?;
+            if found.is_some()
+                || self.head(pair).await?.is_none_or(|it| it.version != body.info().version)
+            {
+                // If this fails, the upload expires in a few minutes.
+                _ = upload.abort(None).await;
+                return Err(Error::Dest(refusal));
+            }
+        }
+    }
+}
+
+fn if_found<T>(read: keelhaul_client::Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(Error::Source),
+    }
+}
+
+/// All that is copied beside the bytes.
+fn labels(object: &ObjectInfo) -> (Metadata, Tag) {
+    (object.metadata.clone().unwrap_or_default(), object.tag.clone().unwrap_or_default())
+}
+
+fn relabelling(wanted: &ObjectInfo) -> SetOptions {
+    let (Metadata { content_type, attributes }, tag) = labels(wanted);
+    SetOptions {
+        clear: true,
+        content_type: Some(content_type),
+        attributes: attributes.iter().map(|(name, value)| (name.into(), value.into())).collect(),
+        tag: Some(tag),
+        ..SetOptions::default()
+    }
+}

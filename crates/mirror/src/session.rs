@@ -1,0 +1,156 @@
+//! A mirror's work from one place on, until something fails.
+
+use std::panic::resume_unwind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use keelhaul_client::{ChangeKind, ChangePage};
+use keelhaul_model::now_ms;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use crate::backlog::{Backlog, Look};
+use crate::copier::Copier;
+use crate::error::{Error, Result};
+use crate::names;
+use crate::place::Place;
+
+/// How often the place in memory is brought up to date.
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
+
+/// A name that fails waits a second longer each time, up to this.
+const MAX_PAUSE: Duration = Duration::from_secs(30);
+
+/// An outage fails a thousand names at once, and one line says enough.
+const WARN_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Session {
+    copier: Arc<Copier>,
+    backlog: Backlog,
+    jobs: JoinSet<(Job, Result<()>)>,
+    /// How often one name may fail.
+    max_failures: u32,
+    warned: Option<Instant>,
+}
+
+struct Job {
+    name: String,
+    look: Look,
+    failures: u32,
+}
+
+impl Session {
+    pub(crate) fn new(copier: Arc<Copier>, place: &Place, max_failures: u32) -> Self {
+        let backlog = Backlog::new(place.cursor.clone(), place.compared_to.clone());
+        Self { copier, backlog, jobs: JoinSet::new(), max_failures, warned: None }
+    }
+
+    /// Keeps `place` up to date. It returns once every write from before `goal` has been dealt with.
+    pub(crate) async fn run(
+        mut self,
+        place: &watch::Sender<Place>,
+        goal: Option<Instant>,
+    ) -> Result<()> {
+        let Copier { source, dest, route, .. } = &*self.copier.clone();
+        let mut feed =
+            names::feed(source.clone(), route.source.clone(), self.backlog.mark().cursor.clone());
+        let mut names =
+            names::all(source, dest, route, self.backlog.compared_to().map_or("", |it| it));
+        let mut reviews = interval(REVIEW_EVERY);
+        reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(page) = feed.next(), if self.backlog.wants_changes() => {
+                    let (page, asked) = page.map_err(Error::of_feed)?;
+                    self.take_page(page, asked);
+                }
+                name = names.try_next(), if self.backlog.wants_names() => self.take_name(name?),
+                Some(ended) = self.jobs.join_next() => {
+                    let (job, result) = ended.unwrap_or_else(|it| resume_unwind(it.into_panic()));
+                    self.end(job, result)?;
+                }
+                _ = reviews.tick() => {
+                    let passed = self.review(place);
+                    if goal.is_some() && passed >= goal {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+    }
+
+    fn take_page(&mut self, ChangePage { changes, cursor, more }: ChangePage, asked: Instant) {
+        let route = &self.copier.clone().route;
+        for change in changes {
+            let version = (change.kind() == ChangeKind::Put).then_some(change.version);
+            if let Some(name) = change.name.strip_prefix(&route.source.prefix)
+                && route.part.has(name)
+                && (version.is_some() || route.deletes)
+                && let Some(look) = self.backlog.changed(name, version, change.size, change.cursor)
+            {
+                self.begin(Job { name: name.into(), look, failures: 0 });
+            }
+        }
+        self.backlog.reached(cursor, (!more).then_some(asked));
+    }
+
+    fn take_name(&mut self, next: Option<(String, u64)>) {
+        let Some((name, size)) = next else { return self.backlog.listed_all() };
+        if self.copier.route.part.has(&name)
+            && let Some(look) = self.backlog.listed(&name, size)
+        {
+            self.begin(Job { name, look, failures: 0 });
+        }
+    }
+
+    fn begin(&mut self, job: Job) {
+        let copier = self.copier.clone();
+        self.jobs.spawn(async move {
+            if job.failures > 0 {
+                sleep(Duration::from_secs(job.failures.into()).min(MAX_PAUSE)).await;
+            }
+            let result = copier.update(&job.name, job.look.size, job.look.rivals).await;
+            (job, result)
+        });
+    }
+
+    /// A name that fails holds the place back, and no other name.
+    fn end(&mut self, Job { name, look, failures }: Job, result: Result<()>) -> Result<()> {
+        let Err(error) = result else {
+            if let Some(look) = self.backlog.done(&name, look) {
+                self.begin(Job { name, look, failures: 0 });
+            }
+            return Ok(());
+        };
+        if matches!(error, Error::SourceWentBack) {
+            return Err(error);
+        } else if failures >= self.max_failures {
+            return Err(Error::Name(name, Box::new(error)));
+        }
+        self.copier.metrics.errors.inc();
+        if self.warned.is_none_or(|time| time.elapsed() > WARN_EVERY) {
+            tracing::warn!(?name, error = error.in_full(), "cannot copy a name yet");
+            self.warned = Some(Instant::now());
+        }
+        self.begin(Job { name, look, failures: failures + 1 });
+        Ok(())
+    }
+
+    /// Gives the time up to which every write has been dealt with.
+    fn review(&mut self, place: &watch::Sender<Place>) -> Option<Instant> {
+        self.backlog.review(Instant::now());
+        self.copier.metrics.pending.set(self.backlog.names() as i64);
+        let (mark, compared_to) = (self.backlog.mark(), self.backlog.compared_to());
+        let passed = mark.passed.filter(|_| compared_to.is_none());
+        let passed_ms =
+            passed.map(|it| now_ms().saturating_sub(it.elapsed().as_millis() as u64 + 1));
+        place.send_modify(|place| {
+            place.cursor.clone_from(&mark.cursor);
+            place.compared_to = compared_to.cloned();
+            place.complete_ms = passed_ms.or(place.complete_ms);
+        });
+        passed
+    }
+}
