@@ -131,3 +131,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} has had a disk error, or has found its files damaged"
+
+  - name: keelhaul-mirrors
+    rules:
+      - alert: KeelhaulMirrorBehind
+        expr: keelhaul_keeper_mirror_lag_seconds > 300
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A mirror into this cluster is {{ $value | humanizeDuration }} behind; see `keelhaul admin status`"

@@ -83,6 +83,7 @@ pub async fn run(
         storage,
         metrics,
         usage: Default::default(),
+        mirrors: Default::default(),
         deleting: Default::default(),
         map_edits: Default::default(),
         moved: Default::default(),

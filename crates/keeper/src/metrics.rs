@@ -21,6 +21,7 @@ pub(crate) struct Metrics {
     pub(crate) lost_chunks: Gauge,
     pub(crate) unreachable_chunks: Gauge,
     pub(crate) old_records: Gauge,
+    pub(crate) mirror_lag_seconds: Gauge,
     pub(crate) usage: UsageMetrics,
     pub(crate) sweep_windows_left: Gauge,
     pub(crate) passes: ByJob,
@@ -108,8 +109,13 @@ impl Metrics {
         }
     }
 
-    fn gauges(&self) -> [(&str, &str, &Gauge); 8] {
+    fn gauges(&self) -> [(&str, &str, &Gauge); 9] {
         [
+            (
+                "mirror_lag_seconds",
+                "Of the mirror into this cluster that is furthest behind",
+                &self.mirror_lag_seconds,
+            ),
             ("leading", "1 if this keeper runs the jobs", &self.leading),
             ("storage_nodes_down", "Storage nodes that do not answer", &self.storage_nodes_down),
             ("groups_to_repair", "Groups whose nodes differ", &self.groups_to_repair),

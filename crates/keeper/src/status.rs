@@ -36,6 +36,8 @@ pub struct Report {
     pub bytes: u64,
     /// None unless every shard has answered.
     pub usage: Option<UsageReport>,
+    /// The mirrors that write to this cluster, the furthest behind first.
+    pub mirrors: Vec<MirrorReport>,
     /// Of the storage nodes that are up, in all and for each class.
     pub percent_full: f64,
     pub capacity: Vec<Capacity>,
@@ -239,4 +241,11 @@ pub struct Disk {
     pub live_bytes: u64,
     pub chunks: u64,
     pub damaged_chunks: u64,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct MirrorReport {
+    pub tenant: String,
+    #[serde(flatten)]
+    pub mirror: keelhaul_model::mirror::Report,
 }

@@ -11,7 +11,7 @@ use crate::route::{Folder, Part, Route};
 pub const CONNECTIONS: usize = 12;
 
 /// The config of a mirror that is a node of a topology. `deploy/config/mirror.toml` is an example.
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ConfigFile {
     /// For its log and its metrics.
@@ -26,9 +26,11 @@ pub struct ConfigFile {
     pub dest_config: ConfigPath,
     #[serde(default)]
     delete: bool,
-    part: Option<Part>,
-    /// In place of [`CONNECTIONS`].
-    pub connections: Option<usize>,
+    #[serde(default = "whole")]
+    part: Part,
+    /// To each cluster.
+    #[serde(default = "connections")]
+    pub connections: usize,
     /// Worker threads.
     pub threads: Option<usize>,
 }
@@ -37,6 +39,14 @@ impl ConfigFile {
     /// What it is to copy.
     pub fn route(&self) -> Route {
         let (source, dest) = (self.source.clone(), self.dest.clone());
-        Route { source, dest, part: self.part.unwrap_or(Part::WHOLE), deletes: self.delete }
+        Route { source, dest, part: self.part, deletes: self.delete }
     }
+}
+
+fn whole() -> Part {
+    Part::WHOLE
+}
+
+fn connections() -> usize {
+    CONNECTIONS
 }

@@ -20,5 +20,4 @@ pub use config::{CONNECTIONS, ConfigFile};
 pub use error::Error;
 pub use metrics::Metrics;
 pub use mirror::{Mirror, Until};
-pub use place::Report;
 pub use route::{Folder, Part, Route};

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use keelhaul_client::{Client, ErrorKind, WatchFrom};
+use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -14,7 +15,7 @@ use crate::error::{Error, Result};
 use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::names;
-use crate::place::Place;
+use crate::place;
 use crate::route::Route;
 use crate::session::Session;
 
@@ -55,7 +56,7 @@ impl Mirror {
 
     /// Removes its place from the destination, so that its next run compares everything.
     pub async fn forget(&self) -> Result<()> {
-        Place::remove(&self.dest, &self.route).await
+        place::remove(&self.dest, &self.route).await
     }
 
     /// Copies. It may be dropped at any time.
@@ -133,13 +134,17 @@ impl Mirror {
 
     async fn save(&self) -> Result<()> {
         let place = self.place.borrow().clone();
-        if place.cursor.is_empty() { Ok(()) } else { place.save(&self.dest, &self.route).await }
+        if place.cursor.is_empty() {
+            Ok(())
+        } else {
+            place::save(&self.dest, &self.route, place).await
+        }
     }
 
     /// The saved place if that is still good, and otherwise the start of a full comparison.
     async fn find_place(&self) -> Result<Place> {
         let Route { source, dest, deletes, .. } = &self.route;
-        let saved = Place::load(&self.dest, &self.route).await?;
+        let saved = place::load(&self.dest, &self.route).await?;
         if let Some(saved) = &saved {
             self.place.send_replace(Place { cursor: String::new(), ..saved.clone() });
         }
@@ -190,7 +195,7 @@ impl Mirror {
         }
         tracing::info!(%source, %dest, reason, "comparing every name");
         // Whoever takes over must read the changes to what this mirror is about to copy.
-        place.save(&self.dest, &self.route).await?;
+        place::save(&self.dest, &self.route, place.clone()).await?;
         Ok(place)
     }
 }

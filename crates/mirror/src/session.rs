@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_client::{ChangeKind, ChangePage};
+use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -15,7 +16,6 @@ use crate::backlog::{Backlog, Look};
 use crate::copier::Copier;
 use crate::error::{Error, Result};
 use crate::names;
-use crate::place::Place;
 
 /// How often the place in memory is brought up to date.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);

@@ -13,6 +13,7 @@ mod id;
 pub mod limits;
 pub mod log_batch;
 mod metadata;
+pub mod mirror;
 pub mod note;
 mod part_set;
 mod priority;

@@ -1,1 +1,13 @@
-//! x
+//! Two real clusters, and what copies between them.
+
+#![allow(clippy::unwrap_used)]
+
+mod absence;
+mod commands;
+mod copying;
+mod faults;
+mod guides;
+mod link;
+mod rivals;
+mod role;
+mod sites;

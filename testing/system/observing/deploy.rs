@@ -27,6 +27,7 @@ fn the_reference_configs_name_every_field_and_its_true_default() {
     check_reference::<keelhaul_keeper::Config>("keeper");
     check_reference::<keelhaul_shard::Config>("catalog");
     check_reference::<keelhaul_s3::ConfigFile>("s3");
+    check_reference::<keelhaul_mirror::ConfigFile>("mirror");
     check_reference::<keelhaul_client::Config>("client");
 }
 

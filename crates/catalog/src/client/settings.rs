@@ -6,8 +6,9 @@ use keelhaul_model::object::{BucketSettings, LifecycleRule, Versioning};
 use prost::Message;
 
 use super::buckets::{BucketName, Buckets};
+use super::router::Bounds;
 use crate::format::commands::{Action, Entry, SetVersioning, Swap};
-use crate::format::keys::Space;
+use crate::format::keys::{self, Space};
 use crate::format::records::Bucket;
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
@@ -66,6 +67,20 @@ impl Buckets<'_> {
     /// The bucket's documents, revoked URLs and lifecycle rules.
     pub async fn settings(self, bucket: BucketName<'_>) -> Result<BucketSettings> {
         Ok(self.read_settings(&bucket.tuple(), &mut self.router.retry()).await?.0)
+    }
+
+    /// Shows `visit` the tenant and the settings of each bucket that has ever had any.
+    pub async fn each_settings(self, mut visit: impl FnMut(&str, BucketSettings)) -> Result<()> {
+        let mut next = Some(Vec::new());
+        while let Some(from) = next {
+            let bounds = Bounds { space: Space::Settings, from: &from, until: None, limit: 64 };
+            let scan = self.router.scan(bounds, None, &mut self.router.retry()).await?;
+            for (position, record) in scan.rows {
+                visit(&keys::unescape(&position).unwrap_or_default(), format::decode(&record)?);
+            }
+            next = scan.next;
+        }
+        Ok(())
     }
 
     /// Stores `settings` with the next revision, if theirs is still the current one.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use clap::ArgGroup;
 use keelhaul_client::{Client, KeepOld, Versioning};
-use keelhaul_mirror::Report;
+use keelhaul_model::mirror::Report;
 use keelhaul_model::units::Time;
 use serde_json::json;
 

@@ -56,7 +56,7 @@ pub(crate) struct Args {
 struct Plan {
     route: Route,
     clients: [Config; 2],
-    connections: Option<usize>,
+    connections: usize,
     metrics: Option<SocketAddr>,
     threads: Option<usize>,
     /// Its name, if it is one.
@@ -92,7 +92,7 @@ impl Args {
                 deletes: self.delete,
             },
             clients: [self.cluster.config()?, other],
-            connections: self.connections,
+            connections: self.connections.unwrap_or(CONNECTIONS),
             metrics: self.metrics,
             threads: None,
             node: None,
@@ -112,7 +112,6 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         None => Until::Refused,
     };
     runtime::block_on(threads.or(Some(THREADS)), async {
-        let connections = connections.unwrap_or(CONNECTIONS);
         // Each has its own budget, or downloads could fill it while they wait for their uploads.
         let [source, dest] = clients.map(|it| Client::new(Config { connections, ..it }));
         let (source, dest) = (source?, dest?);

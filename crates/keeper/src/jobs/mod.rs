@@ -7,6 +7,7 @@ mod describe;
 mod expiry;
 mod grace;
 mod group_repair;
+mod mirrors;
 mod multipart;
 mod place;
 mod plan_basis;
@@ -55,6 +56,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, dates::SkipDates),
         run(keeper, usage::Census),
         run(keeper, usage::Quotas),
+        run(keeper, mirrors::Mirrors),
         run(keeper, collect::TrimFeeds),
         run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep::default()),

@@ -102,6 +102,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     changes.extend(standings.changes(&map));
     let fullest = survey.fullest();
     let (percent_full, capacity) = capacity::of(&survey);
+    let mirrors = keeper.mirrors.lock().clone();
     let report = Report {
         healthy: problems.is_empty(),
         under_replicated_chunks: short + map.keeper.lost_chunks + map.keeper.unreachable_chunks,
@@ -115,6 +116,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         chunks: fullest.iter().map(|digest| digest.chunks).sum(),
         bytes: fullest.iter().map(|digest| digest.bytes).sum(),
         usage: usage::read(keeper, &map, &shards).await,
+        mirrors,
         percent_full,
         capacity,
         work,

@@ -1,0 +1,84 @@
+//! How far a mirror has got, as it tells the bucket that it writes to.
+
+use std::fmt;
+
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::now_ms;
+use crate::object::BucketSettings;
+
+/// The content of a mirror's document in its destination's settings.
+#[derive(Clone, PartialEq, Message)]
+pub struct Place {
+    /// Every change before this has been dealt with.
+    #[prost(string, tag = "1")]
+    pub cursor: String,
+    /// While all names are being compared: those up to this one have been.
+    #[prost(string, optional, tag = "2")]
+    pub compared_to: Option<String>,
+    /// Every write that the source had confirmed by then has been dealt with. By the mirror's clock.
+    #[prost(uint64, optional, tag = "3")]
+    pub complete_ms: Option<u64>,
+    /// When the first copy began.
+    #[prost(uint64, tag = "4")]
+    pub began_ms: u64,
+    /// Whether deletes have been copied.
+    #[prost(bool, tag = "5")]
+    pub deletes: bool,
+    /// It changes when the source is recovered (O-73).
+    #[prost(uint64, tag = "6")]
+    pub source_origin: u64,
+    /// The same, of the destination.
+    #[prost(uint64, tag = "7")]
+    pub dest_origin: u64,
+}
+
+impl Place {
+    /// What the names of these documents begin with. Another format would have another number.
+    pub const PREFIX: &str = "mirror-1:";
+
+    /// How long ago the destination was complete, or else how long the first copy has taken.
+    pub fn lag_seconds(&self) -> f64 {
+        now_ms().saturating_sub(self.complete_ms.unwrap_or(self.began_ms)) as f64 / 1e3
+    }
+}
+
+/// What a bucket knows of one mirror that writes to it, whether or not that is running.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Report {
+    /// Its source, its destination and its part.
+    pub route: String,
+    /// Every write that the source had confirmed by this Unix time is here. None during the first copy.
+    pub complete_ms: Option<u64>,
+    /// How long ago that was, or else how long the first copy has taken.
+    pub lag_seconds: f64,
+    /// It is comparing every name.
+    pub comparing: bool,
+}
+
+impl Report {
+    /// Of each mirror that has a place in the bucket with these settings.
+    pub fn all_in(settings: &BucketSettings) -> Vec<Self> {
+        let report = |(name, content): (&String, &Vec<u8>)| {
+            let route = name.strip_prefix(Place::PREFIX)?.replace(char::is_control, "?");
+            let place = Place::decode(&content[..]).ok()?;
+            let (lag_seconds, comparing) = (place.lag_seconds(), place.compared_to.is_some());
+            Some(Self { route, complete_ms: place.complete_ms, lag_seconds, comparing })
+        };
+        let mut reports = Vec::from_iter(settings.documents.iter().filter_map(report));
+        reports.sort_by(|a, b| a.route.cmp(&b.route));
+        reports
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { route, lag_seconds, .. } = self;
+        match (self.complete_ms, self.comparing) {
+            (None, _) => write!(f, "{route}: its first copy began {lag_seconds:.0} s ago"),
+            (_, true) => write!(f, "{route}: {lag_seconds:.0} s behind, and comparing every name"),
+            (_, false) => write!(f, "{route}: {lag_seconds:.0} s behind"),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! `--dest-config`, and `bucket set --feed`.
+
+use std::time::Duration;
+
+use keelhaul_client::{ErrorKind, WatchFrom};
+use keelhaul_lab::{Cluster, MIB};
+
+use crate::copying::label;
+use crate::sites::{BUCKET, Site, body};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_107_an_added_feed_has_every_later_write_of_every_gateway_and_shard() {
+    let site = Site::of(Cluster::builder().gateways(2).catalog_shards(2).start());
+    site.run("mb kh://old");
+    let put_all = async |prefix: &str| {
+        let names = Vec::from_iter((10..50).map(|number| format!("{prefix}{number}")));
+        for (index, name) in names.iter().enumerate() {
+            site.client
+                .on_connection(index)
+                .put("old", name, body(1), Default::default())
+                .await
+                .unwrap();
+        }
+        names
+    };
+    let changes = async || site.client.changes("old", "", &WatchFrom::Start, Duration::ZERO).await;
+    put_all("before").await;
+    assert_eq!(changes().await.unwrap_err().kind(), ErrorKind::NoFeed);
+
+    site.run("bucket set kh://old --feed");
+    let names = put_all("after").await;
+    site.run("bucket set kh://old --feed --keep-old 1h");
+    assert_eq!(
+        site.client.delete_bucket("old").await.unwrap_err().kind(),
+        ErrorKind::BucketNotEmpty
+    );
+    let mut seen = Vec::from_iter(changes().await.unwrap().changes.into_iter().map(|it| it.name));
+    seen.sort();
+    assert_eq!(seen, names);
+    assert!(site.run("bucket show kh://old --json").contains(r#""feed":true"#));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cp_sync_and_mv_reach_a_second_cluster_with_the_metadata() {
+    let [east, west] = Site::pair();
+    let across = |line| east.run(&format!("{line} --dest-config {}", west.config().display()));
+    for (name, size) in [("show", 0), ("show/1.ts", 3 * MIB), ("master", 130 * MIB)] {
+        east.put(name, size).await;
+        label(&east, name, "first").await;
+    }
+    across("cp -r kh://masters kh://masters");
+    assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+
+    east.put("show", 5).await;
+    east.delete("master").await;
+    assert_eq!(across("sync kh://masters kh://masters --delete"), "copy show\ndelete master\n");
+    assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+
+    // Another config for the same cluster must not let a move destroy its only copy.
+    let mut onto_itself = east.cluster.command();
+    onto_itself
+        .args(["mv", "kh://masters/show", "kh://masters/show", "--dest-config"])
+        .arg(east.config());
+    assert!(String::from_utf8(onto_itself.output().unwrap().stderr).unwrap().contains("to itself"));
+    across("mv kh://masters/show kh://masters/show");
+    assert_eq!(east.names().await, ["show/1.ts"]);
+    assert_eq!(west.names().await, ["show", "show/1.ts"]);
+}
