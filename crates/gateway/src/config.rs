@@ -41,6 +41,9 @@ pub struct Config {
     pub stall_after: Time,
     /// Whether its process serves S3 too. The front reads the table.
     pub s3: Option<IgnoredAny>,
+    /// The operator's word that all the cluster's disks are encrypted, which S3 fronts pass on.
+    #[serde(default)]
+    pub encrypted_disks: bool,
 }
 
 impl Config {
@@ -58,6 +61,7 @@ impl Config {
             drain_timeout: drain_timeout(),
             stall_after: stall_after(),
             s3: None,
+            encrypted_disks: false,
         }
     }
 

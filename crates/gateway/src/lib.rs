@@ -159,6 +159,7 @@ pub async fn run_with(
         memory,
         next_report: NextReport::default(),
         pins: pins::Pins::new(config.max_pinned.0),
+        encrypted_disks: config.encrypted_disks,
         lifecycle_changes: FairQueue::new([1]),
         observer: Observer::new(config.stall_after.0),
         access,

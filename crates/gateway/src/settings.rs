@@ -94,6 +94,7 @@ async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>
     body::send_report(call, (&call.gateway.memory.lists, WORKING_BYTES), async {
         let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
+        settings.encrypted_disks = call.gateway.encrypted_disks;
         // An operator's rule for the same prefix takes the place of the owner's.
         let is_replaced = |it: &ExpiryRule| {
             it.target() == ExpiryTarget::Objects && !map.policy.expiry_rules.contains(it)

@@ -38,6 +38,7 @@ pub(crate) struct Gateway {
     pub(crate) next_report: NextReport,
     pub(crate) pins: Pins,
     pub(crate) relays: Relays,
+    pub(crate) encrypted_disks: bool,
     pub(crate) lifecycle_changes: FairQueue,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,

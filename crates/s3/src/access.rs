@@ -14,6 +14,7 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use crate::accounts::{Account, Accounts};
 use crate::delivery::Delivery;
+use crate::encryption;
 use crate::head::Head;
 use crate::intake::{INTAKE, Intake};
 use crate::keep_alive::KeepAlive;
@@ -184,6 +185,13 @@ impl S3Access for Access {
         let head = Head::take(request);
         let account = self.account(request, &head).await?;
         unsupported::check(request.s3_op().name(), request.method(), &head.headers, &head.uri)?;
+        if encryption::is_asked(&head.headers, &head.uri) {
+            Box::pin(encryption::expect(
+                &account,
+                request.s3_path().get_bucket_name().unwrap_or_default(),
+            ))
+            .await?;
+        }
         let is_object = ["PostObject", "PutObject", "UploadPart"].contains(&request.s3_op().name());
         if [Method::POST, Method::PUT].contains(request.method()) && !is_object {
             read_document(request, &head, &account).await?;

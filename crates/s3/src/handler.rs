@@ -31,7 +31,7 @@ use crate::metrics::Metrics;
 use crate::prefix_url::{self, PrefixUrl};
 use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
-use crate::{headers, region, signed};
+use crate::{encryption, headers, region, signed};
 
 pub(crate) struct Handler {
     service: S3Service,
@@ -77,6 +77,7 @@ impl Handler {
         let (uri, began) = (request.uri().clone(), Instant::now());
         let uses_body = [Method::POST, Method::PUT].contains(request.method());
         let waits_to_send = request.headers().contains_key(EXPECT);
+        let wants_encryption = uses_body && encryption::is_asked(request.headers(), &uri);
         let is_empty = request.body().is_end_stream();
         let (head, body) = request.into_parts();
         let intake = Intake::new(body, self.memory.clone());
@@ -126,6 +127,9 @@ impl Handler {
         answer.headers_mut().extend(cors.unwrap_or_default());
         if let Some(url) = read_by {
             url.label(&mut answer);
+        }
+        if wants_encryption && answer.status().is_success() {
+            answer.headers_mut().extend([encryption::confirmation()]);
         }
         if !uses_body && !intake.has_ended() {
             intake.skip().await;

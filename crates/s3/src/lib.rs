@@ -23,6 +23,7 @@ mod delivery;
 mod detail;
 mod domain;
 mod drain;
+mod encryption;
 mod error;
 mod etag;
 mod ffmpeg;

@@ -32,6 +32,7 @@ pub(crate) struct Settings {
     pub(crate) has_versions: bool,
     pub(crate) has_object_lock: bool,
     pub(crate) has_log: bool,
+    pub(crate) has_encrypted_disks: bool,
 }
 
 impl Settings {
@@ -43,6 +44,7 @@ impl Settings {
             has_public_acl: document(ACL) == Some(PUBLIC_READ.as_bytes()),
             cors: document(CORS).and_then(from_xml).unwrap_or_default(),
             revoked_urls: stored.revoked_urls.iter().map(|url| url.id).collect(),
+            has_encrypted_disks: stored.encrypted_disks,
             has_versions: stored.versioning.or(stored.pending_versioning).is_some(),
             has_log: stored.log_to.is_some(),
             has_object_lock: stored.versioning.is_some_and(|it| it.retention_ms.is_some()),

@@ -4,6 +4,7 @@ use http::{HeaderMap, Method, Uri};
 use s3s::{S3Result, s3_error};
 
 use crate::checksum::Algorithm;
+use crate::encryption;
 use crate::headers::USER_PREFIX;
 use crate::query::{self, parameters};
 use crate::settings::PUBLIC_READ;
@@ -173,13 +174,13 @@ pub(crate) fn check(
     }
     for (name, value) in headers {
         let (name, value) = (name.as_str(), value.to_str().unwrap_or("?"));
-        supported(name, value)?;
+        supported_outside_forms(name, value)?;
         if is_write && is_binding(name) {
             check_binding(operation, headers, (name, value))?;
         }
     }
     for (name, value) in parameters(uri) {
-        supported(&name, &value)?;
+        supported_outside_forms(&name, &value)?;
         if is_write && !is_heeded_in_query(operation, headers, (&name, &value)) {
             return Err(s3_error!(
                 NotImplemented,
@@ -260,6 +261,15 @@ fn check_parameter(operation: &str, (name, value): (&str, &str)) -> S3Result<()>
         _ => begins_as(name, OF_WRITES),
     };
     is_known.then_some(()).ok_or_else(|| s3_error!(NotImplemented, "?{name} is not supported."))
+}
+
+/// Whether `AES256` is supported depends on the cluster, which the caller asks.
+fn supported_outside_forms(name: &str, value: &str) -> S3Result<()> {
+    if (name, value) == (encryption::HEADER, encryption::AES256) {
+        Ok(())
+    } else {
+        supported(name, value)
+    }
 }
 
 /// Checks one header, or what stands for one in a presigned URL or a form.

@@ -111,3 +111,46 @@ async fn invented_buckets_cost_one_request_in_each_lease_and_hide_no_new_bucket(
     farm.client.set_document("new", "s3:acl", "public-read".into()).await.unwrap();
     assert!(get("new").ends_with("frames"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn aes256_is_accepted_only_once_the_topology_declares_encrypted_disks() {
+    let farm = Farm::single().await;
+    let front = Front::start(&farm).await;
+    let put = |method: &str| {
+        let mut curl = std::process::Command::new("curl");
+        curl.args([
+            "-si",
+            "--noproxy",
+            "*",
+            "--aws-sigv4",
+            "aws:amz:us-east-1:s3",
+            "-u",
+            "id:secret",
+        ]);
+        curl.args(["-X", "PUT", "-d", "frames", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
+        curl.args(["-H", &format!("x-amz-server-side-encryption: {method}")]);
+        String::from_utf8(
+            curl.arg(format!("{}/{BUCKET}/a", front.endpoint)).output().unwrap().stdout,
+        )
+        .unwrap()
+    };
+    let refusal = put("AES256");
+    assert!(
+        refusal.starts_with("HTTP/1.1 501") && refusal.contains("not been declared"),
+        "{refusal}"
+    );
+    farm.client.head(BUCKET, "a", None).await.unwrap_err();
+
+    farm.cluster.terminate("serve");
+    let path = farm.cluster.dir().join("topology.toml");
+    let topology = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, format!("encrypted_disks = true\n{topology}")).unwrap();
+    farm.cluster.start_server(&[]);
+    tokio::time::sleep(SETTINGS_LEASE).await;
+    let answer = put("AES256").to_lowercase();
+    assert!(
+        answer.starts_with("http/1.1 200") && answer.contains("side-encryption: aes256"),
+        "{answer}"
+    );
+    assert!(put("aws:kms").starts_with("HTTP/1.1 501"));
+}

@@ -105,6 +105,9 @@ fn defaults(
         let front = toml::toml! { listen = listen token_file = "token" keys = "keys.toml" };
         fields.push(("s3", front.into()));
     }
+    if node.role == Role::Gateway && topology.encrypted_disks {
+        fields.push(("encrypted_disks", true.into()));
+    }
     let data_dir = ("data_dir", Value::try_from(node.data_dir())?);
     match node.role {
         Role::Gateway => fields.push(("token_keys", vec!["token.pub"].into())),

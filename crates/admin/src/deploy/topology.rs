@@ -28,6 +28,9 @@ pub struct Topology {
     /// For `keelhaul serve`: one process, one catalog member and one copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub single_process: bool,
+    /// The operator's word that every storage node and catalog member is on an encrypted disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub encrypted_disks: bool,
     /// Fields for the config of every node of a role.
     #[serde(default)]
     pub settings: BTreeMap<Role, toml::Table>,
