@@ -64,3 +64,16 @@ func TestO100AGetWaitsBeyondItsClientsTimeout(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestO107AnAddedFeedHasTheLaterWrites(t *testing.T) {
+	s := newStore(t)
+	s.put("before", nil)
+	if err := s.AddFeed(t.Context(), s.bucket); err != nil {
+		t.Fatal(err)
+	}
+	s.put("after", nil)
+	page := must(s.Changes(t.Context(), s.bucket, &keelhaul.WatchOptions{From: keelhaul.FromStart}, 0))
+	if len(page.Changes) != 1 || page.Changes[0].Name != "after" {
+		t.Errorf("the feed has %v", page.Changes)
+	}
+}

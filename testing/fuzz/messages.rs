@@ -60,6 +60,8 @@ pub fn message(input: &[u8]) {
         reread::<recovery::Request>,
         reread::<recovery::Account>,
         reread::<cluster::NodeRequest>,
+        reread::<object::Probed>,
+        reread::<keelhaul_model::mirror::Place>,
     ];
     if let Some((&kind, bytes)) = input.split_first() {
         READERS[usize::from(kind) % READERS.len()](bytes);

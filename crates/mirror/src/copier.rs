@@ -7,6 +7,7 @@ use keelhaul_client::{
     Client, CompleteOptions, Condition, DeleteOptions, ErrorKind, Metadata, ObjectInfo,
     ObjectSource, PutOptions, SetOptions, Tag,
 };
+use keelhaul_model::limits::SMALL_BYTES;
 
 use crate::error::{Error, Result};
 use crate::lanes::{LARGE_BYTES, Lanes};
@@ -57,7 +58,9 @@ impl Copier {
         let probed = self.dest.probe(&self.route.dest.bucket, &pair.to).await;
         let (found, unchanged) = probed.map_err(Error::Dest)?;
         // A get saves a round trip if the bytes are needed, and wastes the link if they are not.
-        let is_new = size <= LARGE_BYTES && found.as_ref().is_none_or(|it| it.size != size);
+        let is_small_change = size <= SMALL_BYTES && rivals != Rivals::None;
+        let is_new = is_small_change
+            || (size <= LARGE_BYTES && found.as_ref().is_none_or(|it| it.size != size));
         let body = if is_new { if_found(self.open(pair, None).await)? } else { None };
         let wanted = if is_new {
             body.as_ref().map(|it| it.info().clone())

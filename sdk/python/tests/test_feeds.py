@@ -37,6 +37,13 @@ def test_a_watch_needs_a_feed_and_a_cursor_of_it(client, bucket, feed):
         assert refusal.value.kind == kind
 
 
+def test_o_107_an_added_feed_has_the_later_writes(client, bucket):
+    client.put(bucket, "before", b"")
+    client.add_feed(bucket)
+    client.put(bucket, "after", b"")
+    assert next(client.watch(bucket, after="start")).name == "after"
+
+
 def test_a_get_waits_and_a_cancelled_watch_loses_nothing(client, feed):
     async def main():
         async with keelhaul.AsyncClient() as other:

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_client::{ErrorKind, SetOptions, Tag, WatchFrom};
 use keelhaul_lab::{Cluster, KIB, MIB, eventually};
 
-use crate::sites::{BUCKET, Running, Site, body, mirror};
+use crate::sites::{BUCKET, Running, Site, body, mirror, single, small};
 
 /// Gives an object a content type, an attribute and an ETag.
 pub(crate) async fn label(site: &Site, name: &str, text: &str) {
@@ -69,8 +69,8 @@ async fn parts_share_the_names_and_each_keeps_its_place() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_whose_cursor_has_expired_compares_everything() {
-    let east = Site::of(Cluster::builder().set("keeper.feed_retention=2s").serve());
-    let west = Site::of(Cluster::builder().serve());
+    let [east, west] =
+        Site::several([|| Cluster::builder().set("keeper.feed_retention=2s").serve(), single]);
     east.put("deleted", 1).await;
     east.put("labelled", 2).await;
     east.mirror_once(&west, "--delete");
@@ -89,8 +89,7 @@ async fn a_mirror_whose_cursor_has_expired_compares_everything() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovered_destination_is_filled_again_and_a_recovered_source_destroys_nothing() {
-    let east = Site::of(Cluster::builder().serve());
-    let west = Site::of(Cluster::builder().gateways(1).start());
+    let [east, west] = Site::several([single, small]);
     east.put("early", 1).await;
     east.put("lost", 2).await;
     east.mirror_once(&west, "");
@@ -113,8 +112,7 @@ async fn a_recovered_destination_is_filled_again_and_a_recovered_source_destroys
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_or_empty_source_does_not_empty_the_destination() {
-    let [east, west] = Site::pair();
-    let rebuilt = Site::of(Cluster::builder().serve());
+    let [east, west, rebuilt] = Site::several([single; 3]);
     east.put("master", 1).await;
     west.mirror_fails(&east, "--delete", 1, "would empty the destination");
     east.mirror_fails(&east, "", 1, "overlap");

@@ -30,7 +30,7 @@ type History = BTreeMap<String, Vec<Option<u64>>>;
 async fn under_faults_a_copy_shows_only_the_sources_versions_in_order_and_ends_equal() {
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (seed, rounds) = (setting("MIRROR_SEED", 1), setting("MIRROR_ROUNDS", 6));
-    let [east, west] = [(); 2].map(|()| Site::of(Cluster::builder().gateways(2).start()));
+    let [east, west] = Site::several([|| Cluster::builder().gateways(2).start(); 2]);
     west.run("mb kh://kept --feed");
     west.run("bucket set kh://kept --keep-old forever");
     let links = [Link::to(&east).await, Link::to(&west).await];

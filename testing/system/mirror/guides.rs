@@ -2,11 +2,16 @@
 
 use std::process::Command;
 
-use keelhaul_lab::{Cluster, keelhaul};
+use keelhaul_lab::keelhaul;
+
+use crate::sites::{Site, single, small};
 
 /// Runs the page's `sh` blocks, in order, as one script.
 fn run(page: &str) {
-    let [east, west] = [(); 2].map(|()| Cluster::builder().gateways(1).start());
+    let [east, west] = Site::several([small, single]).map(|site| {
+        site.run("rb kh://masters");
+        site.cluster
+    });
     let blocks = page.split("```").skip(1).step_by(2);
     let script: String = blocks.filter_map(|block| block.strip_prefix("sh\n")).collect();
     assert!(script.contains("keelhaul mirror"));
@@ -20,12 +25,12 @@ fn run(page: &str) {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
-#[test]
-fn the_guide_runs() {
+#[tokio::test(flavor = "multi_thread")]
+async fn the_guide_runs() {
     run(include_str!("../../../docs/guide/mirror.md"));
 }
 
-#[test]
-fn a_farm_moves_to_the_second_site_and_back_as_the_runbook_says() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_farm_moves_to_the_second_site_and_back_as_the_runbook_says() {
     run(include_str!("../../../docs/operate/second-site.md"));
 }

@@ -3,24 +3,23 @@
 use std::fs;
 
 use keelhaul_admin::deploy::{Node, Topology};
-use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_lab::wait_until;
 use keelhaul_node::Role;
 
-use crate::sites::{BUCKET, Site};
+use crate::sites::{BUCKET, Site, single, small};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_in_a_topology_copies_and_its_lag_shows_even_when_it_is_dead() {
-    let east = Site::of(Cluster::builder().serve());
-    let west = Site::of(Cluster::builder().gateways(1).start());
+    let [east, west] = Site::several([single, small]);
     let (cluster, dir) = (&west.cluster, west.cluster.dir().display());
     east.put("in/master", 1000).await;
     east.put("inner", 1).await;
 
     // A front's entry has a free port, and becomes the mirror's.
     west.run(&format!("cluster add {dir} s3"));
-    cluster.terminate("s3-0");
     let path = cluster.dir().join("topology.toml");
     let mut topology: Topology = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+    west.run(&format!("cluster remove {dir} s3-0"));
     let settings = format!(
         "source = 'kh://masters/in'\ndest = 'kh://masters/east'\nsource_config = {:?}",
         east.config()

@@ -30,9 +30,16 @@ impl Site {
         }
     }
 
+    /// Only so many clusters may run. If several tests each had some and waited for more, none would go on.
+    pub(crate) fn several<const N: usize>(starts: [fn() -> Cluster; N]) -> [Self; N] {
+        static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+        let _turn = TURN.lock();
+        starts.map(|start| Self::of(start()))
+    }
+
     /// Two, of one process each.
     pub(crate) fn pair() -> [Self; 2] {
-        [(); 2].map(|()| Self::of(Cluster::builder().serve()))
+        Self::several([single; 2])
     }
 
     pub(crate) fn config(&self) -> PathBuf {
@@ -92,6 +99,14 @@ impl Site {
         let stderr = String::from_utf8_lossy(&stderr);
         assert!(status.code() == Some(code) && stderr.contains(reason), "{status}: {stderr}");
     }
+}
+
+pub(crate) fn single() -> Cluster {
+    Cluster::builder().serve()
+}
+
+pub(crate) fn small() -> Cluster {
+    Cluster::builder().gateways(1).storage(3).start()
 }
 
 pub(crate) fn body(size: usize) -> Bytes {
