@@ -373,6 +373,7 @@ type Request struct {
 	//	*Request_AdminPolicy
 	//	*Request_ListUsage
 	//	*Request_ConfigureBucket
+	//	*Request_Probe
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -645,6 +646,15 @@ func (x *Request) GetConfigureBucket() *ConfigureBucket {
 	return nil
 }
 
+func (x *Request) GetProbe() *Probe {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -745,6 +755,10 @@ type Request_ConfigureBucket struct {
 	ConfigureBucket *ConfigureBucket `protobuf:"bytes,70,opt,name=configure_bucket,json=configureBucket,proto3,oneof"`
 }
 
+type Request_Probe struct {
+	Probe *Probe `protobuf:"bytes,80,opt,name=probe,proto3,oneof"`
+}
+
 func (*Request_Put) isRequest_Operation() {}
 
 func (*Request_Get) isRequest_Operation() {}
@@ -792,6 +806,8 @@ func (*Request_AdminPolicy) isRequest_Operation() {}
 func (*Request_ListUsage) isRequest_Operation() {}
 
 func (*Request_ConfigureBucket) isRequest_Operation() {}
+
+func (*Request_Probe) isRequest_Operation() {}
 
 // Makes a write take effect at most once. Scoped to (identity, bucket, name).
 type IdempotencyKey struct {
@@ -878,6 +894,7 @@ type Condition struct {
 	//	*Condition_Version
 	//	*Condition_NotVersion
 	//	*Condition_Etag
+	//	*Condition_AbsentSince
 	Test          isCondition_Test `protobuf_oneof:"test"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -965,6 +982,15 @@ func (x *Condition) GetEtag() uint64 {
 	return 0
 }
 
+func (x *Condition) GetAbsentSince() uint64 {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_AbsentSince); ok {
+			return x.AbsentSince
+		}
+	}
+	return 0
+}
+
 type isCondition_Test interface {
 	isCondition_Test()
 }
@@ -994,6 +1020,11 @@ type Condition_Etag struct {
 	Etag uint64 `protobuf:"fixed64,5,opt,name=etag,proto3,oneof"`
 }
 
+type Condition_AbsentSince struct {
+	// There is no such object, and has been none since a Probe gave this number (O-108).
+	AbsentSince uint64 `protobuf:"varint,6,opt,name=absent_since,json=absentSince,proto3,oneof"`
+}
+
 func (*Condition_Absent) isCondition_Test() {}
 
 func (*Condition_Present) isCondition_Test() {}
@@ -1003,6 +1034,8 @@ func (*Condition_Version) isCondition_Test() {}
 func (*Condition_NotVersion) isCondition_Test() {}
 
 func (*Condition_Etag) isCondition_Test() {}
+
+func (*Condition_AbsentSince) isCondition_Test() {}
 
 // What an application stores beside an object's bytes.
 type Metadata struct {
@@ -2007,6 +2040,112 @@ func (x *Head) GetVersionId() uint64 {
 	return 0
 }
 
+// Describes a name, even one that has no object (O-108). The answer is Probed.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_object_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Probe) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Probe) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type Probed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Object *ObjectInfo            `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	// If there is no object, the number for `Condition.absent_since`.
+	AbsentSince   uint64 `protobuf:"varint,2,opt,name=absent_since,json=absentSince,proto3" json:"absent_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probed) Reset() {
+	*x = Probed{}
+	mi := &file_object_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probed) ProtoMessage() {}
+
+func (x *Probed) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probed.ProtoReflect.Descriptor instead.
+func (*Probed) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Probed) GetObject() *ObjectInfo {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Probed) GetAbsentSince() uint64 {
+	if x != nil {
+		return x.AbsentSince
+	}
+	return 0
+}
+
 // Removes an object. The answer is Deleted.
 type Delete struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2022,7 +2161,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2173,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2186,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{19}
+	return file_object_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Delete) GetBucket() string {
@@ -2098,7 +2237,7 @@ type Deleted struct {
 
 func (x *Deleted) Reset() {
 	*x = Deleted{}
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2249,7 @@ func (x *Deleted) String() string {
 func (*Deleted) ProtoMessage() {}
 
 func (x *Deleted) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2262,7 @@ func (x *Deleted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deleted.ProtoReflect.Descriptor instead.
 func (*Deleted) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{20}
+	return file_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Deleted) GetVersion() uint64 {
@@ -2160,7 +2299,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2311,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2324,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{21}
+	return file_object_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Set) GetBucket() string {
@@ -2264,7 +2403,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2415,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2428,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22}
+	return file_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Edit) GetVersionId() uint64 {
@@ -2368,7 +2507,7 @@ type RemoveVersion struct {
 
 func (x *RemoveVersion) Reset() {
 	*x = RemoveVersion{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2519,7 @@ func (x *RemoveVersion) String() string {
 func (*RemoveVersion) ProtoMessage() {}
 
 func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2532,7 @@ func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveVersion.ProtoReflect.Descriptor instead.
 func (*RemoveVersion) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveVersion) GetBucket() string {
@@ -2434,7 +2573,7 @@ type VersionRemoved struct {
 
 func (x *VersionRemoved) Reset() {
 	*x = VersionRemoved{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2585,7 @@ func (x *VersionRemoved) String() string {
 func (*VersionRemoved) ProtoMessage() {}
 
 func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2598,7 @@ func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRemoved.ProtoReflect.Descriptor instead.
 func (*VersionRemoved) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VersionRemoved) GetFound() bool {
@@ -2491,7 +2630,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2642,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2655,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListVersions) GetList() *List {
@@ -2554,7 +2693,7 @@ type VersionEntry struct {
 
 func (x *VersionEntry) Reset() {
 	*x = VersionEntry{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2705,7 @@ func (x *VersionEntry) String() string {
 func (*VersionEntry) ProtoMessage() {}
 
 func (x *VersionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2718,7 @@ func (x *VersionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionEntry.ProtoReflect.Descriptor instead.
 func (*VersionEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VersionEntry) GetName() string {
@@ -2624,7 +2763,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2775,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2788,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VersionPage) GetEntries() []*VersionEntry {
@@ -2692,7 +2831,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2843,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2856,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *List) GetBucket() string {
@@ -2774,7 +2913,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2925,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2938,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListPage) GetEntries() []*ListPage_Entry {
@@ -2837,7 +2976,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2988,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3001,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Watch) GetBucket() string {
@@ -2948,7 +3087,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3099,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3112,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Change) GetName() string {
@@ -3032,7 +3171,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3183,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3196,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -3107,7 +3246,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3258,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3271,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Copy) GetBucket() string {
@@ -3237,7 +3376,7 @@ type CreateMultipart struct {
 
 func (x *CreateMultipart) Reset() {
 	*x = CreateMultipart{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3388,7 @@ func (x *CreateMultipart) String() string {
 func (*CreateMultipart) ProtoMessage() {}
 
 func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3401,7 @@ func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMultipart.ProtoReflect.Descriptor instead.
 func (*CreateMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateMultipart) GetBucket() string {
@@ -3317,7 +3456,7 @@ type MultipartCreated struct {
 
 func (x *MultipartCreated) Reset() {
 	*x = MultipartCreated{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3468,7 @@ func (x *MultipartCreated) String() string {
 func (*MultipartCreated) ProtoMessage() {}
 
 func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3481,7 @@ func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartCreated.ProtoReflect.Descriptor instead.
 func (*MultipartCreated) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MultipartCreated) GetId() []byte {
@@ -3364,7 +3503,7 @@ type PartId struct {
 
 func (x *PartId) Reset() {
 	*x = PartId{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3515,7 @@ func (x *PartId) String() string {
 func (*PartId) ProtoMessage() {}
 
 func (x *PartId) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3528,7 @@ func (x *PartId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartId.ProtoReflect.Descriptor instead.
 func (*PartId) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PartId) GetMultipart() []byte {
@@ -3429,7 +3568,7 @@ type CompleteMultipart struct {
 
 func (x *CompleteMultipart) Reset() {
 	*x = CompleteMultipart{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3580,7 @@ func (x *CompleteMultipart) String() string {
 func (*CompleteMultipart) ProtoMessage() {}
 
 func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3593,7 @@ func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMultipart.ProtoReflect.Descriptor instead.
 func (*CompleteMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CompleteMultipart) GetBucket() string {
@@ -3540,7 +3679,7 @@ type AbortMultipart struct {
 
 func (x *AbortMultipart) Reset() {
 	*x = AbortMultipart{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3691,7 @@ func (x *AbortMultipart) String() string {
 func (*AbortMultipart) ProtoMessage() {}
 
 func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3704,7 @@ func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMultipart.ProtoReflect.Descriptor instead.
 func (*AbortMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AbortMultipart) GetBucket() string {
@@ -3612,7 +3751,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3763,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3776,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListParts) GetBucket() string {
@@ -3689,7 +3828,7 @@ type PartInfo struct {
 
 func (x *PartInfo) Reset() {
 	*x = PartInfo{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3840,7 @@ func (x *PartInfo) String() string {
 func (*PartInfo) ProtoMessage() {}
 
 func (x *PartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3853,7 @@ func (x *PartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartInfo.ProtoReflect.Descriptor instead.
 func (*PartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartInfo) GetNumber() uint32 {
@@ -3764,7 +3903,7 @@ type PartPage struct {
 
 func (x *PartPage) Reset() {
 	*x = PartPage{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3915,7 @@ func (x *PartPage) String() string {
 func (*PartPage) ProtoMessage() {}
 
 func (x *PartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3928,7 @@ func (x *PartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartPage.ProtoReflect.Descriptor instead.
 func (*PartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PartPage) GetUpload() *MultipartInfo {
@@ -3826,7 +3965,7 @@ type MultipartInfo struct {
 
 func (x *MultipartInfo) Reset() {
 	*x = MultipartInfo{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3977,7 @@ func (x *MultipartInfo) String() string {
 func (*MultipartInfo) ProtoMessage() {}
 
 func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3990,7 @@ func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartInfo.ProtoReflect.Descriptor instead.
 func (*MultipartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MultipartInfo) GetName() string {
@@ -3897,7 +4036,7 @@ type ListMultiparts struct {
 
 func (x *ListMultiparts) Reset() {
 	*x = ListMultiparts{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +4048,7 @@ func (x *ListMultiparts) String() string {
 func (*ListMultiparts) ProtoMessage() {}
 
 func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4061,7 @@ func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultiparts.ProtoReflect.Descriptor instead.
 func (*ListMultiparts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListMultiparts) GetBucket() string {
@@ -3965,7 +4104,7 @@ type MultipartPage struct {
 
 func (x *MultipartPage) Reset() {
 	*x = MultipartPage{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4116,7 @@ func (x *MultipartPage) String() string {
 func (*MultipartPage) ProtoMessage() {}
 
 func (x *MultipartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4129,7 @@ func (x *MultipartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartPage.ProtoReflect.Descriptor instead.
 func (*MultipartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MultipartPage) GetUploads() []*MultipartInfo {
@@ -4021,7 +4160,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +4172,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +4185,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreateBucket) GetBucket() string {
@@ -4082,7 +4221,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4233,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4246,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DeleteBucket) GetBucket() string {
@@ -4134,7 +4273,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4285,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,7 +4298,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListBuckets) GetStartAfter() string {
@@ -4181,7 +4320,7 @@ type BucketInfo struct {
 
 func (x *BucketInfo) Reset() {
 	*x = BucketInfo{}
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4332,7 @@ func (x *BucketInfo) String() string {
 func (*BucketInfo) ProtoMessage() {}
 
 func (x *BucketInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4345,7 @@ func (x *BucketInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketInfo.ProtoReflect.Descriptor instead.
 func (*BucketInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48}
+	return file_object_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BucketInfo) GetName() string {
@@ -4241,7 +4380,7 @@ type BucketPage struct {
 
 func (x *BucketPage) Reset() {
 	*x = BucketPage{}
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4253,7 +4392,7 @@ func (x *BucketPage) String() string {
 func (*BucketPage) ProtoMessage() {}
 
 func (x *BucketPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4266,7 +4405,7 @@ func (x *BucketPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPage.ProtoReflect.Descriptor instead.
 func (*BucketPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{49}
+	return file_object_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BucketPage) GetBuckets() []*BucketInfo {
@@ -4293,7 +4432,7 @@ type ListUsage struct {
 
 func (x *ListUsage) Reset() {
 	*x = ListUsage{}
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4444,7 @@ func (x *ListUsage) String() string {
 func (*ListUsage) ProtoMessage() {}
 
 func (x *ListUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4457,7 @@ func (x *ListUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsage.ProtoReflect.Descriptor instead.
 func (*ListUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{50}
+	return file_object_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListUsage) GetStartAfter() string {
@@ -4343,7 +4482,7 @@ type UsagePage struct {
 
 func (x *UsagePage) Reset() {
 	*x = UsagePage{}
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4494,7 @@ func (x *UsagePage) String() string {
 func (*UsagePage) ProtoMessage() {}
 
 func (x *UsagePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4507,7 @@ func (x *UsagePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsagePage.ProtoReflect.Descriptor instead.
 func (*UsagePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{51}
+	return file_object_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsagePage) GetBuckets() []*BucketUsage {
@@ -4410,7 +4549,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4561,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4574,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{52}
+	return file_object_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BucketUsage) GetName() string {
@@ -4477,7 +4616,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4628,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4641,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{53}
+	return file_object_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Usage) GetObjects() uint64 {
@@ -4560,7 +4699,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4711,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4724,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{54}
+	return file_object_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Quota) GetSpaceBytes() uint64 {
@@ -4614,6 +4753,7 @@ type ConfigureBucket struct {
 	//	*ConfigureBucket_RevokeUrl
 	//	*ConfigureBucket_Lifecycle_
 	//	*ConfigureBucket_Versioning
+	//	*ConfigureBucket_Feed
 	Change        isConfigureBucket_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4621,7 +4761,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +4773,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4646,7 +4786,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{55}
+	return file_object_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ConfigureBucket) GetBucket() string {
@@ -4706,6 +4846,15 @@ func (x *ConfigureBucket) GetVersioning() *Versioning {
 	return nil
 }
 
+func (x *ConfigureBucket) GetFeed() bool {
+	if x != nil {
+		if x, ok := x.Change.(*ConfigureBucket_Feed); ok {
+			return x.Feed
+		}
+	}
+	return false
+}
+
 type isConfigureBucket_Change interface {
 	isConfigureBucket_Change()
 }
@@ -4726,6 +4875,11 @@ type ConfigureBucket_Versioning struct {
 	Versioning *Versioning `protobuf:"bytes,6,opt,name=versioning,proto3,oneof"`
 }
 
+type ConfigureBucket_Feed struct {
+	// Keep a feed from now on (O-107). It must be true.
+	Feed bool `protobuf:"varint,7,opt,name=feed,proto3,oneof"`
+}
+
 func (*ConfigureBucket_Document_) isConfigureBucket_Change() {}
 
 func (*ConfigureBucket_RevokeUrl) isConfigureBucket_Change() {}
@@ -4733,6 +4887,8 @@ func (*ConfigureBucket_RevokeUrl) isConfigureBucket_Change() {}
 func (*ConfigureBucket_Lifecycle_) isConfigureBucket_Change() {}
 
 func (*ConfigureBucket_Versioning) isConfigureBucket_Change() {}
+
+func (*ConfigureBucket_Feed) isConfigureBucket_Change() {}
 
 // What a bucket has besides its objects.
 type BucketSettings struct {
@@ -4747,13 +4903,15 @@ type BucketSettings struct {
 	Versioning *Versioning `protobuf:"bytes,5,opt,name=versioning,proto3" json:"versioning,omitempty"`
 	// A change that is under way or was cut short, and may be in force for some names.
 	PendingVersioning *Versioning `protobuf:"bytes,6,opt,name=pending_versioning,json=pendingVersioning,proto3" json:"pending_versioning,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The operator has declared that all the cluster's disks are encrypted. It is not stored.
+	EncryptedDisks bool `protobuf:"varint,7,opt,name=encrypted_disks,json=encryptedDisks,proto3" json:"encrypted_disks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4923,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4936,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{56}
+	return file_object_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -4823,6 +4981,13 @@ func (x *BucketSettings) GetPendingVersioning() *Versioning {
 	return nil
 }
 
+func (x *BucketSettings) GetEncryptedDisks() bool {
+	if x != nil {
+		return x.EncryptedDisks
+	}
+	return false
+}
+
 // How a bucket keeps the versions that are replaced or deleted (O-130).
 type Versioning struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4840,7 +5005,7 @@ type Versioning struct {
 
 func (x *Versioning) Reset() {
 	*x = Versioning{}
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +5017,7 @@ func (x *Versioning) String() string {
 func (*Versioning) ProtoMessage() {}
 
 func (x *Versioning) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +5030,7 @@ func (x *Versioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versioning.ProtoReflect.Descriptor instead.
 func (*Versioning) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{57}
+	return file_object_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Versioning) GetKeepMs() uint64 {
@@ -4908,7 +5073,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4920,7 +5085,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4933,7 +5098,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{58}
+	return file_object_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -4971,7 +5136,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5148,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5161,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{59}
+	return file_object_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -5057,7 +5222,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5069,7 +5234,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5082,7 +5247,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{60}
+	return file_object_proto_rawDescGZIP(), []int{62}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -5096,7 +5261,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5273,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5121,7 +5286,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{61}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AdminView) GetText() string {
@@ -5142,7 +5307,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5319,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5332,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{62}
+	return file_object_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -5188,7 +5353,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5365,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5378,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{63}
+	return file_object_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -5234,7 +5399,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5411,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5287,7 +5452,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5299,7 +5464,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5312,7 +5477,7 @@ func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage_Entry.ProtoReflect.Descriptor instead.
 func (*ListPage_Entry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29, 0}
+	return file_object_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *ListPage_Entry) GetName() string {
@@ -5340,7 +5505,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5352,7 +5517,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5365,7 +5530,7 @@ func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Document.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Document) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{55, 0}
+	return file_object_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *ConfigureBucket_Document) GetName() string {
@@ -5392,7 +5557,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5404,7 +5569,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5417,7 +5582,7 @@ func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Lifecycle.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Lifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{55, 1}
+	return file_object_proto_rawDescGZIP(), []int{57, 1}
 }
 
 func (x *ConfigureBucket_Lifecycle) GetRules() []*LifecycleRule {
@@ -5458,7 +5623,7 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"over_quota\x18\x06 \x01(\bR\toverQuotaB\r\n" +
 	"\v_generationB\x13\n" +
-	"\x11_since_refusal_ms\"\x96\f\n" +
+	"\x11_since_refusal_ms\"\xc6\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
@@ -5491,7 +5656,8 @@ const file_object_proto_rawDesc = "" +
 	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicy\x12;\n" +
 	"\n" +
 	"list_usage\x18< \x01(\v2\x1a.keelhaul.object.ListUsageH\x00R\tlistUsage\x12M\n" +
-	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucketB\v\n" +
+	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucket\x12.\n" +
+	"\x05probe\x18P \x01(\v2\x16.keelhaul.object.ProbeH\x00R\x05probeB\v\n" +
 	"\toperation\"\x99\x01\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -5501,14 +5667,15 @@ const file_object_proto_rawDesc = "" +
 	"generation\x88\x01\x01\x12\x1b\n" +
 	"\x06origin\x18\x04 \x01(\x04H\x01R\x06origin\x88\x01\x01B\r\n" +
 	"\v_generationB\t\n" +
-	"\a_origin\"\x9e\x01\n" +
+	"\a_origin\"\xc3\x01\n" +
 	"\tCondition\x12\x18\n" +
 	"\x06absent\x18\x01 \x01(\bH\x00R\x06absent\x12\x1a\n" +
 	"\apresent\x18\x02 \x01(\bH\x00R\apresent\x12\x1a\n" +
 	"\aversion\x18\x03 \x01(\x04H\x00R\aversion\x12!\n" +
 	"\vnot_version\x18\x04 \x01(\x04H\x00R\n" +
 	"notVersion\x12\x14\n" +
-	"\x04etag\x18\x05 \x01(\x06H\x00R\x04etagB\x06\n" +
+	"\x04etag\x18\x05 \x01(\x06H\x00R\x04etag\x12#\n" +
+	"\fabsent_since\x18\x06 \x01(\x04H\x00R\vabsentSinceB\x06\n" +
 	"\x04test\"\xb7\x01\n" +
 	"\bMetadata\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x12I\n" +
@@ -5600,7 +5767,13 @@ const file_object_proto_rawDesc = "" +
 	"\tcondition\x18\x03 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12\"\n" +
 	"\n" +
 	"version_id\x18\x04 \x01(\x04H\x00R\tversionId\x88\x01\x01B\r\n" +
-	"\v_version_id\"\xc2\x01\n" +
+	"\v_version_id\"3\n" +
+	"\x05Probe\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"`\n" +
+	"\x06Probed\x123\n" +
+	"\x06object\x18\x01 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\x12!\n" +
+	"\fabsent_since\x18\x02 \x01(\x04R\vabsentSince\"\xc2\x01\n" +
 	"\x06Delete\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -5826,7 +5999,7 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\xf0\x03\n" +
+	"\b_objects\"\x86\x04\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -5836,14 +6009,15 @@ const file_object_proto_rawDesc = "" +
 	"\tlifecycle\x18\x05 \x01(\v2*.keelhaul.object.ConfigureBucket.LifecycleH\x00R\tlifecycle\x12=\n" +
 	"\n" +
 	"versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningH\x00R\n" +
-	"versioning\x1a8\n" +
+	"versioning\x12\x14\n" +
+	"\x04feed\x18\a \x01(\bH\x00R\x04feed\x1a8\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x1aA\n" +
 	"\tLifecycle\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
 	"\x06changeB\v\n" +
-	"\t_revision\"\xbf\x03\n" +
+	"\t_revision\"\xe8\x03\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
@@ -5852,7 +6026,8 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x05 \x01(\v2\x1b.keelhaul.object.VersioningR\n" +
 	"versioning\x12J\n" +
-	"\x12pending_versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningR\x11pendingVersioning\x1a<\n" +
+	"\x12pending_versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningR\x11pendingVersioning\x12'\n" +
+	"\x0fencrypted_disks\x18\a \x01(\bR\x0eencryptedDisks\x1a<\n" +
 	"\x0eDocumentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x94\x01\n" +
@@ -5903,7 +6078,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -5925,156 +6100,160 @@ var file_object_proto_goTypes = []any{
 	(*Get)(nil),                       // 17: keelhaul.object.Get
 	(*GetStart)(nil),                  // 18: keelhaul.object.GetStart
 	(*Head)(nil),                      // 19: keelhaul.object.Head
-	(*Delete)(nil),                    // 20: keelhaul.object.Delete
-	(*Deleted)(nil),                   // 21: keelhaul.object.Deleted
-	(*Set)(nil),                       // 22: keelhaul.object.Set
-	(*Edit)(nil),                      // 23: keelhaul.object.Edit
-	(*RemoveVersion)(nil),             // 24: keelhaul.object.RemoveVersion
-	(*VersionRemoved)(nil),            // 25: keelhaul.object.VersionRemoved
-	(*ListVersions)(nil),              // 26: keelhaul.object.ListVersions
-	(*VersionEntry)(nil),              // 27: keelhaul.object.VersionEntry
-	(*VersionPage)(nil),               // 28: keelhaul.object.VersionPage
-	(*List)(nil),                      // 29: keelhaul.object.List
-	(*ListPage)(nil),                  // 30: keelhaul.object.ListPage
-	(*Watch)(nil),                     // 31: keelhaul.object.Watch
-	(*Change)(nil),                    // 32: keelhaul.object.Change
-	(*ChangePage)(nil),                // 33: keelhaul.object.ChangePage
-	(*Copy)(nil),                      // 34: keelhaul.object.Copy
-	(*CreateMultipart)(nil),           // 35: keelhaul.object.CreateMultipart
-	(*MultipartCreated)(nil),          // 36: keelhaul.object.MultipartCreated
-	(*PartId)(nil),                    // 37: keelhaul.object.PartId
-	(*CompleteMultipart)(nil),         // 38: keelhaul.object.CompleteMultipart
-	(*AbortMultipart)(nil),            // 39: keelhaul.object.AbortMultipart
-	(*ListParts)(nil),                 // 40: keelhaul.object.ListParts
-	(*PartInfo)(nil),                  // 41: keelhaul.object.PartInfo
-	(*PartPage)(nil),                  // 42: keelhaul.object.PartPage
-	(*MultipartInfo)(nil),             // 43: keelhaul.object.MultipartInfo
-	(*ListMultiparts)(nil),            // 44: keelhaul.object.ListMultiparts
-	(*MultipartPage)(nil),             // 45: keelhaul.object.MultipartPage
-	(*CreateBucket)(nil),              // 46: keelhaul.object.CreateBucket
-	(*DeleteBucket)(nil),              // 47: keelhaul.object.DeleteBucket
-	(*ListBuckets)(nil),               // 48: keelhaul.object.ListBuckets
-	(*BucketInfo)(nil),                // 49: keelhaul.object.BucketInfo
-	(*BucketPage)(nil),                // 50: keelhaul.object.BucketPage
-	(*ListUsage)(nil),                 // 51: keelhaul.object.ListUsage
-	(*UsagePage)(nil),                 // 52: keelhaul.object.UsagePage
-	(*BucketUsage)(nil),               // 53: keelhaul.object.BucketUsage
-	(*Usage)(nil),                     // 54: keelhaul.object.Usage
-	(*Quota)(nil),                     // 55: keelhaul.object.Quota
-	(*ConfigureBucket)(nil),           // 56: keelhaul.object.ConfigureBucket
-	(*BucketSettings)(nil),            // 57: keelhaul.object.BucketSettings
-	(*Versioning)(nil),                // 58: keelhaul.object.Versioning
-	(*RevokedUrl)(nil),                // 59: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 60: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 61: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 62: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 63: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 64: keelhaul.object.AdminPolicy
-	nil,                               // 65: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),             // 66: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 67: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 68: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 69: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 70: keelhaul.object.BucketSettings.DocumentsEntry
+	(*Probe)(nil),                     // 20: keelhaul.object.Probe
+	(*Probed)(nil),                    // 21: keelhaul.object.Probed
+	(*Delete)(nil),                    // 22: keelhaul.object.Delete
+	(*Deleted)(nil),                   // 23: keelhaul.object.Deleted
+	(*Set)(nil),                       // 24: keelhaul.object.Set
+	(*Edit)(nil),                      // 25: keelhaul.object.Edit
+	(*RemoveVersion)(nil),             // 26: keelhaul.object.RemoveVersion
+	(*VersionRemoved)(nil),            // 27: keelhaul.object.VersionRemoved
+	(*ListVersions)(nil),              // 28: keelhaul.object.ListVersions
+	(*VersionEntry)(nil),              // 29: keelhaul.object.VersionEntry
+	(*VersionPage)(nil),               // 30: keelhaul.object.VersionPage
+	(*List)(nil),                      // 31: keelhaul.object.List
+	(*ListPage)(nil),                  // 32: keelhaul.object.ListPage
+	(*Watch)(nil),                     // 33: keelhaul.object.Watch
+	(*Change)(nil),                    // 34: keelhaul.object.Change
+	(*ChangePage)(nil),                // 35: keelhaul.object.ChangePage
+	(*Copy)(nil),                      // 36: keelhaul.object.Copy
+	(*CreateMultipart)(nil),           // 37: keelhaul.object.CreateMultipart
+	(*MultipartCreated)(nil),          // 38: keelhaul.object.MultipartCreated
+	(*PartId)(nil),                    // 39: keelhaul.object.PartId
+	(*CompleteMultipart)(nil),         // 40: keelhaul.object.CompleteMultipart
+	(*AbortMultipart)(nil),            // 41: keelhaul.object.AbortMultipart
+	(*ListParts)(nil),                 // 42: keelhaul.object.ListParts
+	(*PartInfo)(nil),                  // 43: keelhaul.object.PartInfo
+	(*PartPage)(nil),                  // 44: keelhaul.object.PartPage
+	(*MultipartInfo)(nil),             // 45: keelhaul.object.MultipartInfo
+	(*ListMultiparts)(nil),            // 46: keelhaul.object.ListMultiparts
+	(*MultipartPage)(nil),             // 47: keelhaul.object.MultipartPage
+	(*CreateBucket)(nil),              // 48: keelhaul.object.CreateBucket
+	(*DeleteBucket)(nil),              // 49: keelhaul.object.DeleteBucket
+	(*ListBuckets)(nil),               // 50: keelhaul.object.ListBuckets
+	(*BucketInfo)(nil),                // 51: keelhaul.object.BucketInfo
+	(*BucketPage)(nil),                // 52: keelhaul.object.BucketPage
+	(*ListUsage)(nil),                 // 53: keelhaul.object.ListUsage
+	(*UsagePage)(nil),                 // 54: keelhaul.object.UsagePage
+	(*BucketUsage)(nil),               // 55: keelhaul.object.BucketUsage
+	(*Usage)(nil),                     // 56: keelhaul.object.Usage
+	(*Quota)(nil),                     // 57: keelhaul.object.Quota
+	(*ConfigureBucket)(nil),           // 58: keelhaul.object.ConfigureBucket
+	(*BucketSettings)(nil),            // 59: keelhaul.object.BucketSettings
+	(*Versioning)(nil),                // 60: keelhaul.object.Versioning
+	(*RevokedUrl)(nil),                // 61: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 62: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 63: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 64: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 65: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 66: keelhaul.object.AdminPolicy
+	nil,                               // 67: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),             // 68: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 69: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 70: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 71: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 72: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
 	10, // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
 	17, // 1: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
 	19, // 2: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
-	20, // 3: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
-	29, // 4: keelhaul.object.Request.list:type_name -> keelhaul.object.List
-	34, // 5: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
-	46, // 6: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
-	47, // 7: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
-	48, // 8: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	61, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
-	31, // 10: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
-	22, // 11: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
-	24, // 12: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
-	26, // 13: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
-	35, // 14: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
-	38, // 15: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
-	39, // 16: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
-	40, // 17: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
-	44, // 18: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	63, // 19: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	62, // 20: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	64, // 21: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	51, // 22: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
-	56, // 23: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	65, // 24: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	7,  // 25: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 26: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	5,  // 27: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 28: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,  // 29: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	37, // 30: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	12, // 31: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,  // 32: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	66, // 33: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	16, // 34: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,  // 35: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,  // 36: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,  // 37: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	5,  // 38: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 39: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,  // 40: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,  // 41: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 42: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	23, // 43: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	7,  // 44: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,  // 45: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,  // 46: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,  // 47: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	29, // 48: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,  // 49: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	27, // 50: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	67, // 51: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,  // 52: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	32, // 53: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,  // 54: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 55: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,  // 56: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,  // 57: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,  // 58: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	5,  // 59: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 60: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 61: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 62: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 63: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,  // 64: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	12, // 65: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,  // 66: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 67: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,  // 68: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	43, // 69: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	41, // 70: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,  // 71: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	43, // 72: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	43, // 73: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,  // 74: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 75: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	49, // 76: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	53, // 77: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	55, // 78: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	54, // 79: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	55, // 80: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	68, // 81: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	59, // 82: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	69, // 83: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	58, // 84: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	70, // 85: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	59, // 86: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	60, // 87: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	58, // 88: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	58, // 89: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	9,  // 90: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	60, // 91: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	22, // 3: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
+	31, // 4: keelhaul.object.Request.list:type_name -> keelhaul.object.List
+	36, // 5: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
+	48, // 6: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
+	49, // 7: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
+	50, // 8: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
+	63, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	33, // 10: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
+	24, // 11: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
+	26, // 12: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
+	28, // 13: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
+	37, // 14: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
+	40, // 15: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
+	41, // 16: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
+	42, // 17: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
+	46, // 18: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
+	65, // 19: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	64, // 20: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	66, // 21: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	53, // 22: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
+	58, // 23: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	20, // 24: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
+	67, // 25: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	7,  // 26: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 27: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	5,  // 28: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 29: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,  // 30: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	39, // 31: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	12, // 32: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,  // 33: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	68, // 34: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	16, // 35: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,  // 36: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,  // 37: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,  // 38: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	9,  // 39: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	5,  // 40: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 41: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,  // 42: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,  // 43: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 44: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	25, // 45: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	7,  // 46: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,  // 47: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,  // 48: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,  // 49: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	31, // 50: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,  // 51: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	29, // 52: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	69, // 53: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,  // 54: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	34, // 55: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,  // 56: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 57: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,  // 58: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,  // 59: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,  // 60: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	5,  // 61: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 62: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 63: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 64: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 65: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,  // 66: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	12, // 67: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,  // 68: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 69: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,  // 70: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	45, // 71: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	43, // 72: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,  // 73: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	45, // 74: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	45, // 75: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,  // 76: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 77: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	51, // 78: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	55, // 79: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	57, // 80: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	56, // 81: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	57, // 82: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	70, // 83: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	61, // 84: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	71, // 85: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	60, // 86: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	72, // 87: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	61, // 88: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	62, // 89: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	60, // 90: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	60, // 91: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	9,  // 92: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	62, // 93: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -6109,6 +6288,7 @@ func file_object_proto_init() {
 		(*Request_AdminPolicy)(nil),
 		(*Request_ListUsage)(nil),
 		(*Request_ConfigureBucket)(nil),
+		(*Request_Probe)(nil),
 	}
 	file_object_proto_msgTypes[4].OneofWrappers = []any{}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{
@@ -6117,6 +6297,7 @@ func file_object_proto_init() {
 		(*Condition_Version)(nil),
 		(*Condition_NotVersion)(nil),
 		(*Condition_Etag)(nil),
+		(*Condition_AbsentSince)(nil),
 	}
 	file_object_proto_msgTypes[9].OneofWrappers = []any{}
 	file_object_proto_msgTypes[15].OneofWrappers = []any{
@@ -6126,32 +6307,33 @@ func file_object_proto_init() {
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
 	file_object_proto_msgTypes[18].OneofWrappers = []any{}
-	file_object_proto_msgTypes[20].OneofWrappers = []any{}
-	file_object_proto_msgTypes[21].OneofWrappers = []any{}
 	file_object_proto_msgTypes[22].OneofWrappers = []any{}
-	file_object_proto_msgTypes[25].OneofWrappers = []any{}
-	file_object_proto_msgTypes[26].OneofWrappers = []any{}
-	file_object_proto_msgTypes[30].OneofWrappers = []any{
+	file_object_proto_msgTypes[23].OneofWrappers = []any{}
+	file_object_proto_msgTypes[24].OneofWrappers = []any{}
+	file_object_proto_msgTypes[27].OneofWrappers = []any{}
+	file_object_proto_msgTypes[28].OneofWrappers = []any{}
+	file_object_proto_msgTypes[32].OneofWrappers = []any{
 		(*Watch_Cursor)(nil),
 		(*Watch_Start)(nil),
 	}
-	file_object_proto_msgTypes[33].OneofWrappers = []any{}
-	file_object_proto_msgTypes[37].OneofWrappers = []any{}
-	file_object_proto_msgTypes[54].OneofWrappers = []any{}
-	file_object_proto_msgTypes[55].OneofWrappers = []any{
+	file_object_proto_msgTypes[35].OneofWrappers = []any{}
+	file_object_proto_msgTypes[39].OneofWrappers = []any{}
+	file_object_proto_msgTypes[56].OneofWrappers = []any{}
+	file_object_proto_msgTypes[57].OneofWrappers = []any{
 		(*ConfigureBucket_Document_)(nil),
 		(*ConfigureBucket_RevokeUrl)(nil),
 		(*ConfigureBucket_Lifecycle_)(nil),
 		(*ConfigureBucket_Versioning)(nil),
+		(*ConfigureBucket_Feed)(nil),
 	}
-	file_object_proto_msgTypes[57].OneofWrappers = []any{}
+	file_object_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   70,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
