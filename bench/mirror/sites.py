@@ -7,6 +7,7 @@ import sys
 import time
 from collections import defaultdict
 from dataclasses import dataclass
+from http.client import HTTPConnection
 from pathlib import Path
 from threading import Thread
 from typing import Any
@@ -41,10 +42,11 @@ Version = tuple[str, int]
 class Site:
     keelhaul: Words
     folder: Path
+    host: str
 
-    def start(self, host: str) -> None:
+    def start(self) -> None:
         roles = ["gateway", "keeper", *["storage"] * 3, *["catalog"] * 3]
-        text = f'machines.only = {{ host = "{host}", cores = 2, memory = "8GiB" }}\n'
+        text = f'machines.only = {{ host = "{self.host}", cores = 2, memory = "8GiB" }}\n'
         for n, role in enumerate(roles):
             text += f'[[nodes]]\nname = "{role}-{n}"\nrole = "{role}"\nmachine = "only"\n'
             text += f'port = {7400 + 2 * n}\ndomain = "rack-{n % 3}"\n'
@@ -65,6 +67,12 @@ class Site:
 
     def contents(self) -> dict[str, tuple[int, str]]:
         return {it["name"]: (it["size"], it["checksum"]) for it in self.entries()}
+
+    def received_bytes(self) -> float:
+        gateway = HTTPConnection(self.host, 7401)
+        gateway.request("GET", "/metrics")
+        rest = gateway.getresponse().read().split(b"\nkeelhaul_uploaded_bytes_total ")[1]
+        return float(rest.split()[0])
 
     def arrivals(self) -> dict[Version, float]:
         """Fills itself with the time at which a reader at this site hears of each version."""
@@ -105,7 +113,7 @@ def lag(source: Site, dest: Site, mirror: Words) -> Figures:
     return {"puts": len(lags), "mb": size / 1e6, "p50_s": middle, "p99_s": tail, "max_s": lags[-1]}
 
 
-def first_copy(scene: str, source: Site, mirror: Words) -> Figures:
+def first_copy(scene: str, source: Site, dest: Site, mirror: Words) -> Figures:
     files = source.folder / "files"
     if scene == "thumbnails":
         files.write_text(THUMBNAILS)
@@ -119,9 +127,15 @@ def first_copy(scene: str, source: Site, mirror: Words) -> Figures:
         run(source.command("mv", "-r", files, BUCKET))
     sizes = [size for size, _ in source.contents().values()]
     began, used = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-    run([*mirror, "--once"])
+    running, samples = subprocess.Popen([*mirror, "--once"]), []
+    while running.poll() is None:
+        samples.append((dest.received_bytes(), time.monotonic()))
+        time.sleep(0.05)
     took = time.monotonic() - began
+    first, *_, last = (it for it in samples if 0.1 < it[0] / sum(sizes) < 0.9)
     return {
+        "steady_mbit": (last[0] - first[0]) * 8e-6 / (last[1] - first[1]),
+        "sent_over_size": dest.received_bytes() / sum(sizes),
         "seconds": took,
         "mbit": sum(sizes) * 8e-6 / took,
         "objects_per_s": len(sizes) / took,
@@ -133,16 +147,16 @@ def main(scene: str, at: str, keelhaul: str, tools: str, *options: str) -> None:
     link = Cell("mirror", 1000, 80, 0, "bbr", keelhaul, "", "", tools)
     run(["mount", "-t", "tmpfs", "tmpfs", link.work])
     lay_link(link)
-    here = Site([keelhaul], link.work / "here")
-    there = Site([*link.near, keelhaul], link.work / "there")
-    here.start("127.0.0.1")
-    there.start(NEAR)
+    here = Site([keelhaul], link.work / "here", "127.0.0.1")
+    there = Site([*link.near, keelhaul], link.work / "there", NEAR)
+    here.start()
+    there.start()
     # This end has no other address.
     run(["ip", "route", "change", NEAR, "dev", "far", "src", "127.0.0.1"])
     source, dest = (there, here) if at == "dest" else (here, there)
     mirror: Words = [keelhaul, "mirror", BUCKET, BUCKET, "--delete", *options]
     mirror += [f"--config={source.folder}/client.toml", f"--dest-config={dest.folder}/client.toml"]
-    figures = lag(source, dest, mirror) if scene == "lag" else first_copy(scene, source, mirror)
+    figures = lag(source, dest, mirror) if scene == "lag" else first_copy(scene, source, dest, mirror)
     print(json.dumps({"scene": scene, "at": at, **{k: round(v, 2) for k, v in figures.items()}}))
     if source.contents() != dest.contents():
         sys.exit("the buckets differ")

@@ -28,6 +28,7 @@ mod jobs;
 mod leading;
 mod maintenance;
 mod metrics;
+mod mirrors;
 mod own_status;
 mod per_node;
 mod placement;
@@ -83,7 +84,6 @@ pub async fn run(
         storage,
         metrics,
         usage: Default::default(),
-        mirrors: Default::default(),
         deleting: Default::default(),
         map_edits: Default::default(),
         moved: Default::default(),

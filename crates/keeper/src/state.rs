@@ -10,7 +10,7 @@ use keelhaul_node::Node;
 use tokio::sync::{Mutex, watch};
 
 use crate::metrics::Metrics;
-use crate::status::{MirrorReport, Work};
+use crate::status::Work;
 use crate::storage_admin::StorageAdmin;
 use crate::{Config, Error, invariants, own_status, quorums, reclaim, stalls};
 
@@ -23,8 +23,6 @@ pub(crate) struct Keeper {
     pub(crate) storage: StorageAdmin,
     pub(crate) metrics: Metrics,
     pub(crate) usage: Mutex<Totals>,
-    /// As this keeper last found them while it led.
-    pub(crate) mirrors: parking_lot::Mutex<Vec<MirrorReport>>,
     pub(crate) deleting: reclaim::Deleting,
     /// Held while the map is changed. Otherwise moves that end together would only spoil each other's swaps.
     pub(crate) map_edits: Mutex<()>,

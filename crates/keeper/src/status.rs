@@ -36,8 +36,8 @@ pub struct Report {
     pub bytes: u64,
     /// None unless every shard has answered.
     pub usage: Option<UsageReport>,
-    /// The mirrors that write to this cluster, the furthest behind first.
-    pub mirrors: Vec<MirrorReport>,
+    /// The mirrors that write to this cluster, the furthest behind first. None unless the root shard has answered.
+    pub mirrors: Option<Vec<MirrorReport>>,
     /// Of the storage nodes that are up, in all and for each class.
     pub percent_full: f64,
     pub capacity: Vec<Capacity>,

@@ -29,10 +29,10 @@ use self::standing::Standings;
 use crate::domains::Domains;
 use crate::own_status::OwnStatus;
 use crate::placement::{self, NodeState};
-use crate::status::{Disk, LostObject, NodeReport, Report, ShardReport, Work};
+use crate::status::{Disk, LostObject, MirrorReport, NodeReport, Report, ShardReport, Work};
 use crate::survey::Survey;
 use crate::timers::ROUND;
-use crate::{Keeper, gateways, quorums, roster};
+use crate::{Keeper, gateways, mirrors, quorums, roster};
 
 /// How long reports wait for an audit. In a small cluster that is enough for a keeper to take the
 /// lead, and for two passes. Longer only delays the news that a large cluster's audit is under way.
@@ -102,7 +102,6 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     changes.extend(standings.changes(&map));
     let fullest = survey.fullest();
     let (percent_full, capacity) = capacity::of(&survey);
-    let mirrors = keeper.mirrors.lock().clone();
     let report = Report {
         healthy: problems.is_empty(),
         under_replicated_chunks: short + map.keeper.lost_chunks + map.keeper.unreachable_chunks,
@@ -116,7 +115,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         chunks: fullest.iter().map(|digest| digest.chunks).sum(),
         bytes: fullest.iter().map(|digest| digest.bytes).sum(),
         usage: usage::read(keeper, &map, &shards).await,
-        mirrors,
+        mirrors: read_mirrors(keeper, &shards).await,
         percent_full,
         capacity,
         work,
@@ -328,6 +327,11 @@ async fn probe_keepers(keeper: &Keeper, map: &ClusterMap) -> (Vec<NodeReport>, V
     let (reports, work): (_, Vec<_>) =
         join_all(map.keepers.iter().map(probe)).await.into_iter().unzip();
     (reports, work.into_iter().max_by_key(Vec::len).unwrap_or_default())
+}
+
+async fn read_mirrors(keeper: &Keeper, shards: &[ShardReport]) -> Option<Vec<MirrorReport>> {
+    shards.first().filter(|root| root.serves)?;
+    Some(timeout(ROUND, mirrors::find(&keeper.catalog)).await.ok()?.ok()?.0)
 }
 
 fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {
