@@ -71,8 +71,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     if !matches!(timeout(2 * ROUND, keeper.catalog.refresh_map()).await, Ok(Ok(_))) {
         problems.push("the cluster map cannot be read".to_owned());
     }
-    let map = keeper.map();
-    let digests = Status { digests: true, ..Status::default() };
+    let (map, digests) = (keeper.map(), Status { digests: true, ..Status::default() });
     let probe_shards = async {
         let members = keeper.catalog.probe_members().await;
         let mut shards = shard_reports(&members);

@@ -347,6 +347,8 @@ type Request struct {
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// How much longer the client will wait for the answer. 0 leaves it to the gateway (O-75).
 	TimeLeftMs uint32 `protobuf:"varint,15,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
+	// Whom a proxy makes it for. Only an access log looks at this (O-182).
+	Via *Via `protobuf:"bytes,90,opt,name=via,proto3" json:"via,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Put
@@ -373,6 +375,7 @@ type Request struct {
 	//	*Request_AdminPolicy
 	//	*Request_ListUsage
 	//	*Request_ConfigureBucket
+	//	*Request_ReportRefusal
 	//	*Request_Probe
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -421,6 +424,13 @@ func (x *Request) GetTimeLeftMs() uint32 {
 		return x.TimeLeftMs
 	}
 	return 0
+}
+
+func (x *Request) GetVia() *Via {
+	if x != nil {
+		return x.Via
+	}
+	return nil
 }
 
 func (x *Request) GetOperation() isRequest_Operation {
@@ -646,6 +656,15 @@ func (x *Request) GetConfigureBucket() *ConfigureBucket {
 	return nil
 }
 
+func (x *Request) GetReportRefusal() *ReportRefusal {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReportRefusal); ok {
+			return x.ReportRefusal
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetProbe() *Probe {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_Probe); ok {
@@ -755,6 +774,10 @@ type Request_ConfigureBucket struct {
 	ConfigureBucket *ConfigureBucket `protobuf:"bytes,70,opt,name=configure_bucket,json=configureBucket,proto3,oneof"`
 }
 
+type Request_ReportRefusal struct {
+	ReportRefusal *ReportRefusal `protobuf:"bytes,91,opt,name=report_refusal,json=reportRefusal,proto3,oneof"`
+}
+
 type Request_Probe struct {
 	Probe *Probe `protobuf:"bytes,80,opt,name=probe,proto3,oneof"`
 }
@@ -806,6 +829,8 @@ func (*Request_AdminPolicy) isRequest_Operation() {}
 func (*Request_ListUsage) isRequest_Operation() {}
 
 func (*Request_ConfigureBucket) isRequest_Operation() {}
+
+func (*Request_ReportRefusal) isRequest_Operation() {}
 
 func (*Request_Probe) isRequest_Operation() {}
 
@@ -4753,6 +4778,7 @@ type ConfigureBucket struct {
 	//	*ConfigureBucket_RevokeUrl
 	//	*ConfigureBucket_Lifecycle_
 	//	*ConfigureBucket_Versioning
+	//	*ConfigureBucket_LogTo
 	//	*ConfigureBucket_Feed
 	Change        isConfigureBucket_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -4846,6 +4872,15 @@ func (x *ConfigureBucket) GetVersioning() *Versioning {
 	return nil
 }
 
+func (x *ConfigureBucket) GetLogTo() *LogTo {
+	if x != nil {
+		if x, ok := x.Change.(*ConfigureBucket_LogTo); ok {
+			return x.LogTo
+		}
+	}
+	return nil
+}
+
 func (x *ConfigureBucket) GetFeed() bool {
 	if x != nil {
 		if x, ok := x.Change.(*ConfigureBucket_Feed); ok {
@@ -4875,6 +4910,11 @@ type ConfigureBucket_Versioning struct {
 	Versioning *Versioning `protobuf:"bytes,6,opt,name=versioning,proto3,oneof"`
 }
 
+type ConfigureBucket_LogTo struct {
+	// With no bucket, it turns the log off.
+	LogTo *LogTo `protobuf:"bytes,20,opt,name=log_to,json=logTo,proto3,oneof"`
+}
+
 type ConfigureBucket_Feed struct {
 	// Keep a feed from now on (O-107). It must be true.
 	Feed bool `protobuf:"varint,7,opt,name=feed,proto3,oneof"`
@@ -4887,6 +4927,8 @@ func (*ConfigureBucket_RevokeUrl) isConfigureBucket_Change() {}
 func (*ConfigureBucket_Lifecycle_) isConfigureBucket_Change() {}
 
 func (*ConfigureBucket_Versioning) isConfigureBucket_Change() {}
+
+func (*ConfigureBucket_LogTo) isConfigureBucket_Change() {}
 
 func (*ConfigureBucket_Feed) isConfigureBucket_Change() {}
 
@@ -4903,6 +4945,8 @@ type BucketSettings struct {
 	Versioning *Versioning `protobuf:"bytes,5,opt,name=versioning,proto3" json:"versioning,omitempty"`
 	// A change that is under way or was cut short, and may be in force for some names.
 	PendingVersioning *Versioning `protobuf:"bytes,6,opt,name=pending_versioning,json=pendingVersioning,proto3" json:"pending_versioning,omitempty"`
+	// Absent if the bucket has no access log.
+	LogTo *LogTo `protobuf:"bytes,20,opt,name=log_to,json=logTo,proto3" json:"log_to,omitempty"`
 	// The operator has declared that all the cluster's disks are encrypted. It is not stored.
 	EncryptedDisks bool `protobuf:"varint,7,opt,name=encrypted_disks,json=encryptedDisks,proto3" json:"encrypted_disks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -4977,6 +5021,13 @@ func (x *BucketSettings) GetVersioning() *Versioning {
 func (x *BucketSettings) GetPendingVersioning() *Versioning {
 	if x != nil {
 		return x.PendingVersioning
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetLogTo() *LogTo {
+	if x != nil {
+		return x.LogTo
 	}
 	return nil
 }
@@ -5061,6 +5112,203 @@ func (x *Versioning) GetRetentionMs() uint64 {
 	return 0
 }
 
+// Where a bucket's access log is saved (O-180).
+type LogTo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Another of the tenant's buckets.
+	Bucket string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// When it was set to go there. The gateway fills this in.
+	SinceMs       uint64 `protobuf:"varint,3,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogTo) Reset() {
+	*x = LogTo{}
+	mi := &file_object_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogTo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogTo) ProtoMessage() {}
+
+func (x *LogTo) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogTo.ProtoReflect.Descriptor instead.
+func (*LogTo) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *LogTo) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *LogTo) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *LogTo) GetSinceMs() uint64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+// What a proxy says of its own client.
+type Via struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Empty for a stranger.
+	AccessKey string `protobuf:"bytes,2,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
+	// Of its URL for a prefix.
+	UrlId         *uint64 `protobuf:"fixed64,3,opt,name=url_id,json=urlId,proto3,oneof" json:"url_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Via) Reset() {
+	*x = Via{}
+	mi := &file_object_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Via) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Via) ProtoMessage() {}
+
+func (x *Via) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Via.ProtoReflect.Descriptor instead.
+func (*Via) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *Via) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Via) GetAccessKey() string {
+	if x != nil {
+		return x.AccessKey
+	}
+	return ""
+}
+
+func (x *Via) GetUrlId() uint64 {
+	if x != nil && x.UrlId != nil {
+		return *x.UrlId
+	}
+	return 0
+}
+
+// Tells a bucket's access log of a request that a proxy has refused by itself. The answer is empty.
+type ReportRefusal struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// HTTP's.
+	Method string `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	// S3's code.
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRefusal) Reset() {
+	*x = ReportRefusal{}
+	mi := &file_object_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRefusal) ProtoMessage() {}
+
+func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
+func (*ReportRefusal) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *ReportRefusal) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ReportRefusal) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReportRefusal) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *ReportRefusal) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // A URL for a prefix, which S3 fronts are to refuse.
 type RevokedUrl struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5073,7 +5321,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5085,7 +5333,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5098,7 +5346,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{60}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -5136,7 +5384,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5148,7 +5396,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5161,7 +5409,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{61}
+	return file_object_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -5222,7 +5470,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5482,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5495,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{62}
+	return file_object_proto_rawDescGZIP(), []int{65}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -5261,7 +5509,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5273,7 +5521,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5286,7 +5534,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{63}
+	return file_object_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AdminView) GetText() string {
@@ -5307,7 +5555,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5567,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5580,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{64}
+	return file_object_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -5353,7 +5601,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5365,7 +5613,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5378,7 +5626,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{65}
+	return file_object_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -5399,7 +5647,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5411,7 +5659,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5452,7 +5700,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5464,7 +5712,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5505,7 +5753,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5517,7 +5765,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5557,7 +5805,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5569,7 +5817,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,11 +5871,12 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"over_quota\x18\x06 \x01(\bR\toverQuotaB\r\n" +
 	"\v_generationB\x13\n" +
-	"\x11_since_refusal_ms\"\xc6\f\n" +
+	"\x11_since_refusal_ms\"\xb7\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
-	"timeLeftMs\x12(\n" +
+	"timeLeftMs\x12&\n" +
+	"\x03via\x18Z \x01(\v2\x14.keelhaul.object.ViaR\x03via\x12(\n" +
 	"\x03put\x18\x02 \x01(\v2\x14.keelhaul.object.PutH\x00R\x03put\x12(\n" +
 	"\x03get\x18\x03 \x01(\v2\x14.keelhaul.object.GetH\x00R\x03get\x12+\n" +
 	"\x04head\x18\x04 \x01(\v2\x15.keelhaul.object.HeadH\x00R\x04head\x121\n" +
@@ -5656,7 +5905,8 @@ const file_object_proto_rawDesc = "" +
 	"\fadmin_policy\x182 \x01(\v2\x1c.keelhaul.object.AdminPolicyH\x00R\vadminPolicy\x12;\n" +
 	"\n" +
 	"list_usage\x18< \x01(\v2\x1a.keelhaul.object.ListUsageH\x00R\tlistUsage\x12M\n" +
-	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucket\x12.\n" +
+	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucket\x12G\n" +
+	"\x0ereport_refusal\x18[ \x01(\v2\x1e.keelhaul.object.ReportRefusalH\x00R\rreportRefusal\x12.\n" +
 	"\x05probe\x18P \x01(\v2\x16.keelhaul.object.ProbeH\x00R\x05probeB\v\n" +
 	"\toperation\"\x99\x01\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
@@ -5999,7 +6249,7 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\x86\x04\n" +
+	"\b_objects\"\xb7\x04\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -6009,7 +6259,8 @@ const file_object_proto_rawDesc = "" +
 	"\tlifecycle\x18\x05 \x01(\v2*.keelhaul.object.ConfigureBucket.LifecycleH\x00R\tlifecycle\x12=\n" +
 	"\n" +
 	"versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningH\x00R\n" +
-	"versioning\x12\x14\n" +
+	"versioning\x12/\n" +
+	"\x06log_to\x18\x14 \x01(\v2\x16.keelhaul.object.LogToH\x00R\x05logTo\x12\x14\n" +
 	"\x04feed\x18\a \x01(\bH\x00R\x04feed\x1a8\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -6017,7 +6268,7 @@ const file_object_proto_rawDesc = "" +
 	"\tLifecycle\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
 	"\x06changeB\v\n" +
-	"\t_revision\"\xe8\x03\n" +
+	"\t_revision\"\x97\x04\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
@@ -6026,7 +6277,8 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x05 \x01(\v2\x1b.keelhaul.object.VersioningR\n" +
 	"versioning\x12J\n" +
-	"\x12pending_versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningR\x11pendingVersioning\x12'\n" +
+	"\x12pending_versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningR\x11pendingVersioning\x12-\n" +
+	"\x06log_to\x18\x14 \x01(\v2\x16.keelhaul.object.LogToR\x05logTo\x12'\n" +
 	"\x0fencrypted_disks\x18\a \x01(\bR\x0eencryptedDisks\x1a<\n" +
 	"\x0eDocumentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -6037,7 +6289,22 @@ const file_object_proto_rawDesc = "" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12&\n" +
 	"\fretention_ms\x18\x04 \x01(\x04H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
-	"\r_retention_ms\"6\n" +
+	"\r_retention_ms\"R\n" +
+	"\x05LogTo\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x19\n" +
+	"\bsince_ms\x18\x03 \x01(\x04R\asinceMs\"e\n" +
+	"\x03Via\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"access_key\x18\x02 \x01(\tR\taccessKey\x12\x1a\n" +
+	"\x06url_id\x18\x03 \x01(\x06H\x00R\x05urlId\x88\x01\x01B\t\n" +
+	"\a_url_id\"i\n" +
+	"\rReportRefusal\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06method\x18\x03 \x01(\tR\x06method\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"6\n" +
 	"\n" +
 	"RevokedUrl\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -6078,7 +6345,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -6141,119 +6408,126 @@ var file_object_proto_goTypes = []any{
 	(*ConfigureBucket)(nil),           // 58: keelhaul.object.ConfigureBucket
 	(*BucketSettings)(nil),            // 59: keelhaul.object.BucketSettings
 	(*Versioning)(nil),                // 60: keelhaul.object.Versioning
-	(*RevokedUrl)(nil),                // 61: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 62: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 63: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 64: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 65: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 66: keelhaul.object.AdminPolicy
-	nil,                               // 67: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),             // 68: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 69: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 70: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 71: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 72: keelhaul.object.BucketSettings.DocumentsEntry
+	(*LogTo)(nil),                     // 61: keelhaul.object.LogTo
+	(*Via)(nil),                       // 62: keelhaul.object.Via
+	(*ReportRefusal)(nil),             // 63: keelhaul.object.ReportRefusal
+	(*RevokedUrl)(nil),                // 64: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 65: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 66: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 67: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 68: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 69: keelhaul.object.AdminPolicy
+	nil,                               // 70: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),             // 71: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 72: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 73: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 74: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 75: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	10, // 0: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
-	17, // 1: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
-	19, // 2: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
-	22, // 3: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
-	31, // 4: keelhaul.object.Request.list:type_name -> keelhaul.object.List
-	36, // 5: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
-	48, // 6: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
-	49, // 7: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
-	50, // 8: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	63, // 9: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
-	33, // 10: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
-	24, // 11: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
-	26, // 12: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
-	28, // 13: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
-	37, // 14: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
-	40, // 15: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
-	41, // 16: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
-	42, // 17: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
-	46, // 18: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	65, // 19: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	64, // 20: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	66, // 21: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	53, // 22: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
-	58, // 23: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	20, // 24: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
-	67, // 25: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	7,  // 26: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 27: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	5,  // 28: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 29: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,  // 30: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	39, // 31: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	12, // 32: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,  // 33: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	68, // 34: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	16, // 35: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,  // 36: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,  // 37: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,  // 38: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	9,  // 39: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
-	5,  // 40: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 41: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,  // 42: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,  // 43: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 44: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	25, // 45: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	7,  // 46: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,  // 47: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,  // 48: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,  // 49: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	31, // 50: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,  // 51: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	29, // 52: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	69, // 53: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,  // 54: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	34, // 55: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,  // 56: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 57: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,  // 58: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,  // 59: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,  // 60: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	5,  // 61: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 62: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 63: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 64: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 65: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,  // 66: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	12, // 67: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,  // 68: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 69: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,  // 70: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	45, // 71: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	43, // 72: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,  // 73: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	45, // 74: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	45, // 75: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,  // 76: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 77: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	51, // 78: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	55, // 79: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	57, // 80: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	56, // 81: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	57, // 82: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	70, // 83: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	61, // 84: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	71, // 85: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	60, // 86: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	72, // 87: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	61, // 88: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	62, // 89: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	60, // 90: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	60, // 91: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	9,  // 92: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	62, // 93: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	62, // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
+	10, // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
+	17, // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
+	19, // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
+	22, // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
+	31, // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
+	36, // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
+	48, // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
+	49, // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
+	50, // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
+	66, // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	33, // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
+	24, // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
+	26, // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
+	28, // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
+	37, // 15: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
+	40, // 16: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
+	41, // 17: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
+	42, // 18: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
+	46, // 19: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
+	68, // 20: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	67, // 21: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	69, // 22: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	53, // 23: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
+	58, // 24: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	63, // 25: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
+	20, // 26: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
+	70, // 27: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	7,  // 28: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 29: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	5,  // 30: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 31: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,  // 32: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	39, // 33: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	12, // 34: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,  // 35: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	71, // 36: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	16, // 37: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,  // 38: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,  // 39: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,  // 40: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	9,  // 41: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	5,  // 42: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 43: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,  // 44: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,  // 45: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 46: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	25, // 47: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	7,  // 48: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,  // 49: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,  // 50: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,  // 51: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	31, // 52: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,  // 53: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	29, // 54: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	72, // 55: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,  // 56: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	34, // 57: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,  // 58: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 59: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,  // 60: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,  // 61: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,  // 62: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	5,  // 63: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,  // 64: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,  // 65: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 66: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,  // 67: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,  // 68: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	12, // 69: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,  // 70: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	5,  // 71: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,  // 72: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	45, // 73: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	43, // 74: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,  // 75: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	45, // 76: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	45, // 77: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,  // 78: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,  // 79: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	51, // 80: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	55, // 81: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	57, // 82: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	56, // 83: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	57, // 84: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	73, // 85: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	64, // 86: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	74, // 87: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	60, // 88: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	61, // 89: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	75, // 90: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	64, // 91: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	65, // 92: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	60, // 93: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	60, // 94: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	61, // 95: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	9,  // 96: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	65, // 97: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -6288,6 +6562,7 @@ func file_object_proto_init() {
 		(*Request_AdminPolicy)(nil),
 		(*Request_ListUsage)(nil),
 		(*Request_ConfigureBucket)(nil),
+		(*Request_ReportRefusal)(nil),
 		(*Request_Probe)(nil),
 	}
 	file_object_proto_msgTypes[4].OneofWrappers = []any{}
@@ -6324,16 +6599,18 @@ func file_object_proto_init() {
 		(*ConfigureBucket_RevokeUrl)(nil),
 		(*ConfigureBucket_Lifecycle_)(nil),
 		(*ConfigureBucket_Versioning)(nil),
+		(*ConfigureBucket_LogTo)(nil),
 		(*ConfigureBucket_Feed)(nil),
 	}
 	file_object_proto_msgTypes[59].OneofWrappers = []any{}
+	file_object_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   72,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
