@@ -138,13 +138,6 @@ pub async fn run_with(
     let storage_config = memory.lend_to(keelhaul_chunks::Config { links, ..config.storage() });
     let storage =
         StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), storage_config);
-    let (metrics, logs) = (Metrics::default(), access_log::AccessLogs::default());
-    node.register(|registry| {
-        metrics.register(registry);
-        logs.register(registry);
-        storage.register(registry);
-        catalog.register(registry);
-    });
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
     let gateway = Arc::new(Gateway {
@@ -166,13 +159,12 @@ pub async fn run_with(
         catalog,
         maps,
         storage,
-        metrics,
-        logs,
+        metrics: Metrics::default(),
+        logs: access_log::AccessLogs::default(),
         next_gateway: u64::from(rand::random::<u32>()).into(),
         shutdown: shutdown.clone(),
     });
-    let gauges = Gauges(Arc::downgrade(&gateway));
-    gateway.node.register(|registry| registry.register_collector(Box::new(gauges)));
+    register_metrics(&gateway);
 
     let mut refills = JoinSet::new();
     refills.spawn(gateway.cpu.clone().run());
@@ -189,6 +181,16 @@ pub async fn run_with(
         () = run_chores(&gateway, config.token_keys) => {}
     }
     Ok(())
+}
+
+fn register_metrics(gateway: &Arc<Gateway>) {
+    gateway.node.register(|registry| {
+        gateway.metrics.register(registry);
+        gateway.logs.register(registry);
+        gateway.storage.register(registry);
+        gateway.catalog.register(registry);
+        registry.register_collector(Box::new(Gauges(Arc::downgrade(gateway))));
+    });
 }
 
 /// Never returns.
