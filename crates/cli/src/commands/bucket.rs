@@ -64,7 +64,7 @@ pub(crate) async fn run(Args { command, cluster }: Args) -> anyhow::Result<()> {
     url.expect_bucket()?;
     let client = cluster.connect()?;
     let done = match command {
-        Command::Set { keep_old, lock, ref log_to, .. } => {
+        Command::Set { keep_old, lock, feed, ref log_to, .. } => {
             let all = async {
                 if let Some(LogTo(to)) = log_to {
                     client
