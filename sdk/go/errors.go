@@ -61,6 +61,7 @@ const (
 	ErrUploadNotFound   Code = 0x0224
 	ErrNoFeed           Code = 0x0225
 	ErrCursorExpired    Code = 0x0226
+	ErrUploadAborted    Code = 0x0227
 	ErrConditionFailed  Code = 0x0230
 	ErrKeyReused        Code = 0x0231
 	ErrBucketExists     Code = 0x0232 // also matches fs.ErrExist
@@ -94,6 +95,7 @@ var codeNames = map[Code]string{
 	ErrUploadNotFound:   "no such multipart upload is open",
 	ErrNoFeed:           "the bucket keeps no feed of its changes",
 	ErrCursorExpired:    "the feed no longer has all the changes after that cursor",
+	ErrUploadAborted:    "the upload that was followed has not been saved",
 	ErrConditionFailed:  "condition failed",
 	ErrKeyReused:        "the idempotency key was used for another request",
 	ErrBucketExists:     "the bucket exists",

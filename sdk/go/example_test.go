@@ -145,6 +145,27 @@ func ExampleClient_Undo() {
 	// 4 <nil>
 }
 
+func ExampleClient_Follow() {
+	ctx, client := connect()
+	defer client.Close()
+
+	w := client.Create(ctx, "media", "news.ts", &keelhaul.PutOptions{Live: true})
+	defer w.Abort()
+	fmt.Fprintln(w, "headlines")
+
+	f, err := client.Follow(ctx, "media", "news.ts", &keelhaul.FollowOptions{Wait: time.Minute})
+	if err != nil {
+		log.Panic(err)
+	}
+	defer f.Close()
+	var word string
+	if _, err := fmt.Fscanln(f, &word); err != nil { // before the commit
+		log.Panic(err)
+	}
+	fmt.Println(word, w.Close())
+	// Output: headlines <nil>
+}
+
 func ExampleError() {
 	ctx, client := connect()
 	defer client.Close()

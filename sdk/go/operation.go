@@ -282,7 +282,7 @@ func (o *operation) wasInterrupted() bool {
 		return false
 	}
 	_, end := o.stream.Sent()
-	return o.request.GetGet() != nil || (o.request.GetPut() != nil && !end)
+	return o.request.GetGet() != nil || o.request.GetFollow() != nil || (o.request.GetPut() != nil && !end)
 }
 
 // pause waits between attempts, or returns the operation's error if there is no time for that.

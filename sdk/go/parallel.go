@@ -37,7 +37,7 @@ func (c *Client) PutParallel(ctx context.Context, bucket, name string, body io.R
 	put := *orDefault(options)
 	put.Size = &size
 	whole := section{io.NewSectionReader(body, 0, size), watchFile(body)}
-	if leastParts*partUnit <= size && size <= maxObjectSize && c.config.Connections > 1 {
+	if leastParts*partUnit <= size && size <= maxObjectSize && c.config.Connections > 1 && !put.Live {
 		// A Put that takes over must not go on in a later bucket.
 		key := put.Key.wire()
 		if err := c.bindPut(ctx, bucket, name, key, time.Now()); err != nil {

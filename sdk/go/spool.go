@@ -48,6 +48,7 @@ type spooled struct {
 type spool struct {
 	memory   *budget.Budget
 	stripe   *stripeSize
+	live     bool // nothing is held back
 	toUpload chan struct{}
 	toCaller chan struct{}
 	total    checksum.Prefix // of all that was pushed; the caller's
@@ -61,6 +62,8 @@ type spool struct {
 	discarded bool
 	short     bool   // memory is wanted back
 	asked     uint64 // the checkpoint that this attempt has asked for
+	tail      []byte // what has been flushed of the block after blocks
+	previewed uint64 // where this attempt's last preview ended
 }
 
 func newSpool(memory *budget.Budget, stripe *stripeSize) *spool {
@@ -82,9 +85,18 @@ func (s *spool) push(page *budget.Page, done <-chan struct{}) bool {
 		return false
 	}
 	s.blocks = append(s.blocks, spooled{page, blockSize, s.total, time.Now()})
+	s.tail = nil
 	s.clearStripes()
 	signal(s.toUpload)
 	return true
+}
+
+// flush shows followers the start of the next block. The caller goes on to fill the rest of its page.
+func (s *spool) flush(tail []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tail = tail
+	signal(s.toUpload)
 }
 
 // reserve gets a page of the budget. A spool that has some waits for its own to be freed.
@@ -158,8 +170,8 @@ func (s *spool) rereadable() bool { return false }
 func (s *spool) begin(u *upload) (*piece, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.taken, s.asked = 0, 0
-	for !u.commitBegun && s.forgotten.Size == 0 && len(s.blocks) <= mux.SmallBody {
+	s.taken, s.asked, s.previewed = 0, 0, 0
+	for !s.live && !u.commitBegun && s.forgotten.Size == 0 && len(s.blocks) <= mux.SmallBody {
 		if s.ended {
 			return new(s.take()), nil
 		}
@@ -235,6 +247,10 @@ func (s *spool) next(u *upload) (piece, error) {
 		if s.ended || s.position().Size < s.cleared {
 			return s.take(), nil
 		}
+		if from, to := max(s.previewed, s.size()), s.size()+uint64(len(s.tail)); from < to {
+			s.previewed = to
+			return piece{blocks: [][]byte{s.tail[from-s.size():]}, offset: from, through: s.position(), preview: true}, nil
+		}
 		var overdue <-chan time.Time
 		if s.asked > s.forgotten.Size {
 			overdue = time.After(time.Until(u.clock.Limit()))
@@ -247,7 +263,9 @@ func (s *spool) next(u *upload) (piece, error) {
 
 // clearStripes lets as many blocks go as make whole stripes.
 func (s *spool) clearStripes() {
-	if stripe := s.stripe.bytes(); s.size() > s.cleared {
+	if s.live {
+		s.cleared = s.size()
+	} else if stripe := s.stripe.bytes(); s.size() > s.cleared {
 		s.cleared += (s.size() - s.cleared) / stripe * stripe
 	}
 }

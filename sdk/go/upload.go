@@ -26,6 +26,9 @@ type PutOptions struct {
 	// Size, unless it is nil, makes a body of any other size fail with ErrSizeMismatch. A pipe
 	// cannot otherwise tell that its writer died early.
 	Size *int64
+	// Live lets others Follow the upload while it is written. Each Write, or each Read of a body, is
+	// flushed to them.
+	Live bool
 }
 
 // Put stores all that is left of body. When it returns nil, the object is durable; until then
@@ -62,6 +65,7 @@ type piece struct {
 	through checksum.Prefix // the body up to the end of these blocks
 	more    uint64          // how many blocks are known to follow
 	last    bool
+	preview bool // it is some of an unfinished block, and no part of the body (O-162)
 }
 
 var errOtherBytes = errors.New("what is saved under the key is of other bytes")
@@ -89,15 +93,21 @@ func (c *Client) newUpload(ctx context.Context, bucket, name string, options *Pu
 	if options.Size != nil {
 		put.Size = new(uint64(*options.Size))
 	}
+	if options.Live {
+		put.Live = max(rand.Uint64(), 1)
+	}
 	request := &pb.Request{Operation: &pb.Request_Put{Put: put}}
 	return &upload{operation: c.begin(ctx, "put", bucket, name, request).writing(put.Key), put: put}
 }
 
 // from runs the upload, with whichever kind of source body can be.
 func (u *upload) from(body io.Reader) (ObjectInfo, error) {
-	if file := newSeekable(body, u.client.memory); file != nil {
-		defer file.release()
-		return u.run(file)
+	// If it were read again, it might give other bytes than followers have seen (O-160).
+	if u.put.Live == 0 {
+		if file := newSeekable(body, u.client.memory); file != nil {
+			defer file.release()
+			return u.run(file)
+		}
 	}
 	w := newWriter(u)
 	if _, err := io.Copy(w, body); err != nil {
@@ -265,6 +275,9 @@ func (u *upload) advance(furthest *uint64, size uint64) {
 }
 
 func (p *piece) bind(salt uint64) []mux.Block {
+	if p.preview {
+		salt = ^salt
+	}
 	blocks := make([]mux.Block, len(p.blocks))
 	for i, data := range p.blocks {
 		blocks[i] = mux.Block{Data: data, Checksum: checksum.Block(data, salt, p.offset+uint64(i)*blockSize)}

@@ -36,6 +36,7 @@ func newWriter(upload *upload) *Writer {
 	ctx, cancel := context.WithCancelCause(upload.ctx)
 	upload.ctx = ctx
 	w := &Writer{spool: newSpool(upload.client.memory, &upload.client.pool.stripe), cancel: cancel, done: make(chan struct{})}
+	w.spool.live = upload.put.Live != 0
 	go func() {
 		defer close(w.done)
 		defer cancel(nil)
@@ -72,6 +73,9 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 			}
 			w.page, w.filled = nil, 0
 		}
+	}
+	if w.spool.live && w.page != nil {
+		w.spool.flush(w.page[:w.filled])
 	}
 	return n, nil
 }

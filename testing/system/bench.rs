@@ -215,3 +215,46 @@ fn requests_to_s3_are_signed_with_the_keys_of_the_environment() {
         assert!(count(&class["ops"]) > 0 && count(&class["errors"]) == 0, "{}", class["reasons"]);
     }
 }
+
+/// Eight channels compete for six names, and some give up. Some of their followers stall.
+const LIVE: &str = r#"
+    name = "live"
+    duration = "7s"
+    clients = 2
+    connections_per_client = 2
+    keys = [{ name = "few", count = 6, size = { uniform = ["1KB", "90KB"] } }]
+
+    [[class]]
+    name = "channel"
+    keys = "few"
+    op = "put"
+    streams = 2
+    pace = "200KB/s"
+    live = { flush = "30ms" }
+    abort = { chance = 0.2 }
+
+    [[class]]
+    name = "viewer"
+    keys = "few"
+    op = "follow"
+    streams = 8
+    wait = "1s"
+    stall = { chance = 0.2, after = "1KB", for = "500ms" }
+"#;
+
+#[test]
+fn follows_are_timed_and_their_history_passes_the_checker() {
+    let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(1).start();
+    let arguments = "w.toml --json r.json --history h.jsonl --read-back";
+    succeeded(bench(&cluster, LIVE, arguments).output().unwrap());
+    let viewer = &report(&cluster, "r.json")["classes"]["viewer"];
+    assert_eq!(viewer["errors"], 0, "{}", viewer["reasons"]);
+    assert!(viewer["delay_p50_ms"].as_f64() > Some(0.0));
+
+    let history = cluster.dir().join("h.jsonl");
+    let lines = json_lines(&history);
+    let whole = |line: &&Value| line["op"] == "follow" && line["result"]["status"] == "ok";
+    let result = &lines.iter().find(whole).unwrap()["result"];
+    assert!(result["followed"].is_string() && result["followed"] == result["object"]["write"]);
+    succeeded(Command::new(keelhaul_lab::checker()).arg(history).output().unwrap());
+}

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use crate::content::Content;
+use crate::content::{Content, OpId};
 use crate::failure::Failure;
 use crate::flow::Flow;
 use crate::keys::Key;
+use crate::live::{Broadcast, Delays};
 use crate::meter::Meter;
 use crate::object::Object;
 
@@ -157,5 +158,50 @@ impl<'a> Consumer<'a> {
             0 => Ok(()),
             missing => Err(Failure::Wrong(format!("the body ended {missing} bytes early"))),
         }
+    }
+}
+
+/// The body of a follow, whose object is known only at its end.
+pub(crate) struct Follower<'a> {
+    pub consumer: Consumer<'a>,
+    expected: Option<OpId>,
+    pub followed: Option<OpId>,
+    /// There are none if the follower itself is slow, or has found another upload than it expected.
+    delays: Option<Delays<'a>>,
+}
+
+impl<'a> Follower<'a> {
+    pub(crate) fn new(consumer: Consumer<'a>, expected: Option<&Broadcast>) -> Self {
+        let flushes = expected.and_then(|it| it.flushes).filter(|_| !consumer.is_slow());
+        let delays = flushes.zip(consumer.meter).map(|(it, meter)| Delays::new(it, meter));
+        Self { consumer, expected: expected.map(|it| it.write), followed: None, delays }
+    }
+
+    /// Takes the attribute by which the upload names its write.
+    pub(crate) fn begin(&mut self, write: Option<&str>) -> Result<(), Failure> {
+        let Consumer { seed, key, .. } = self.consumer;
+        let to_be = Object { size: key.size, write: write.map(Into::into), ..Object::default() };
+        let write = *self.followed.insert(to_be.check(key)?);
+        self.consumer.content = Some(Content::new(seed, &key.name, write));
+        self.delays.take_if(|_| self.expected != self.followed);
+        Ok(())
+    }
+
+    /// See [`Consumer::check`].
+    pub(crate) fn check(&mut self, bytes: &[u8]) -> Result<(), Failure> {
+        self.consumer.check(bytes)?;
+        self.delays.iter_mut().for_each(|it| it.reached(self.consumer.checked));
+        Ok(())
+    }
+
+    /// The store says that the upload has been committed, as `saved`.
+    pub(crate) fn end(&mut self, saved: Object) -> Result<(), Failure> {
+        self.consumer.begin(saved)?;
+        self.consumer.end()
+    }
+
+    /// See [`Delays::give_up`].
+    pub(crate) fn give_up(&mut self) {
+        self.delays.iter_mut().for_each(Delays::give_up);
     }
 }

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand_distr::Exp1;
 use tokio::runtime::Handle;
-use tokio::time::sleep_until;
+use tokio::time::{sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use crate::content::OpId;
 use crate::failure::Failure;
 use crate::flow::Flow;
+use crate::live::{Broadcast, Channels, Viewer};
 use crate::meter::{Meter, Offer};
 use crate::operation::Operation;
 use crate::report::ClassReport;
@@ -105,13 +106,29 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
+    /// Each stream of a live class is a channel.
+    pub(crate) fn add_channels(&self, channels: &mut Channels) {
+        let class = &self.traffic.class;
+        for stream in (0..class.streams).filter(|_| class.live.is_some()) {
+            channels.add(self.first_stream + stream, class.set, self.connection.gateway());
+        }
+    }
+
+    /// The channel for a stream of this driver, if its class follows.
+    fn join_channel(&self) -> Option<Viewer> {
+        let Traffic { session, class, .. } = &*self.traffic;
+        let channels = session.channels.get().filter(|_| class.op == Op::Follow)?;
+        channels.join(class.set, &self.connection.gateway())
+    }
+
     /// Starts a closed loop. An open loop is returned, and needs to be told of its arrivals.
     pub(crate) fn start(self) -> Option<(Arc<OpenLoop>, Arrivals)> {
         let traffic = self.traffic.clone();
         let Some(rate) = traffic.class.rate else {
             let driver = Arc::new(self);
             for stream in 0..traffic.class.streams {
-                traffic.tasks.spawn_on(driver.clone().closed_loop(stream), &traffic.runtime);
+                let stream = driver.clone().closed_loop(stream, driver.join_channel());
+                traffic.tasks.spawn_on(stream, &traffic.runtime);
             }
             return None;
         };
@@ -122,7 +139,7 @@ impl Driver {
         Some((Arc::new(OpenLoop { driver: self, queue: Mutex::new(queue) }), arrivals))
     }
 
-    async fn closed_loop(self: Arc<Self>, stream: u32) {
+    async fn closed_loop(self: Arc<Self>, stream: u32, mut viewer: Option<Viewer>) {
         let Traffic { class, window, meter, .. } = &*self.traffic;
         let mut start = window.start;
         if class.is_slow() {
@@ -131,11 +148,16 @@ impl Driver {
         }
         sleep_until(start.min(window.end).into()).await;
         for sequence in 0.. {
+            let broadcast = match &mut viewer {
+                // Boxed, so that other streams carry no room for it.
+                Some(it) => Box::pin(timeout_at(window.end.into(), it.next())).await.ok().flatten(),
+                None => None,
+            };
             let now = Instant::now();
             if now >= window.end {
                 return;
             }
-            let reached_store = match self.plan(stream, sequence, now) {
+            let reached_store = match self.plan(stream, sequence, now, broadcast) {
                 Some(operation) => !matches!(operation.perform().await, Err(Failure::Error { .. })),
                 None => {
                     meter.skipped(now);
@@ -151,13 +173,20 @@ impl Driver {
     }
 
     /// Decides what an operation does. A read is skipped if nothing is saved yet.
-    fn plan(&self, stream: u32, sequence: u32, intended: Instant) -> Option<Operation<'_>> {
+    fn plan(
+        &self,
+        stream: u32,
+        sequence: u32,
+        intended: Instant,
+        broadcast: Option<Arc<Broadcast>>,
+    ) -> Option<Operation<'_>> {
         let Traffic { session, class, timeline, window, meter, streams, turn, .. } = &*self.traffic;
         let id = OpId::new(session.run, self.first_stream + stream, sequence);
         let rng = &mut SplitMix::new(session.workload.seed).fork(id.serial);
         let set = &session.sets[class.set];
         let key = match class.op {
             Op::Put => set.pick_to_write(id, rng, turn),
+            Op::Follow => set.named(&broadcast.as_ref()?.name)?,
             _ => set.pick_to_read(session.run, rng, turn)?,
         };
         // No range of an empty object is valid, so it is read whole.
@@ -168,6 +197,14 @@ impl Driver {
         });
         let length = range.as_ref().map_or(key.size, |range| range.end - range.start);
         let resend = class.resend.filter(|resend| rng.random_bool(resend.chance));
+        let flow = match class.op.has_body() {
+            true => Flow::draw(class, *streams, window.end.into(), length, rng),
+            false => Flow::free(0),
+        };
+        if let Some(channels) = session.channels.get().filter(|_| class.live.is_some()) {
+            let begun = Broadcast { name: key.name.clone(), write: id, flushes: flow.flushes() };
+            channels.announce(self.first_stream + stream, begun);
+        }
         Some(Operation {
             session,
             connection: &self.connection,
@@ -179,10 +216,9 @@ impl Driver {
             op: class.op,
             key,
             range,
-            flow: match class.op.has_body() {
-                true => Flow::draw(class, *streams, window.end.into(), length, rng),
-                false => Flow::free(0),
-            },
+            flow,
+            live: class.live.is_some(),
+            broadcast,
             unknown_length: class.unknown_length,
             conditional: class.conditional.is_some_and(|it| rng.random_bool(it.chance)),
             wait: class.wait.map_or(Duration::ZERO, |wait| wait.0),
@@ -261,7 +297,7 @@ impl OpenLoop {
         meter.started(first.1);
         let mut next = Some(first);
         while let Some((sequence, intended)) = next {
-            match self.driver.plan(0, sequence, intended) {
+            match self.driver.plan(0, sequence, intended, None) {
                 None => meter.skipped(intended),
                 // An object that is rightly not there has no bytes to deliver.
                 Some(operation) if operation.perform().await == Err(Failure::NotFound) => {}

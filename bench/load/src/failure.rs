@@ -7,7 +7,7 @@ pub(crate) enum Failure {
     NotFound,
     #[error("condition failed")]
     ConditionFailed,
-    /// The workload gave up in mid-body.
+    /// The workload gave up in mid-body, or the upload that was being followed was not saved.
     #[error("aborted")]
     Aborted,
     /// It was paced or stalled when its time was up.

@@ -7,6 +7,7 @@ use rand::Rng;
 use tokio::time::{Instant, sleep_until};
 
 use crate::failure::Failure;
+use crate::live::Flushes;
 use crate::rng::SplitMix;
 use crate::workload::{Class, StallTime};
 
@@ -55,11 +56,21 @@ impl Flow {
         rng: &mut SplitMix,
     ) -> Self {
         let pace = class.pace.map(|pace| {
+            let (start, bytes_per_second) = (Instant::now(), pace.0 as f64);
+            if let Some(live) = class.live {
+                let piece = (bytes_per_second * live.flush.0.as_secs_f64()).round() as u64;
+                return Pace {
+                    start,
+                    bytes_per_second,
+                    piece: piece.min(length).max(1),
+                    lead: 0.0,
+                };
+            }
             // Ten pieces a second, unless that would wake the class over 2,000 times a second.
             let piece = (pace.0 / 10).max(pace.0.saturating_mul(streams) / 2_000);
             let piece = piece.clamp(1, BLOCK_SIZE as u64);
             let lead = rng.random::<f64>() * piece as f64;
-            Pace { start: Instant::now(), bytes_per_second: pace.0 as f64, piece, lead }
+            Pace { start, bytes_per_second, piece, lead }
         });
         let stall = class.stall.filter(|stall| rng.random_bool(stall.chance));
         let stall = stall.filter(|stall| stall.after.0 < length).map(|stall| match stall.time {
@@ -72,6 +83,18 @@ impl Flow {
 
     pub(crate) fn length(&self) -> u64 {
         self.length
+    }
+
+    /// When each piece of a live put is due, unless a stall is to shift them.
+    pub(crate) fn flushes(&self) -> Option<Flushes> {
+        let Pace { start, bytes_per_second, piece, .. } =
+            self.pace.filter(|_| self.stall.is_none())?;
+        Some(Flushes {
+            start: start.into(),
+            bytes_per_second,
+            bytes_each: piece,
+            length: self.length,
+        })
     }
 
     /// Whether the operation is cancelled when the run ends, and not waited for.

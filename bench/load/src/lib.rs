@@ -9,6 +9,7 @@
 //! - An `operation` asks the `store`, judges its answer, and tells the class's `meter`.
 //! - A `witness` records what the `peers`, which are the other parts, say of clocks and of puts.
 //! - The readers of a `feed` follow the bucket beside all that.
+//! - Each follower is given a `live` channel, whose uploads it follows in turn.
 //! - A `body` makes or checks the `content`, as fast as its `flow` allows.
 
 mod body;
@@ -21,6 +22,7 @@ mod flow;
 mod gather;
 mod history;
 mod keys;
+mod live;
 mod meter;
 mod metronome;
 mod object;

@@ -24,6 +24,7 @@ pub(crate) struct Meter {
     seconds: Box<[Second]>,
     first_byte: Recorder,
     commit: Recorder,
+    delay: Recorder,
     late_start: Recorder,
     offered_bytes: AtomicU64,
     wrong: AtomicU64,
@@ -62,6 +63,7 @@ impl Meter {
             seconds: (0..timeline.seconds()).map(|_| Second::default()).collect(),
             first_byte: Recorder::default(),
             commit: Recorder::default(),
+            delay: Recorder::default(),
             late_start: Recorder::default(),
             offered_bytes: zero(),
             wrong: zero(),
@@ -99,6 +101,13 @@ impl Meter {
         let now = Instant::now();
         if self.timeline.counts(now) {
             self.second(now).bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    /// A flush has reached a follower.
+    pub(crate) fn delayed(&self, now: Instant, delay: Duration) {
+        if now >= self.timeline.zero {
+            self.delay.record(delay);
         }
     }
 
@@ -203,6 +212,7 @@ impl Meter {
             seconds: seconds.collect(),
             first_byte_us: self.first_byte.snapshot(),
             commit_us: self.commit.snapshot(),
+            delay_us: self.delay.snapshot(),
             late_start_us: self.late_start.snapshot(),
             ..ClassReport::default()
         }

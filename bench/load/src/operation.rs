@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::body::{Consumer, Producer};
+use crate::body::{Consumer, Follower, Producer};
 use crate::content::{Content, OpId};
 use crate::failure::Failure;
 use crate::flow::Flow;
 use crate::history::{Answer, Attempt, Line, Subject, Verdict};
 use crate::keys::{Key, Keys, Knowledge};
+use crate::live::Broadcast;
 use crate::meter::{Meter, Milestone};
 use crate::object::{Condition, Page};
 use crate::session::Session;
@@ -33,6 +34,9 @@ pub(crate) struct Operation<'a> {
     pub key: Key<'a>,
     pub range: Option<Range<u64>>,
     pub flow: Flow,
+    pub live: bool,
+    /// The upload that a follow expects to find.
+    pub broadcast: Option<Arc<Broadcast>>,
     pub unknown_length: bool,
     pub conditional: bool,
     /// Send the write again, this long after its answer.
@@ -75,6 +79,8 @@ impl<'a> Operation<'a> {
             range: None,
             flow: Flow::free(key.size),
             key,
+            live: false,
+            broadcast: None,
             unknown_length: false,
             conditional: false,
             resend: None,
@@ -86,7 +92,7 @@ impl<'a> Operation<'a> {
     pub(crate) async fn perform(&self) -> Result<(), Failure> {
         match self.op {
             Op::Put | Op::Delete => self.write().await,
-            Op::Get | Op::Range | Op::Head | Op::List => self.read().await,
+            Op::Get | Op::Range | Op::Follow | Op::Head | Op::List => self.read().await,
         }
     }
 
@@ -183,6 +189,7 @@ impl<'a> Operation<'a> {
         let mut result = match self.op {
             Op::Head => self.head(&mut call).await,
             Op::List => Box::pin(self.list(&mut call)).await,
+            Op::Follow => Box::pin(self.follow(&mut call)).await,
             _ => self.get(&mut call).await,
         };
         if let Some(object) = &call.answer.object {
@@ -209,6 +216,21 @@ impl<'a> Operation<'a> {
         result
     }
 
+    async fn follow(&self, call: &mut Call<'_>) -> Result<(), Failure> {
+        let seed = self.session.workload.seed;
+        let consumer = Consumer::new(seed, &self.key, 0, self.flow.clone(), self.meter);
+        let mut body = Follower::new(consumer, self.broadcast.as_deref());
+        let result = self.in_time(|| self.connection.follow(&call.request, &mut body)).await;
+        if result.as_ref().is_err_and(|it| it.is_fault() || *it == Failure::Cancelled) {
+            body.give_up();
+        }
+        let Follower { consumer, followed, .. } = body;
+        call.got_to = Milestone::FirstByte(consumer.first_byte);
+        let (object, bytes_checked) = (consumer.found, Some(consumer.checked));
+        call.answer = Answer { object, bytes_checked, followed, ..Answer::default() };
+        result
+    }
+
     async fn head(&self, call: &mut Call<'_>) -> Result<(), Failure> {
         let object = self.in_time(|| self.connection.head(&call.request)).await?;
         call.answer.object.insert(object).check(&self.key).map(drop)
@@ -225,7 +247,7 @@ impl<'a> Operation<'a> {
         &self,
         work: impl FnOnce() -> F,
     ) -> Result<T, Failure> {
-        let (deadline, too_late) = match self.flow.is_slow() {
+        let (deadline, too_late) = match self.flow.is_slow() || self.op == Op::Follow {
             true => (self.end, Failure::Cancelled),
             false => (self.end + GRACE, Failure::Unfinished),
         };
@@ -238,7 +260,13 @@ impl<'a> Operation<'a> {
     fn call(&self) -> Call<'_> {
         let trace = self.session.history.as_ref().map(|_| Arc::default());
         Call {
-            request: Request { name: &self.key.name, wait: self.wait, trace, ..Request::default() },
+            request: Request {
+                name: &self.key.name,
+                wait: self.wait,
+                live: self.live,
+                trace,
+                ..Request::default()
+            },
             resend: false,
             started: Instant::now(),
             answer: Answer::default(),

@@ -14,6 +14,7 @@ use tokio::time::{sleep_until, timeout_at};
 
 use crate::driver::{Driver, Traffic};
 use crate::feed::Readers;
+use crate::live::Channels;
 use crate::peers::{Endpoint, Neighbours};
 use crate::report::{ReconnectReport, Recorder, Report};
 use crate::session::{Bucket, Session, bucket_name};
@@ -159,6 +160,9 @@ async fn load(
     };
     let classes = workload.classes.iter().enumerate().filter(|(_, class)| !class.left_out);
     let classes: Vec<_> = classes.map(traffic).collect();
+    let mut channels = Channels::default();
+    classes.iter().flat_map(Traffic::drivers).for_each(|it| it.add_channels(&mut channels));
+    _ = session.channels.set(channels);
 
     session.gauge.take_peak();
     let open_loops = classes.iter().flat_map(Traffic::drivers).filter_map(Driver::start).collect();

@@ -11,6 +11,7 @@ use rand::RngCore;
 use crate::Error;
 use crate::history::{Header, History};
 use crate::keys::Keys;
+use crate::live::Channels;
 use crate::meter::StreamGauge;
 use crate::peers::Peers;
 use crate::rng::SplitMix;
@@ -38,6 +39,8 @@ pub(crate) struct Session {
     pub history: Option<History>,
     /// Set once the parts have met, if there are several and a history is kept.
     pub peers: OnceLock<Arc<Peers>>,
+    /// Set when the load starts.
+    pub channels: OnceLock<Channels>,
 }
 
 /// Whether a session may make its bucket.
@@ -107,6 +110,7 @@ impl Session {
             gauge,
             history: history.map(|path| History::append(path, &header)).transpose()?,
             peers: OnceLock::new(),
+            channels: OnceLock::new(),
             workload,
         })
     }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use http::header::{AUTHORIZATION, HOST};
-use http::{Extensions, Method, Request, Uri};
+use http::{Extensions, Method, Request, StatusCode, Uri, Version};
 use keelhaul_mux::Permit;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
@@ -15,6 +15,7 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use crate::accounts::{Account, Accounts};
 use crate::delivery::Delivery;
 use crate::encryption;
+use crate::error::custom;
 use crate::head::Head;
 use crate::intake::{INTAKE, Intake};
 use crate::keep_alive::KeepAlive;
@@ -74,6 +75,13 @@ impl Access {
     pub(crate) async fn admit<B>(&self, url: &PrefixUrl, request: &mut Request<B>) -> S3Result<()> {
         let account = self.accounts.get(url.access_key())?;
         url.verify(&account.key, request.method())?;
+        let follows = url.delivery().follow && request.method() == Method::GET;
+        if follows && request.version() < Version::HTTP_11 {
+            // With no chunks, a cache would take an answer that was cut for a whole one.
+            let message = "A URL that follows uploads needs HTTP/1.1.".into();
+            let status = StatusCode::HTTP_VERSION_NOT_SUPPORTED;
+            return Err(custom(status, "HttpVersionNotSupported", message));
+        }
         let arrival = request.extensions().get().filter(|_| request.method() == Method::PUT);
         let overwrite = arrival.map(|it| self.overwrites.begin(url.id(), url.ordinary_path(), *it));
         let admitted =

@@ -1,4 +1,4 @@
-//! How a URL for a prefix delivers a stream: what waits, and what a cache may keep.
+//! How a URL for a prefix delivers a stream: what is live, what waits, and what a cache may keep.
 
 use std::time::Duration;
 
@@ -28,6 +28,12 @@ pub struct Delivery {
     /// That of a 404. It is apart, since a segment may be kept for a year, and its absence may not.
     #[prost(message, repeated, tag = "3")]
     pub cache_missing: Vec<CacheRule>,
+    /// Whether a PUT is a live upload.
+    #[prost(bool, tag = "4")]
+    pub live: bool,
+    /// Whether a GET follows a live upload.
+    #[prost(bool, tag = "5")]
+    pub follow: bool,
 }
 
 /// A `Cache-Control` for the names that match a pattern.
@@ -59,6 +65,8 @@ impl Delivery {
             "a URL's rules for caches may have 2 KiB at most"
         } else if self.affects_reads() && !allows("GET") {
             "only a URL for GET can wait, follow or set Cache-Control"
+        } else if self.live && !allows("PUT") {
+            "only a URL for PUT can be live"
         } else {
             return Ok(());
         };
@@ -69,8 +77,16 @@ impl Delivery {
         Duration::from_millis(self.wait_ms)
     }
 
+    /// A playlist is of no use in part, and a put of it that a later one overtook would fail its followers.
+    pub(crate) fn is_live(&self, name: &str) -> bool {
+        self.live && !matches!(name.rsplit_once('.'), Some((_, "mpd" | "m3u8")))
+    }
+
     fn affects_reads(&self) -> bool {
-        self.wait_ms > 0 || !self.cache_found.is_empty() || !self.cache_missing.is_empty()
+        self.follow
+            || self.wait_ms > 0
+            || !self.cache_found.is_empty()
+            || !self.cache_missing.is_empty()
     }
 
     /// Tells caches what to do with the answer to a read of `name`. A failure that no rule covers

@@ -107,9 +107,19 @@ impl Client {
         })
     }
 
-    fn upload(&self, py: Python, at: At, size: Option<u64>, how: Options) -> PyResult<Upload> {
+    #[pyo3(signature = (at, size, how, live = false))]
+    fn upload(
+        &self,
+        py: Python,
+        at: At,
+        size: Option<u64>,
+        how: Options,
+        live: bool,
+    ) -> PyResult<Upload> {
         let client = self.pool(py)?;
-        Upload::new(py, how.subject(at.url()), || client.upload(&at.0, &at.1, size, how.for_put()))
+        Upload::new(py, how.subject(at.url()), || {
+            client.upload(&at.0, &at.1, size, PutOptions { live, ..how.for_put() })
+        })
     }
 
     fn begin_upload(&self, py: Python, at: At, how: Options) -> PyResult<Call> {
@@ -317,7 +327,7 @@ fn get_options(
 }
 
 /// Infinity is as long as can be.
-fn seconds(seconds: f64) -> PyResult<Duration> {
+pub(crate) fn seconds(seconds: f64) -> PyResult<Duration> {
     Duration::try_from_secs_f64(seconds.clamp(f64::MIN, u32::MAX.into())).map_err(bad_config)
 }
 

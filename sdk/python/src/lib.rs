@@ -11,6 +11,7 @@ mod blank;
 mod call;
 mod client;
 mod convert;
+mod follow;
 mod guard;
 mod parts;
 mod process;
@@ -25,6 +26,8 @@ mod native {
     use crate::call::Call;
     #[pymodule_export]
     use crate::client::Client;
+    #[pymodule_export]
+    use crate::follow::{Follow, follow};
     #[pymodule_export]
     use crate::guard::AbortsOnError;
     #[pymodule_export]

@@ -11,6 +11,7 @@ mod feeds;
 mod following;
 mod guides;
 mod links;
+mod live_commands;
 mod memory;
 mod multipart;
 mod operations;

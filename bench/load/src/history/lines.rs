@@ -174,6 +174,9 @@ pub(crate) struct Answer {
     pub object: Option<Object>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bytes_checked: Option<u64>,
+    /// The put whose bytes a follow got, however it ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub followed: Option<OpId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub removed: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]

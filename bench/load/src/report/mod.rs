@@ -58,10 +58,14 @@ pub(crate) struct ClassReport {
     pub p999_ms: Option<f64>,
     pub first_byte_p99_ms: Option<f64>,
     pub commit_p99_ms: Option<f64>,
+    pub delay_p50_ms: Option<f64>,
+    pub delay_p99_ms: Option<f64>,
     pub reasons: BTreeMap<String, u64>,
     pub seconds: Vec<SecondReport>,
     pub first_byte_us: Histogram,
     pub commit_us: Histogram,
+    #[serde(default)]
+    pub delay_us: Histogram,
     pub late_start_us: Histogram,
 }
 
@@ -165,6 +169,7 @@ impl ClassReport {
         }
         self.first_byte_us.add(&other.first_byte_us);
         self.commit_us.add(&other.commit_us);
+        self.delay_us.add(&other.delay_us);
         self.late_start_us.add(&other.late_start_us);
     }
 
@@ -180,6 +185,7 @@ impl ClassReport {
         [self.p50_ms, self.p99_ms, self.p999_ms] = [0.5, 0.99, 0.999].map(|q| latency.ms(q));
         self.first_byte_p99_ms = self.first_byte_us.ms(0.99);
         self.commit_p99_ms = self.commit_us.ms(0.99);
+        [self.delay_p50_ms, self.delay_p99_ms] = [0.5, 0.99].map(|q| self.delay_us.ms(q));
     }
 }
 

@@ -83,7 +83,14 @@ impl ClassReport {
         let counts: Vec<_> = counts.map(|(count, what)| format!("{count} {what}")).collect();
         let summary = (!counts.is_empty()).then(|| format!("{name}: {}", counts.join(", ")));
         let reasons = self.reasons.iter().map(|(why, count)| format!("{name}: {count} x {why}"));
-        summary.into_iter().chain(reasons).collect()
+        let delay = self.delay_p50_ms.zip(self.delay_p99_ms).map(|(p50, p99)| {
+            format!(
+                "{name}: from flush to follower, p50 {} ms, p99 {} ms",
+                number(p50),
+                number(p99)
+            )
+        });
+        delay.into_iter().chain(summary).chain(reasons).collect()
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::{Request, Shape};
 use crate::Error;
-use crate::body::{Consumer, Producer};
+use crate::body::{Consumer, Follower, Producer};
 use crate::content::WRITE_ATTRIBUTE;
 use crate::failure::Failure;
 use crate::history::{Attempt, Outcome, Trace};
@@ -23,12 +23,18 @@ use crate::object::{Condition, Entry, Object, Page};
 /// What a pipe needs to be sent a stripe at a time.
 const MEMORY_FOR_A_PIPE: u64 = 1 << 20;
 
+/// A slow follower's read-ahead is less than a segment, so that its gateway sees it stall.
+const SLOW_FOLLOWER_BYTES: u64 = 64 << 10;
+
+/// When a connection was welcomed, and by which gateway.
+type Welcome = (Instant, String);
+
 pub(super) struct Connection {
     /// Pinned to one place in its pool.
     client: Client,
     bucket: Arc<str>,
     gauge: Arc<StreamGauge>,
-    welcomed: watch::Receiver<Instant>,
+    welcomed: watch::Receiver<Welcome>,
     /// For paced and stalled downloads, in bytes.
     read_ahead: u64,
     /// Whether a body of unknown length is a pipe, which the library must keep until it is saved.
@@ -51,7 +57,7 @@ pub(super) fn connect(
     // A process that stands for hundreds of machines has far less memory than they would.
     let has_pipes = config.memory >= u64::from(places * pipes) * MEMORY_FOR_A_PIPE;
     let (welcomes, receivers): (_, Vec<_>) =
-        (0..places).map(|_| watch::channel(Instant::now())).unzip();
+        (0..places).map(|_| watch::channel((Instant::now(), String::new()))).unzip();
     let watcher = Watcher { gauge: gauge.clone(), welcomes, trace: None };
     let client = Client::builder(config).observer(Arc::new(watcher)).build()?;
     Ok(receivers.into_iter().enumerate().map(move |(place, welcomed)| Connection {
@@ -76,7 +82,7 @@ impl Connection {
             if welcomed.changed().await.is_err() {
                 std::future::pending::<()>().await;
             }
-            *welcomed.borrow()
+            welcomed.borrow().0
         })
     }
 
@@ -118,6 +124,7 @@ impl Connection {
         let mut options = client::PutOptions {
             key: request.key.clone(),
             condition: request.condition.map(Into::into),
+            live: request.live,
             ..Default::default()
         };
         options.metadata.attributes.insert(WRITE_ATTRIBUTE, write);
@@ -154,6 +161,35 @@ impl Connection {
             body.consume().await?;
         }
         body.end()
+    }
+
+    pub(super) async fn follow(
+        &self,
+        request: &Request<'_>,
+        body: &mut Follower<'_>,
+    ) -> Result<(), Failure> {
+        let mut client = self.view(request);
+        if body.consumer.is_slow() {
+            client = Cow::Owned(client.with_read_ahead(self.read_ahead.min(SLOW_FOLLOWER_BYTES)));
+        }
+        let options = client::FollowOptions { offset: 0, wait: request.wait };
+        let mut follow = client.follow(&self.bucket, request.name, options).await?;
+        body.begin(follow.metadata().attributes.get(WRITE_ATTRIBUTE))?;
+        // Once the upload has been found, not even "not found" is an answer.
+        let failure = |error: client::Error| match error.kind() {
+            ErrorKind::UploadAborted => Failure::Aborted,
+            _ => Failure::error(error),
+        };
+        while let Some(chunk) = follow.next().await.map_err(failure)? {
+            body.check(&chunk)?;
+            drop(chunk);
+            body.consumer.consume().await?;
+        }
+        body.end(follow.info().map(Into::into).unwrap_or_default())
+    }
+
+    pub(super) fn gateway(&self) -> String {
+        self.welcomed.borrow().1.clone()
     }
 
     pub(super) async fn head(&self, request: &Request<'_>) -> Result<Object, Failure> {
@@ -217,7 +253,7 @@ impl Source for Body<'_, '_> {
 struct Watcher {
     gauge: Arc<StreamGauge>,
     /// When each of the pool's connections was last welcomed.
-    welcomes: Vec<watch::Sender<Instant>>,
+    welcomes: Vec<watch::Sender<Welcome>>,
     trace: Option<Arc<Trace>>,
 }
 
@@ -254,9 +290,9 @@ impl Observer for Watcher {
         self.gauge.closed();
     }
 
-    fn connected(&self, connection: usize, _gateway: &str) {
+    fn connected(&self, connection: usize, gateway: &str) {
         if let Some(welcome) = self.welcomes.get(connection) {
-            welcome.send_replace(Instant::now());
+            welcome.send_replace((Instant::now(), gateway.to_owned()));
         }
     }
 }
@@ -266,6 +302,7 @@ impl From<client::Error> for Failure {
         match error.kind() {
             ErrorKind::NotFound => Self::NotFound,
             ErrorKind::ConditionFailed => Self::ConditionFailed,
+            ErrorKind::UploadAborted => Self::Aborted,
             _ => Self::Error {
                 reason: error.to_string(),
                 outcome_unknown: error.is_outcome_unknown(),

@@ -12,7 +12,7 @@ use keelhaul_client::{ChangePage, WatchFrom};
 
 pub use self::s3::S3Config;
 use crate::Error;
-use crate::body::{Consumer, Producer};
+use crate::body::{Consumer, Follower, Producer};
 use crate::failure::Failure;
 use crate::history::Trace;
 use crate::meter::StreamGauge;
@@ -30,13 +30,14 @@ pub enum Target {
     S3(S3Config),
 }
 
-/// What every operation tells the store. S3 has no use for `key`, `condition` and `wait`.
+/// What every operation tells the store. S3 has no use for `key`, `condition`, `wait` and `live`.
 #[derive(Clone, Default)]
 pub(crate) struct Request<'a> {
     pub name: &'a str,
     pub key: Option<keelhaul_client::Key>,
     pub condition: Option<Condition>,
     pub wait: Duration,
+    pub live: bool,
     pub trace: Option<Arc<Trace>>,
 }
 
@@ -193,6 +194,25 @@ impl Connection {
         body: &mut Consumer<'_>,
     ) -> Result<(), Failure> {
         on_backend!(self.get(request, range, body))
+    }
+
+    pub(crate) async fn follow(
+        &self,
+        request: &Request<'_>,
+        body: &mut Follower<'_>,
+    ) -> Result<(), Failure> {
+        match &self.backend {
+            Backend::Keelhaul(keelhaul) => keelhaul.follow(request, body).await,
+            Backend::S3(_) => Err(Failure::error("S3 cannot follow an upload")),
+        }
+    }
+
+    /// The address of the gateway that it was last connected to. S3 has none.
+    pub(crate) fn gateway(&self) -> String {
+        match &self.backend {
+            Backend::Keelhaul(keelhaul) => keelhaul.gateway(),
+            Backend::S3(_) => String::new(),
+        }
     }
 
     pub(crate) async fn head(&self, request: &Request<'_>) -> Result<Object, Failure> {

@@ -77,6 +77,11 @@ impl Workload {
         distinct(self.classes.iter().map(|class| &class.name))?;
         self.sets.iter().try_for_each(KeySet::check)?;
         self.classes.iter().try_for_each(Class::check)?;
+        for class in self.classes.iter().filter(|class| class.op == Op::Follow) {
+            let is_written = self.classes.iter().any(|it| it.set == class.set && it.live.is_some());
+            let what = format!("`keys` of the class `{}`", class.name);
+            require(is_written, &what, "those of a live class")?;
+        }
         self.events.iter().try_for_each(|event| fraction("`on_clients`", event.on_clients))?;
         match self.classes.iter().map(|class| u64::from(class.streams)).sum() {
             streams if streams > MAX_STREAMS.into() => Err(WorkloadError::TooManyStreams(streams)),
@@ -112,12 +117,19 @@ impl Class {
         require(self.pace.is_none_or(|pace| pace.0 > 0), &field("pace"), "above 0")?;
         let has_range = self.range.is_some_and(|range| range.0 > 0);
         require(self.op != Op::Range || has_range, &field("range"), "given, and above 0")?;
-        let can_wait = matches!(self.op, Op::Get | Op::Range);
+        let can_wait = matches!(self.op, Op::Get | Op::Range | Op::Follow);
         require(
             can_wait || self.wait.is_none(),
             &field("wait"),
-            "given only for a get or a range",
+            "given only for a get, a range or a follow",
         )?;
+        require(self.op != Op::Follow || self.wait.is_some(), &field("wait"), "given")?;
+        if let Some(live) = self.live {
+            let is_channel = self.op == Op::Put && self.pace.is_some() && self.rate.is_none();
+            require(is_channel, &field("live"), "given only for a put with a pace and no rate")?;
+            positive(&field("live.flush"), live.flush.0.as_secs_f64())?;
+        }
+        require(self.op != Op::Follow || self.rate.is_none(), &field("rate"), "left out")?;
         let in_order = self.active.is_none_or(|[from, to]| from <= to);
         require(in_order, &field("active"), "given with the earlier time first")?;
         let fractions = [

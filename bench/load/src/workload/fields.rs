@@ -19,6 +19,7 @@ pub(crate) enum Op {
     Put,
     Get,
     Range,
+    Follow,
     Head,
     List,
     Delete,
@@ -26,7 +27,7 @@ pub(crate) enum Op {
 
 impl Op {
     pub(crate) fn has_body(self) -> bool {
-        matches!(self, Self::Put | Self::Get | Self::Range)
+        matches!(self, Self::Put | Self::Get | Self::Range | Self::Follow)
     }
 }
 
@@ -76,6 +77,13 @@ impl Sizes {
         let mut rng = SplitMix::new(0);
         (0..SAMPLES).map(|_| self.draw(&mut rng) as f64).sum::<f64>() / f64::from(SAMPLES)
     }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Live {
+    /// The time between two flushes.
+    pub flush: Time,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 pub use self::check::WorkloadError;
 pub use self::fields::Part;
-pub(crate) use self::fields::{Chance, Op, Popularity, Resend, Sizes, Stall, StallTime};
+pub(crate) use self::fields::{Chance, Live, Op, Popularity, Resend, Sizes, Stall, StallTime};
 
 /// The most streams that a connection's classes may have between them.
 pub(crate) const MAX_STREAMS: u32 = 128;
@@ -73,6 +73,7 @@ pub(crate) struct Class {
     pub resend: Option<Resend>,
     pub conditional: Option<Chance>,
     pub wait: Option<Time>,
+    pub live: Option<Live>,
     #[serde(default = "all")]
     pub on_clients: f64,
     pub active: Option<[Time; 2]>,
@@ -211,7 +212,7 @@ impl Class {
 
     /// Whether the application, and not the store, decides how long an operation takes.
     pub(crate) fn is_slow(&self) -> bool {
-        self.op.has_body() && (self.pace.is_some() || self.stall.is_some())
+        self.op.has_body() && (self.pace.is_some() || self.stall.is_some() || self.op == Op::Follow)
     }
 }
 

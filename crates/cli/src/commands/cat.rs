@@ -1,9 +1,13 @@
 //! `keelhaul cat`: writes an object to standard output.
 
+use std::io::Write;
+
 use anyhow::{Context, bail, ensure};
+use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use keelhaul_client::{GetOptions, Range};
+use keelhaul_client::{Follow, FollowOptions, GetOptions, Range};
 use keelhaul_model::units::Time;
+use tokio::task::block_in_place;
 
 use super::cp::local;
 use crate::remote::{Cluster, Url};
@@ -21,20 +25,42 @@ pub(crate) struct Args {
     /// If there is no such object yet, wait this long for it
     #[arg(long, value_name = "TIME", conflicts_with = "version")]
     wait: Option<Time>,
+    /// If the name has a live upload, read that as it is written. It succeeds only once the upload is
+    /// saved
+    #[arg(short, long, conflicts_with = "version")]
+    follow: bool,
     #[command(flatten)]
     cluster: Cluster,
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { url, range, version, wait, cluster } = args;
+    let Args { url, range, version, wait, follow, cluster } = args;
     url.expect_object()?;
     let wait = wait.map(|time| time.0).unwrap_or_default();
+    if follow {
+        let offset = match range {
+            None => 0,
+            Some(Range::From(start)) => start,
+            Some(_) => bail!("a follow goes on to the end, so its range must be like START-"),
+        };
+        let (client, options) = (cluster.connect()?, FollowOptions { offset, wait });
+        let cat = async { pass_on(client.follow(&url.bucket, &url.name, options).await?).await };
+        return cat.await.context(url);
+    }
     let options = GetOptions { range, version, wait, ..GetOptions::default() };
     let cat = async {
         let download = cluster.connect()?.get(&url.bucket, &url.name, options).await?;
         local::drain(download, &local::stdout()?, &ProgressBar::hidden()).await
     };
     cat.await.context(url)
+}
+
+async fn pass_on(follow: Follow) -> anyhow::Result<()> {
+    let (mut pieces, mut output) = (follow.into_stream(), local::stdout()?);
+    while let Some(piece) = pieces.try_next().await? {
+        block_in_place(|| output.write_all(&piece))?;
+    }
+    Ok(())
 }
 
 fn parse_range(text: &str) -> anyhow::Result<Range> {

@@ -52,6 +52,12 @@ pub(crate) struct Args {
 #[derive(clap::Args)]
 #[group(requires = "prefix")]
 struct Stream {
+    /// Make each PUT a live upload, which can be followed. Playlists (.mpd, .m3u8) are put whole
+    #[arg(long)]
+    live: bool,
+    /// Have a GET follow the name's live upload, if it has one
+    #[arg(long)]
+    follow: bool,
     /// Have a GET wait this long for a name that does not exist yet
     #[arg(long, value_name = "TIME")]
     wait: Option<Time>,
@@ -70,6 +76,8 @@ impl From<Stream> for Delivery {
             wait_ms: stream.wait.map_or(0, |it| it.0.as_millis().try_into().unwrap_or(u64::MAX)),
             cache_found: stream.cache_control,
             cache_missing: stream.cache_control_404,
+            live: stream.live,
+            follow: stream.follow,
         }
     }
 }

@@ -6,6 +6,7 @@ mod buckets;
 mod caller;
 mod copy;
 mod delete;
+mod follow;
 mod form;
 mod lifecycle;
 mod list;

@@ -19,6 +19,7 @@ use sync_wrapper::SyncStream;
 
 use super::arguments::page_size;
 use super::caller::Caller;
+use super::follow::Followed;
 use super::retention::retained_until;
 use super::version_id::Target;
 use crate::access::ByPrefixUrl;
@@ -49,6 +50,17 @@ pub(super) async fn get_object(
     let reading = Reading::of(&request, *part_number)?;
     let (range, version_id) = (reading.range.map(native), target.id);
     let url = request.extensions.get::<ByPrefixUrl>();
+    // Boxed, so that the many gets that do not follow carry no room for it.
+    if let Some(url) = url.filter(|it| it.delivery().follow)
+        && let Some(found) = Box::pin(Followed::begin(caller, &request, url, reading.range)).await?
+    {
+        let mut answer = match found.saved() {
+            Some(object) => reading.answer(target, object)?,
+            None => found.live_answer(),
+        };
+        answer.output.body = Some(found.into_body(caller));
+        return Ok(answer);
+    }
     let wait = url.map(|it| it.delivery().wait()).unwrap_or_default();
     let mut options = GetOptions { range, version_id, wait, ..GetOptions::default() };
     if reading.part.is_some() || reading.if_range.is_some() {

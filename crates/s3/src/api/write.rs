@@ -84,7 +84,9 @@ async fn store(
     metadata: Metadata,
     condition: Option<Condition>,
 ) -> S3Result<Option<ObjectInfo>> {
-    let options = PutOptions { key: caller.key.clone(), condition, metadata, ..Default::default() };
+    let live = body.url.as_ref().is_some_and(|url| url.delivery().is_live(name));
+    let options =
+        PutOptions { key: caller.key.clone(), condition, metadata, live, ..Default::default() };
     let result = caller.client.put_and_describe((bucket, name), &mut *body, options).await;
     match mem::replace(&mut body.order, Order::Any) {
         Order::Overtaken => return Ok(None),

@@ -365,6 +365,7 @@ type Request struct {
 	//	*Request_Set
 	//	*Request_RemoveVersion
 	//	*Request_ListVersions
+	//	*Request_Follow
 	//	*Request_CreateMultipart
 	//	*Request_CompleteMultipart
 	//	*Request_AbortMultipart
@@ -566,6 +567,15 @@ func (x *Request) GetListVersions() *ListVersions {
 	return nil
 }
 
+func (x *Request) GetFollow() *Follow {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Follow); ok {
+			return x.Follow
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateMultipart() *CreateMultipart {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_CreateMultipart); ok {
@@ -734,6 +744,10 @@ type Request_ListVersions struct {
 	ListVersions *ListVersions `protobuf:"bytes,16,opt,name=list_versions,json=listVersions,proto3,oneof"`
 }
 
+type Request_Follow struct {
+	Follow *Follow `protobuf:"bytes,17,opt,name=follow,proto3,oneof"`
+}
+
 type Request_CreateMultipart struct {
 	CreateMultipart *CreateMultipart `protobuf:"bytes,20,opt,name=create_multipart,json=createMultipart,proto3,oneof"`
 }
@@ -809,6 +823,8 @@ func (*Request_Set) isRequest_Operation() {}
 func (*Request_RemoveVersion) isRequest_Operation() {}
 
 func (*Request_ListVersions) isRequest_Operation() {}
+
+func (*Request_Follow) isRequest_Operation() {}
 
 func (*Request_CreateMultipart) isRequest_Operation() {}
 
@@ -1311,6 +1327,9 @@ type Put struct {
 	Resume bool `protobuf:"varint,8,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Throw away the checkpoint that earlier attempts left, because it is of other bytes.
 	StartOver bool `protobuf:"varint,9,opt,name=start_over,json=startOver,proto3" json:"start_over,omitempty"`
+	// Unless it is 0, the upload is live, and can be followed. It is random, and attempts may share it
+	// only if they send the same bytes (O-160).
+	Live uint64 `protobuf:"fixed64,10,opt,name=live,proto3" json:"live,omitempty"`
 	// Store the body as a part of a multipart upload. Condition and metadata must be empty.
 	Part          *PartId `protobuf:"bytes,15,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1408,6 +1427,13 @@ func (x *Put) GetStartOver() bool {
 		return x.StartOver
 	}
 	return false
+}
+
+func (x *Put) GetLive() uint64 {
+	if x != nil {
+		return x.Live
+	}
+	return 0
 }
 
 func (x *Put) GetPart() *PartId {
@@ -1995,6 +2021,159 @@ func (x *GetStart) GetSalt() uint64 {
 	return 0
 }
 
+// Reads a live upload while it is written, or else the name's object (O-163). HEAD is FollowStart, then
+// come the blocks. The answer follows the commit, and is an ObjectInfo with no metadata.
+type Follow struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Where the first block is to begin.
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// If there is neither a live upload nor an object, wait up to this long for one.
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// To go on with an earlier follow: its FollowStart.upload.
+	Upload        []byte `protobuf:"bytes,5,opt,name=upload,proto3" json:"upload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Follow) Reset() {
+	*x = Follow{}
+	mi := &file_object_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Follow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Follow) ProtoMessage() {}
+
+func (x *Follow) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Follow.ProtoReflect.Descriptor instead.
+func (*Follow) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Follow) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Follow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Follow) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Follow) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Follow) GetUpload() []byte {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+// The HEAD of a Follow.
+type FollowStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Stands for what is being read. Opaque, and of at most 64 bytes.
+	Upload []byte `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	// With each block's offset, what its checksum is bound to.
+	Salt     uint64    `protobuf:"fixed64,2,opt,name=salt,proto3" json:"salt,omitempty"`
+	Metadata *Metadata `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// Present if it has been committed already. It has no metadata.
+	Object        *ObjectInfo `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowStart) Reset() {
+	*x = FollowStart{}
+	mi := &file_object_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowStart) ProtoMessage() {}
+
+func (x *FollowStart) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowStart.ProtoReflect.Descriptor instead.
+func (*FollowStart) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FollowStart) GetUpload() []byte {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *FollowStart) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *FollowStart) GetMetadata() *Metadata {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *FollowStart) GetObject() *ObjectInfo {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
 // Describes an object. The answer is ObjectInfo.
 type Head struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2009,7 +2188,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2200,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2213,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{18}
+	return file_object_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Head) GetBucket() string {
@@ -2076,7 +2255,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2267,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2280,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{19}
+	return file_object_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Probe) GetBucket() string {
@@ -2129,7 +2308,7 @@ type Probed struct {
 
 func (x *Probed) Reset() {
 	*x = Probed{}
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2320,7 @@ func (x *Probed) String() string {
 func (*Probed) ProtoMessage() {}
 
 func (x *Probed) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2333,7 @@ func (x *Probed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probed.ProtoReflect.Descriptor instead.
 func (*Probed) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{20}
+	return file_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Probed) GetObject() *ObjectInfo {
@@ -2186,7 +2365,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2377,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2390,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{21}
+	return file_object_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Delete) GetBucket() string {
@@ -2262,7 +2441,7 @@ type Deleted struct {
 
 func (x *Deleted) Reset() {
 	*x = Deleted{}
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2453,7 @@ func (x *Deleted) String() string {
 func (*Deleted) ProtoMessage() {}
 
 func (x *Deleted) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2466,7 @@ func (x *Deleted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deleted.ProtoReflect.Descriptor instead.
 func (*Deleted) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22}
+	return file_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Deleted) GetVersion() uint64 {
@@ -2324,7 +2503,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2515,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2528,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Set) GetBucket() string {
@@ -2428,7 +2607,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2619,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2632,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Edit) GetVersionId() uint64 {
@@ -2532,7 +2711,7 @@ type RemoveVersion struct {
 
 func (x *RemoveVersion) Reset() {
 	*x = RemoveVersion{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2723,7 @@ func (x *RemoveVersion) String() string {
 func (*RemoveVersion) ProtoMessage() {}
 
 func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2736,7 @@ func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveVersion.ProtoReflect.Descriptor instead.
 func (*RemoveVersion) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveVersion) GetBucket() string {
@@ -2598,7 +2777,7 @@ type VersionRemoved struct {
 
 func (x *VersionRemoved) Reset() {
 	*x = VersionRemoved{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2789,7 @@ func (x *VersionRemoved) String() string {
 func (*VersionRemoved) ProtoMessage() {}
 
 func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2802,7 @@ func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRemoved.ProtoReflect.Descriptor instead.
 func (*VersionRemoved) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VersionRemoved) GetFound() bool {
@@ -2655,7 +2834,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2846,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2859,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListVersions) GetList() *List {
@@ -2718,7 +2897,7 @@ type VersionEntry struct {
 
 func (x *VersionEntry) Reset() {
 	*x = VersionEntry{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2909,7 @@ func (x *VersionEntry) String() string {
 func (*VersionEntry) ProtoMessage() {}
 
 func (x *VersionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2922,7 @@ func (x *VersionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionEntry.ProtoReflect.Descriptor instead.
 func (*VersionEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VersionEntry) GetName() string {
@@ -2788,7 +2967,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2979,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2992,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VersionPage) GetEntries() []*VersionEntry {
@@ -2856,7 +3035,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3047,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3060,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *List) GetBucket() string {
@@ -2938,7 +3117,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3129,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3142,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPage) GetEntries() []*ListPage_Entry {
@@ -3001,7 +3180,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3192,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3205,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Watch) GetBucket() string {
@@ -3112,7 +3291,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3303,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3316,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Change) GetName() string {
@@ -3196,7 +3375,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3387,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3400,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -3271,7 +3450,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3462,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3475,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Copy) GetBucket() string {
@@ -3401,7 +3580,7 @@ type CreateMultipart struct {
 
 func (x *CreateMultipart) Reset() {
 	*x = CreateMultipart{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3592,7 @@ func (x *CreateMultipart) String() string {
 func (*CreateMultipart) ProtoMessage() {}
 
 func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3605,7 @@ func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMultipart.ProtoReflect.Descriptor instead.
 func (*CreateMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateMultipart) GetBucket() string {
@@ -3481,7 +3660,7 @@ type MultipartCreated struct {
 
 func (x *MultipartCreated) Reset() {
 	*x = MultipartCreated{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3672,7 @@ func (x *MultipartCreated) String() string {
 func (*MultipartCreated) ProtoMessage() {}
 
 func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3685,7 @@ func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartCreated.ProtoReflect.Descriptor instead.
 func (*MultipartCreated) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MultipartCreated) GetId() []byte {
@@ -3528,7 +3707,7 @@ type PartId struct {
 
 func (x *PartId) Reset() {
 	*x = PartId{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3719,7 @@ func (x *PartId) String() string {
 func (*PartId) ProtoMessage() {}
 
 func (x *PartId) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3732,7 @@ func (x *PartId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartId.ProtoReflect.Descriptor instead.
 func (*PartId) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PartId) GetMultipart() []byte {
@@ -3593,7 +3772,7 @@ type CompleteMultipart struct {
 
 func (x *CompleteMultipart) Reset() {
 	*x = CompleteMultipart{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3784,7 @@ func (x *CompleteMultipart) String() string {
 func (*CompleteMultipart) ProtoMessage() {}
 
 func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3797,7 @@ func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMultipart.ProtoReflect.Descriptor instead.
 func (*CompleteMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CompleteMultipart) GetBucket() string {
@@ -3704,7 +3883,7 @@ type AbortMultipart struct {
 
 func (x *AbortMultipart) Reset() {
 	*x = AbortMultipart{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3895,7 @@ func (x *AbortMultipart) String() string {
 func (*AbortMultipart) ProtoMessage() {}
 
 func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3908,7 @@ func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMultipart.ProtoReflect.Descriptor instead.
 func (*AbortMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AbortMultipart) GetBucket() string {
@@ -3776,7 +3955,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3967,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3980,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListParts) GetBucket() string {
@@ -3853,7 +4032,7 @@ type PartInfo struct {
 
 func (x *PartInfo) Reset() {
 	*x = PartInfo{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +4044,7 @@ func (x *PartInfo) String() string {
 func (*PartInfo) ProtoMessage() {}
 
 func (x *PartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4057,7 @@ func (x *PartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartInfo.ProtoReflect.Descriptor instead.
 func (*PartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PartInfo) GetNumber() uint32 {
@@ -3928,7 +4107,7 @@ type PartPage struct {
 
 func (x *PartPage) Reset() {
 	*x = PartPage{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4119,7 @@ func (x *PartPage) String() string {
 func (*PartPage) ProtoMessage() {}
 
 func (x *PartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4132,7 @@ func (x *PartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartPage.ProtoReflect.Descriptor instead.
 func (*PartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PartPage) GetUpload() *MultipartInfo {
@@ -3990,7 +4169,7 @@ type MultipartInfo struct {
 
 func (x *MultipartInfo) Reset() {
 	*x = MultipartInfo{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4181,7 @@ func (x *MultipartInfo) String() string {
 func (*MultipartInfo) ProtoMessage() {}
 
 func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4194,7 @@ func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartInfo.ProtoReflect.Descriptor instead.
 func (*MultipartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MultipartInfo) GetName() string {
@@ -4061,7 +4240,7 @@ type ListMultiparts struct {
 
 func (x *ListMultiparts) Reset() {
 	*x = ListMultiparts{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4252,7 @@ func (x *ListMultiparts) String() string {
 func (*ListMultiparts) ProtoMessage() {}
 
 func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4265,7 @@ func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultiparts.ProtoReflect.Descriptor instead.
 func (*ListMultiparts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListMultiparts) GetBucket() string {
@@ -4129,7 +4308,7 @@ type MultipartPage struct {
 
 func (x *MultipartPage) Reset() {
 	*x = MultipartPage{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4320,7 @@ func (x *MultipartPage) String() string {
 func (*MultipartPage) ProtoMessage() {}
 
 func (x *MultipartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4333,7 @@ func (x *MultipartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartPage.ProtoReflect.Descriptor instead.
 func (*MultipartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MultipartPage) GetUploads() []*MultipartInfo {
@@ -4185,7 +4364,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4376,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4389,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateBucket) GetBucket() string {
@@ -4246,7 +4425,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4437,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4450,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48}
+	return file_object_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DeleteBucket) GetBucket() string {
@@ -4298,7 +4477,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4489,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4502,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{49}
+	return file_object_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListBuckets) GetStartAfter() string {
@@ -4345,7 +4524,7 @@ type BucketInfo struct {
 
 func (x *BucketInfo) Reset() {
 	*x = BucketInfo{}
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4536,7 @@ func (x *BucketInfo) String() string {
 func (*BucketInfo) ProtoMessage() {}
 
 func (x *BucketInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4549,7 @@ func (x *BucketInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketInfo.ProtoReflect.Descriptor instead.
 func (*BucketInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{50}
+	return file_object_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BucketInfo) GetName() string {
@@ -4405,7 +4584,7 @@ type BucketPage struct {
 
 func (x *BucketPage) Reset() {
 	*x = BucketPage{}
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4596,7 @@ func (x *BucketPage) String() string {
 func (*BucketPage) ProtoMessage() {}
 
 func (x *BucketPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4609,7 @@ func (x *BucketPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPage.ProtoReflect.Descriptor instead.
 func (*BucketPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{51}
+	return file_object_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BucketPage) GetBuckets() []*BucketInfo {
@@ -4457,7 +4636,7 @@ type ListUsage struct {
 
 func (x *ListUsage) Reset() {
 	*x = ListUsage{}
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4648,7 @@ func (x *ListUsage) String() string {
 func (*ListUsage) ProtoMessage() {}
 
 func (x *ListUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4661,7 @@ func (x *ListUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsage.ProtoReflect.Descriptor instead.
 func (*ListUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{52}
+	return file_object_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListUsage) GetStartAfter() string {
@@ -4507,7 +4686,7 @@ type UsagePage struct {
 
 func (x *UsagePage) Reset() {
 	*x = UsagePage{}
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4698,7 @@ func (x *UsagePage) String() string {
 func (*UsagePage) ProtoMessage() {}
 
 func (x *UsagePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4711,7 @@ func (x *UsagePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsagePage.ProtoReflect.Descriptor instead.
 func (*UsagePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{53}
+	return file_object_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsagePage) GetBuckets() []*BucketUsage {
@@ -4574,7 +4753,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4765,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4778,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{54}
+	return file_object_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BucketUsage) GetName() string {
@@ -4641,7 +4820,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4832,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4845,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{55}
+	return file_object_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Usage) GetObjects() uint64 {
@@ -4724,7 +4903,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +4915,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +4928,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{56}
+	return file_object_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Quota) GetSpaceBytes() uint64 {
@@ -4787,7 +4966,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4978,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4991,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{57}
+	return file_object_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ConfigureBucket) GetBucket() string {
@@ -4955,7 +5134,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4967,7 +5146,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4980,7 +5159,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{58}
+	return file_object_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -5056,7 +5235,7 @@ type Versioning struct {
 
 func (x *Versioning) Reset() {
 	*x = Versioning{}
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5247,7 @@ func (x *Versioning) String() string {
 func (*Versioning) ProtoMessage() {}
 
 func (x *Versioning) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5081,7 +5260,7 @@ func (x *Versioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versioning.ProtoReflect.Descriptor instead.
 func (*Versioning) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{59}
+	return file_object_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Versioning) GetKeepMs() uint64 {
@@ -5126,7 +5305,7 @@ type LogTo struct {
 
 func (x *LogTo) Reset() {
 	*x = LogTo{}
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5138,7 +5317,7 @@ func (x *LogTo) String() string {
 func (*LogTo) ProtoMessage() {}
 
 func (x *LogTo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5151,7 +5330,7 @@ func (x *LogTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTo.ProtoReflect.Descriptor instead.
 func (*LogTo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{60}
+	return file_object_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LogTo) GetBucket() string {
@@ -5189,7 +5368,7 @@ type Via struct {
 
 func (x *Via) Reset() {
 	*x = Via{}
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5380,7 @@ func (x *Via) String() string {
 func (*Via) ProtoMessage() {}
 
 func (x *Via) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5393,7 @@ func (x *Via) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Via.ProtoReflect.Descriptor instead.
 func (*Via) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{61}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Via) GetAddress() string {
@@ -5253,7 +5432,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5444,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5457,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{62}
+	return file_object_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReportRefusal) GetBucket() string {
@@ -5321,7 +5500,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5512,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5525,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{63}
+	return file_object_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -5384,7 +5563,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5396,7 +5575,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5409,7 +5588,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{64}
+	return file_object_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -5470,7 +5649,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5482,7 +5661,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5495,7 +5674,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{65}
+	return file_object_proto_rawDescGZIP(), []int{67}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -5509,7 +5688,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5521,7 +5700,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5534,7 +5713,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{66}
+	return file_object_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *AdminView) GetText() string {
@@ -5555,7 +5734,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5567,7 +5746,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5580,7 +5759,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{67}
+	return file_object_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -5601,7 +5780,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5613,7 +5792,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5626,7 +5805,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{68}
+	return file_object_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -5647,7 +5826,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5659,7 +5838,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5700,7 +5879,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5712,7 +5891,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5725,7 +5904,7 @@ func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage_Entry.ProtoReflect.Descriptor instead.
 func (*ListPage_Entry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31, 0}
+	return file_object_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *ListPage_Entry) GetName() string {
@@ -5753,7 +5932,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5765,7 +5944,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5778,7 +5957,7 @@ func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Document.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Document) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{57, 0}
+	return file_object_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *ConfigureBucket_Document) GetName() string {
@@ -5805,7 +5984,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5817,7 +5996,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5830,7 +6009,7 @@ func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Lifecycle.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Lifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{57, 1}
+	return file_object_proto_rawDescGZIP(), []int{59, 1}
 }
 
 func (x *ConfigureBucket_Lifecycle) GetRules() []*LifecycleRule {
@@ -5871,7 +6050,7 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"over_quota\x18\x06 \x01(\bR\toverQuotaB\r\n" +
 	"\v_generationB\x13\n" +
-	"\x11_since_refusal_ms\"\xb7\r\n" +
+	"\x11_since_refusal_ms\"\xea\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
@@ -5891,7 +6070,8 @@ const file_object_proto_rawDesc = "" +
 	"\x05watch\x18\f \x01(\v2\x16.keelhaul.object.WatchH\x00R\x05watch\x12(\n" +
 	"\x03set\x18\r \x01(\v2\x14.keelhaul.object.SetH\x00R\x03set\x12G\n" +
 	"\x0eremove_version\x18\x0e \x01(\v2\x1e.keelhaul.object.RemoveVersionH\x00R\rremoveVersion\x12D\n" +
-	"\rlist_versions\x18\x10 \x01(\v2\x1d.keelhaul.object.ListVersionsH\x00R\flistVersions\x12M\n" +
+	"\rlist_versions\x18\x10 \x01(\v2\x1d.keelhaul.object.ListVersionsH\x00R\flistVersions\x121\n" +
+	"\x06follow\x18\x11 \x01(\v2\x17.keelhaul.object.FollowH\x00R\x06follow\x12M\n" +
 	"\x10create_multipart\x18\x14 \x01(\v2 .keelhaul.object.CreateMultipartH\x00R\x0fcreateMultipart\x12S\n" +
 	"\x12complete_multipart\x18\x15 \x01(\v2\".keelhaul.object.CompleteMultipartH\x00R\x11completeMultipart\x12J\n" +
 	"\x0fabort_multipart\x18\x16 \x01(\v2\x1f.keelhaul.object.AbortMultipartH\x00R\x0eabortMultipart\x12;\n" +
@@ -5951,7 +6131,7 @@ const file_object_proto_rawDesc = "" +
 	"\tversioned\x18\b \x01(\bR\tversioned\x12!\n" +
 	"\fretention_ms\x18\t \x01(\x04R\vretentionMs\x12#\n" +
 	"\rrestored_from\x18\n" +
-	" \x01(\x04R\frestoredFrom\"\xef\x02\n" +
+	" \x01(\x04R\frestoredFrom\"\x83\x03\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -5962,7 +6142,9 @@ const file_object_proto_rawDesc = "" +
 	"\x04salt\x18\a \x01(\x06R\x04salt\x12\x16\n" +
 	"\x06resume\x18\b \x01(\bR\x06resume\x12\x1d\n" +
 	"\n" +
-	"start_over\x18\t \x01(\bR\tstartOver\x12+\n" +
+	"start_over\x18\t \x01(\bR\tstartOver\x12\x12\n" +
+	"\x04live\x18\n" +
+	" \x01(\x06R\x04live\x12+\n" +
 	"\x04part\x18\x0f \x01(\v2\x17.keelhaul.object.PartIdR\x04partB\a\n" +
 	"\x05_size\"O\n" +
 	"\bPutStart\x12/\n" +
@@ -6010,7 +6192,18 @@ const file_object_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12,\n" +
 	"\x12first_block_offset\x18\x04 \x01(\x04R\x10firstBlockOffset\x12\x12\n" +
-	"\x04salt\x18\x05 \x01(\x06R\x04salt\"\x9f\x01\n" +
+	"\x04salt\x18\x05 \x01(\x06R\x04salt\"}\n" +
+	"\x06Follow\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x16\n" +
+	"\x06upload\x18\x05 \x01(\fR\x06upload\"\xa5\x01\n" +
+	"\vFollowStart\x12\x16\n" +
+	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x12\n" +
+	"\x04salt\x18\x02 \x01(\x06R\x04salt\x125\n" +
+	"\bmetadata\x18\x03 \x01(\v2\x19.keelhaul.object.MetadataR\bmetadata\x123\n" +
+	"\x06object\x18\x04 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\x9f\x01\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x128\n" +
@@ -6345,7 +6538,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -6366,168 +6559,173 @@ var file_object_proto_goTypes = []any{
 	(*Range)(nil),                     // 16: keelhaul.object.Range
 	(*Get)(nil),                       // 17: keelhaul.object.Get
 	(*GetStart)(nil),                  // 18: keelhaul.object.GetStart
-	(*Head)(nil),                      // 19: keelhaul.object.Head
-	(*Probe)(nil),                     // 20: keelhaul.object.Probe
-	(*Probed)(nil),                    // 21: keelhaul.object.Probed
-	(*Delete)(nil),                    // 22: keelhaul.object.Delete
-	(*Deleted)(nil),                   // 23: keelhaul.object.Deleted
-	(*Set)(nil),                       // 24: keelhaul.object.Set
-	(*Edit)(nil),                      // 25: keelhaul.object.Edit
-	(*RemoveVersion)(nil),             // 26: keelhaul.object.RemoveVersion
-	(*VersionRemoved)(nil),            // 27: keelhaul.object.VersionRemoved
-	(*ListVersions)(nil),              // 28: keelhaul.object.ListVersions
-	(*VersionEntry)(nil),              // 29: keelhaul.object.VersionEntry
-	(*VersionPage)(nil),               // 30: keelhaul.object.VersionPage
-	(*List)(nil),                      // 31: keelhaul.object.List
-	(*ListPage)(nil),                  // 32: keelhaul.object.ListPage
-	(*Watch)(nil),                     // 33: keelhaul.object.Watch
-	(*Change)(nil),                    // 34: keelhaul.object.Change
-	(*ChangePage)(nil),                // 35: keelhaul.object.ChangePage
-	(*Copy)(nil),                      // 36: keelhaul.object.Copy
-	(*CreateMultipart)(nil),           // 37: keelhaul.object.CreateMultipart
-	(*MultipartCreated)(nil),          // 38: keelhaul.object.MultipartCreated
-	(*PartId)(nil),                    // 39: keelhaul.object.PartId
-	(*CompleteMultipart)(nil),         // 40: keelhaul.object.CompleteMultipart
-	(*AbortMultipart)(nil),            // 41: keelhaul.object.AbortMultipart
-	(*ListParts)(nil),                 // 42: keelhaul.object.ListParts
-	(*PartInfo)(nil),                  // 43: keelhaul.object.PartInfo
-	(*PartPage)(nil),                  // 44: keelhaul.object.PartPage
-	(*MultipartInfo)(nil),             // 45: keelhaul.object.MultipartInfo
-	(*ListMultiparts)(nil),            // 46: keelhaul.object.ListMultiparts
-	(*MultipartPage)(nil),             // 47: keelhaul.object.MultipartPage
-	(*CreateBucket)(nil),              // 48: keelhaul.object.CreateBucket
-	(*DeleteBucket)(nil),              // 49: keelhaul.object.DeleteBucket
-	(*ListBuckets)(nil),               // 50: keelhaul.object.ListBuckets
-	(*BucketInfo)(nil),                // 51: keelhaul.object.BucketInfo
-	(*BucketPage)(nil),                // 52: keelhaul.object.BucketPage
-	(*ListUsage)(nil),                 // 53: keelhaul.object.ListUsage
-	(*UsagePage)(nil),                 // 54: keelhaul.object.UsagePage
-	(*BucketUsage)(nil),               // 55: keelhaul.object.BucketUsage
-	(*Usage)(nil),                     // 56: keelhaul.object.Usage
-	(*Quota)(nil),                     // 57: keelhaul.object.Quota
-	(*ConfigureBucket)(nil),           // 58: keelhaul.object.ConfigureBucket
-	(*BucketSettings)(nil),            // 59: keelhaul.object.BucketSettings
-	(*Versioning)(nil),                // 60: keelhaul.object.Versioning
-	(*LogTo)(nil),                     // 61: keelhaul.object.LogTo
-	(*Via)(nil),                       // 62: keelhaul.object.Via
-	(*ReportRefusal)(nil),             // 63: keelhaul.object.ReportRefusal
-	(*RevokedUrl)(nil),                // 64: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 65: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 66: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 67: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 68: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 69: keelhaul.object.AdminPolicy
-	nil,                               // 70: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),             // 71: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 72: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 73: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 74: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 75: keelhaul.object.BucketSettings.DocumentsEntry
+	(*Follow)(nil),                    // 19: keelhaul.object.Follow
+	(*FollowStart)(nil),               // 20: keelhaul.object.FollowStart
+	(*Head)(nil),                      // 21: keelhaul.object.Head
+	(*Probe)(nil),                     // 22: keelhaul.object.Probe
+	(*Probed)(nil),                    // 23: keelhaul.object.Probed
+	(*Delete)(nil),                    // 24: keelhaul.object.Delete
+	(*Deleted)(nil),                   // 25: keelhaul.object.Deleted
+	(*Set)(nil),                       // 26: keelhaul.object.Set
+	(*Edit)(nil),                      // 27: keelhaul.object.Edit
+	(*RemoveVersion)(nil),             // 28: keelhaul.object.RemoveVersion
+	(*VersionRemoved)(nil),            // 29: keelhaul.object.VersionRemoved
+	(*ListVersions)(nil),              // 30: keelhaul.object.ListVersions
+	(*VersionEntry)(nil),              // 31: keelhaul.object.VersionEntry
+	(*VersionPage)(nil),               // 32: keelhaul.object.VersionPage
+	(*List)(nil),                      // 33: keelhaul.object.List
+	(*ListPage)(nil),                  // 34: keelhaul.object.ListPage
+	(*Watch)(nil),                     // 35: keelhaul.object.Watch
+	(*Change)(nil),                    // 36: keelhaul.object.Change
+	(*ChangePage)(nil),                // 37: keelhaul.object.ChangePage
+	(*Copy)(nil),                      // 38: keelhaul.object.Copy
+	(*CreateMultipart)(nil),           // 39: keelhaul.object.CreateMultipart
+	(*MultipartCreated)(nil),          // 40: keelhaul.object.MultipartCreated
+	(*PartId)(nil),                    // 41: keelhaul.object.PartId
+	(*CompleteMultipart)(nil),         // 42: keelhaul.object.CompleteMultipart
+	(*AbortMultipart)(nil),            // 43: keelhaul.object.AbortMultipart
+	(*ListParts)(nil),                 // 44: keelhaul.object.ListParts
+	(*PartInfo)(nil),                  // 45: keelhaul.object.PartInfo
+	(*PartPage)(nil),                  // 46: keelhaul.object.PartPage
+	(*MultipartInfo)(nil),             // 47: keelhaul.object.MultipartInfo
+	(*ListMultiparts)(nil),            // 48: keelhaul.object.ListMultiparts
+	(*MultipartPage)(nil),             // 49: keelhaul.object.MultipartPage
+	(*CreateBucket)(nil),              // 50: keelhaul.object.CreateBucket
+	(*DeleteBucket)(nil),              // 51: keelhaul.object.DeleteBucket
+	(*ListBuckets)(nil),               // 52: keelhaul.object.ListBuckets
+	(*BucketInfo)(nil),                // 53: keelhaul.object.BucketInfo
+	(*BucketPage)(nil),                // 54: keelhaul.object.BucketPage
+	(*ListUsage)(nil),                 // 55: keelhaul.object.ListUsage
+	(*UsagePage)(nil),                 // 56: keelhaul.object.UsagePage
+	(*BucketUsage)(nil),               // 57: keelhaul.object.BucketUsage
+	(*Usage)(nil),                     // 58: keelhaul.object.Usage
+	(*Quota)(nil),                     // 59: keelhaul.object.Quota
+	(*ConfigureBucket)(nil),           // 60: keelhaul.object.ConfigureBucket
+	(*BucketSettings)(nil),            // 61: keelhaul.object.BucketSettings
+	(*Versioning)(nil),                // 62: keelhaul.object.Versioning
+	(*LogTo)(nil),                     // 63: keelhaul.object.LogTo
+	(*Via)(nil),                       // 64: keelhaul.object.Via
+	(*ReportRefusal)(nil),             // 65: keelhaul.object.ReportRefusal
+	(*RevokedUrl)(nil),                // 66: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 67: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 68: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 69: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 70: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 71: keelhaul.object.AdminPolicy
+	nil,                               // 72: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),             // 73: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 74: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 75: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 76: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 77: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	62, // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
-	10, // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
-	17, // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
-	19, // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
-	22, // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
-	31, // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
-	36, // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
-	48, // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
-	49, // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
-	50, // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	66, // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
-	33, // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
-	24, // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
-	26, // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
-	28, // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
-	37, // 15: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
-	40, // 16: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
-	41, // 17: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
-	42, // 18: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
-	46, // 19: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	68, // 20: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	67, // 21: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	69, // 22: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	53, // 23: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
-	58, // 24: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	63, // 25: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
-	20, // 26: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
-	70, // 27: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	7,  // 28: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 29: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	5,  // 30: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 31: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,  // 32: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	39, // 33: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	12, // 34: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,  // 35: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	71, // 36: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	16, // 37: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,  // 38: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,  // 39: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,  // 40: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	9,  // 41: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
-	5,  // 42: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 43: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,  // 44: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,  // 45: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 46: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	25, // 47: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	7,  // 48: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,  // 49: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,  // 50: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,  // 51: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	31, // 52: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,  // 53: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	29, // 54: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	72, // 55: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,  // 56: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	34, // 57: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,  // 58: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 59: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,  // 60: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,  // 61: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,  // 62: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	5,  // 63: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,  // 64: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,  // 65: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 66: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,  // 67: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,  // 68: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	12, // 69: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,  // 70: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	5,  // 71: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,  // 72: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	45, // 73: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	43, // 74: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,  // 75: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	45, // 76: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	45, // 77: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,  // 78: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,  // 79: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	51, // 80: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	55, // 81: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	57, // 82: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	56, // 83: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	57, // 84: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	73, // 85: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	64, // 86: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	74, // 87: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	60, // 88: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	61, // 89: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
-	75, // 90: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	64, // 91: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	65, // 92: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	60, // 93: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	60, // 94: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	61, // 95: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
-	9,  // 96: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	65, // 97: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	64,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
+	10,  // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
+	17,  // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
+	21,  // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
+	24,  // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
+	33,  // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
+	38,  // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
+	50,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
+	51,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
+	52,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
+	68,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	35,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
+	26,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
+	28,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
+	30,  // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
+	19,  // 15: keelhaul.object.Request.follow:type_name -> keelhaul.object.Follow
+	39,  // 16: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
+	42,  // 17: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
+	43,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
+	44,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
+	48,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
+	70,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	69,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	71,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	55,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
+	60,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	65,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
+	22,  // 27: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
+	72,  // 28: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	7,   // 29: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 30: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	5,   // 31: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 32: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,   // 33: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	41,  // 34: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	12,  // 35: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,   // 36: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	73,  // 37: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	16,  // 38: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,   // 39: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,   // 40: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	7,   // 41: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
+	9,   // 42: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,   // 43: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	9,   // 44: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	5,   // 45: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 46: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,   // 47: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,   // 48: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 49: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	27,  // 50: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	7,   // 51: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,   // 52: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,   // 53: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,   // 54: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	33,  // 55: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,   // 56: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	31,  // 57: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	74,  // 58: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,   // 59: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	36,  // 60: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,   // 61: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 62: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,   // 63: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,   // 64: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,   // 65: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	5,   // 66: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,   // 67: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 68: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	5,   // 69: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 70: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,   // 71: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	12,  // 72: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,   // 73: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	5,   // 74: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,   // 75: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	47,  // 76: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	45,  // 77: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,   // 78: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	47,  // 79: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	47,  // 80: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,   // 81: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,   // 82: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	53,  // 83: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	57,  // 84: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	59,  // 85: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	58,  // 86: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	59,  // 87: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	75,  // 88: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	66,  // 89: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	76,  // 90: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	62,  // 91: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	63,  // 92: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	77,  // 93: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	66,  // 94: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	67,  // 95: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	62,  // 96: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	62,  // 97: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	63,  // 98: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	9,   // 99: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	67,  // 100: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -6552,6 +6750,7 @@ func file_object_proto_init() {
 		(*Request_Set)(nil),
 		(*Request_RemoveVersion)(nil),
 		(*Request_ListVersions)(nil),
+		(*Request_Follow)(nil),
 		(*Request_CreateMultipart)(nil),
 		(*Request_CompleteMultipart)(nil),
 		(*Request_AbortMultipart)(nil),
@@ -6581,20 +6780,20 @@ func file_object_proto_init() {
 		(*Range_Suffix)(nil),
 	}
 	file_object_proto_msgTypes[16].OneofWrappers = []any{}
-	file_object_proto_msgTypes[18].OneofWrappers = []any{}
-	file_object_proto_msgTypes[22].OneofWrappers = []any{}
-	file_object_proto_msgTypes[23].OneofWrappers = []any{}
+	file_object_proto_msgTypes[20].OneofWrappers = []any{}
 	file_object_proto_msgTypes[24].OneofWrappers = []any{}
-	file_object_proto_msgTypes[27].OneofWrappers = []any{}
-	file_object_proto_msgTypes[28].OneofWrappers = []any{}
-	file_object_proto_msgTypes[32].OneofWrappers = []any{
+	file_object_proto_msgTypes[25].OneofWrappers = []any{}
+	file_object_proto_msgTypes[26].OneofWrappers = []any{}
+	file_object_proto_msgTypes[29].OneofWrappers = []any{}
+	file_object_proto_msgTypes[30].OneofWrappers = []any{}
+	file_object_proto_msgTypes[34].OneofWrappers = []any{
 		(*Watch_Cursor)(nil),
 		(*Watch_Start)(nil),
 	}
-	file_object_proto_msgTypes[35].OneofWrappers = []any{}
-	file_object_proto_msgTypes[39].OneofWrappers = []any{}
-	file_object_proto_msgTypes[56].OneofWrappers = []any{}
-	file_object_proto_msgTypes[57].OneofWrappers = []any{
+	file_object_proto_msgTypes[37].OneofWrappers = []any{}
+	file_object_proto_msgTypes[41].OneofWrappers = []any{}
+	file_object_proto_msgTypes[58].OneofWrappers = []any{}
+	file_object_proto_msgTypes[59].OneofWrappers = []any{
 		(*ConfigureBucket_Document_)(nil),
 		(*ConfigureBucket_RevokeUrl)(nil),
 		(*ConfigureBucket_Lifecycle_)(nil),
@@ -6602,15 +6801,15 @@ func file_object_proto_init() {
 		(*ConfigureBucket_LogTo)(nil),
 		(*ConfigureBucket_Feed)(nil),
 	}
-	file_object_proto_msgTypes[59].OneofWrappers = []any{}
 	file_object_proto_msgTypes[61].OneofWrappers = []any{}
+	file_object_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

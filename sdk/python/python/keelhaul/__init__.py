@@ -4,6 +4,7 @@ from ._async import AsyncClient, AsyncWatch
 from ._async_files import AsyncReader, AsyncWriter
 from ._core import Change, Entry, ObjectInfo, Part, UploadInfo, WriteOptions, Written
 from ._files import Reader, Writer
+from ._follow import AsyncFollower, Follower
 from ._parts import AsyncUpload, Upload
 from ._sync import Client, Watch
 from ._usage import Usage
@@ -21,11 +22,13 @@ from .errors import (
     QuotaExceeded,
     TimedOut,
     Unavailable,
+    UploadAborted,
 )
 
 __all__ = [
     "AlreadyExists",
     "AsyncClient",
+    "AsyncFollower",
     "AsyncReader",
     "AsyncUpload",
     "AsyncWatch",
@@ -38,6 +41,7 @@ __all__ = [
     "CursorExpired",
     "Entry",
     "Error",
+    "Follower",
     "KeyReused",
     "NotFound",
     "ObjectInfo",
@@ -51,6 +55,7 @@ __all__ = [
     "UndoSummary",
     "Undone",
     "Upload",
+    "UploadAborted",
     "UploadInfo",
     "Usage",
     "Version",

@@ -19,6 +19,7 @@ from ._core import (
     WriteOptions,
     Written,
 )
+from ._follow import AsyncFollower
 from ._loop import run
 from ._parts import AsyncUpload
 from ._usage import Usage, usage_from
@@ -70,10 +71,19 @@ class AsyncClient(_core.BaseClient):
         return _core.written(await run(call))
 
     def writer(
-        self, bucket: str, name: str, *, size: int | None = None, **options: Unpack[WriteOptions]
+        self,
+        bucket: str,
+        name: str,
+        *,
+        size: int | None = None,
+        live: bool = False,
+        **options: Unpack[WriteOptions],
     ) -> AsyncWriter:
-        """Starts an upload. If `size` is given, a body of any other size is not saved."""
-        return AsyncWriter(self._pool.upload((bucket, name), size, Options(**options)))
+        """Starts an upload. If `size` is given, a body of any other size is not saved.
+
+        If it is `live`, others can `follow` it, and each write is flushed to them.
+        """
+        return AsyncWriter(self._pool.upload((bucket, name), size, Options(**options), live), live)
 
     async def begin_upload(
         self,
@@ -138,11 +148,21 @@ class AsyncClient(_core.BaseClient):
         end: int | None = None,
         version: int | None = None,
         wait: float = 0,
-    ) -> _Opening:
+    ) -> _Opening[AsyncReader]:
         """Opens an object, or a range of it. Await this, or use it in `async with`."""
 
         async def opening() -> AsyncReader:
             return AsyncReader(await run(self._pool.get((bucket, name), start, end, version, wait)))
+
+        return _Opening(opening())
+
+    def follow(
+        self, bucket: str, name: str, *, start: int = 0, wait: float = 0
+    ) -> _Opening[AsyncFollower]:
+        """Opens a live upload, as `Client.follow` does. Await this, or use it in `async with`."""
+
+        async def opening() -> AsyncFollower:
+            return AsyncFollower(await run(_native.follow(self._pool, (bucket, name), start, wait)))
 
         return _Opening(opening())
 

@@ -1,10 +1,11 @@
 """Objects as asyncio streams."""
 
 from collections.abc import AsyncIterable, Coroutine, Generator
-from typing import Any, Self
+from typing import Any, Generic, Self, TypeVar
 
 from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
+from ._follow import AsyncFollower
 from ._loop import result_of, run
 
 
@@ -56,16 +57,19 @@ class AsyncReader:
         raise StopAsyncIteration
 
 
-class _Opening:
-    """What `AsyncClient.reader` returns: await it, or use it in `async with`."""
+_Opened = TypeVar("_Opened", bound=AsyncReader | AsyncFollower)
 
-    def __init__(self, opening: Coroutine[Any, Any, AsyncReader]):
+
+class _Opening(Generic[_Opened]):
+    """What `AsyncClient.reader` or `follow` returns: await it, or use it in `async with`."""
+
+    def __init__(self, opening: Coroutine[Any, Any, _Opened]):
         self._opening = opening
 
-    def __await__(self) -> Generator[Any, None, AsyncReader]:
+    def __await__(self) -> Generator[Any, None, _Opened]:
         return self._opening.__await__()
 
-    async def __aenter__(self) -> AsyncReader:
+    async def __aenter__(self) -> _Opened:
         self._reader = await self
         return self._reader
 
@@ -82,8 +86,8 @@ class AsyncWriter:
     written: Written | None = None
     """The result, once it is saved."""
 
-    def __init__(self, upload: _native.Upload):
-        self._upload, self._gatherer = upload, _core.Gatherer()
+    def __init__(self, upload: _native.Upload, live: bool = False):
+        self._upload, self._gatherer = upload, _core.Gatherer(live)
         self._is_open, self._was_given_up = True, False
 
     async def write(self, data: Buffer) -> int:

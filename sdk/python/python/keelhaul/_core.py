@@ -252,14 +252,14 @@ def frozen(data: Buffer) -> bytes:
 
 
 class Gatherer:
-    """Joins small writes, since each piece that is sent wakes another thread."""
+    """Joins small writes, since each piece that is sent wakes another thread. A `live` one holds none."""
 
-    def __init__(self) -> None:
-        self._held = io.BytesIO()
+    def __init__(self, live: bool = False) -> None:
+        self._held, self._least = io.BytesIO(), 0 if live else _GATHER_BYTES
 
     def add(self, data: bytes) -> bytes:
         """Returns what to send now, which may be nothing."""
-        if len(data) >= _GATHER_BYTES and not self._held.tell():
+        if len(data) >= self._least and not self._held.tell():
             return data
         self._held.write(data)
         return self.take() if self._held.tell() >= _GATHER_BYTES else b""

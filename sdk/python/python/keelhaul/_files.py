@@ -96,8 +96,8 @@ class Writer(io.BufferedIOBase):
     written: Written | None = None
     """The result, once it is saved."""
 
-    def __init__(self, upload: _native.Upload):
-        self._upload, self._gatherer, self._size = upload, _core.Gatherer(), 0
+    def __init__(self, upload: _native.Upload, live: bool = False):
+        self._upload, self._gatherer, self._size = upload, _core.Gatherer(live), 0
         self._failure: BaseException | None = None
         self._is_entered, self._has_ended, self._vetoes = False, False, Vetoes()
 

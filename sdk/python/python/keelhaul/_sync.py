@@ -18,6 +18,7 @@ from ._core import (
     Written,
 )
 from ._files import Reader, Writer, save_all
+from ._follow import Follower
 from ._parts import Upload
 from ._usage import Usage, usage_from
 from ._versions import BucketSettings, Duration, Undone, UndoSummary, Version
@@ -60,10 +61,19 @@ class Client(_core.BaseClient):
         return _core.written(self._pool.put_file((bucket, name), path, Options(**options)).wait())
 
     def writer(
-        self, bucket: str, name: str, *, size: int | None = None, **options: Unpack[WriteOptions]
+        self,
+        bucket: str,
+        name: str,
+        *,
+        size: int | None = None,
+        live: bool = False,
+        **options: Unpack[WriteOptions],
     ) -> Writer:
-        """Starts an upload. If `size` is given, a body of any other size is not saved."""
-        return Writer(self._pool.upload((bucket, name), size, Options(**options)))
+        """Starts an upload. If `size` is given, a body of any other size is not saved.
+
+        If it is `live`, others can `follow` it, and each write is flushed to them.
+        """
+        return Writer(self._pool.upload((bucket, name), size, Options(**options), live), live)
 
     def begin_upload(
         self,
@@ -121,6 +131,13 @@ class Client(_core.BaseClient):
         """Opens an object at the offset `start`."""
         at = (bucket, name)
         return Reader(self._pool, at, self._pool.get(at, start, None, version, wait).wait())
+
+    def follow(self, bucket: str, name: str, *, start: int = 0, wait: float = 0) -> Follower:
+        """Opens the name's live upload at the offset `start`, or its object if it has none.
+
+        If there is neither yet, it waits for one for up to `wait` seconds.
+        """
+        return Follower(_native.follow(self._pool, (bucket, name), start, wait).wait())
 
     def head(self, bucket: str, name: str, *, version: int | None = None) -> ObjectInfo:
         """Describes an object, or a kept `version` of it."""

@@ -33,6 +33,10 @@ class BadRange(Error):
     """The range has none of the object's bytes in it."""
 
 
+class UploadAborted(Error):
+    """The upload that was being followed has not been saved. Discard the bytes that it gave."""
+
+
 class CursorExpired(Error):
     """The feed no longer has every change after the cursor. Watch afresh, and then list."""
 
@@ -66,6 +70,7 @@ _KINDS: dict[str, tuple[type[Error], int]] = {
     "BucketNotFound": (NotFound, errno.ENOENT),
     "VersionGone": (NotFound, errno.ESTALE),
     "UploadNotFound": (NotFound, errno.ENOENT),
+    "UploadAborted": (UploadAborted, errno.ECANCELED),
     "NoFeed": (Error, errno.ENOTSUP),
     "CursorExpired": (CursorExpired, errno.ESTALE),
     "ConditionFailed": (ConditionFailed, errno.ECANCELED),

@@ -51,6 +51,10 @@ pub(crate) struct Args {
     #[arg(long, value_name = "COMMAND", conflicts_with_all = ["recursive", "version"])]
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     exec: Option<String>,
+    /// Let others read the upload while it is written, with `cat --follow`. From a pipe, bytes are
+    /// flushed as they come
+    #[arg(long, conflicts_with = "upload")]
+    live: bool,
     #[command(flatten)]
     part: Part,
 }
@@ -64,6 +68,7 @@ pub(super) struct Extras {
     part: Option<(MultipartId, u32)>,
     /// The command whose output stands in for standard input.
     exec: Option<String>,
+    live: bool,
 }
 
 /// Whether a source stays once its copy is saved.
@@ -119,7 +124,7 @@ pub(super) struct Job {
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run(
-    Args { mut job, idempotency_key, size, version, exec, part }: Args,
+    Args { mut job, idempotency_key, size, version, exec, live, part }: Args,
 ) -> anyhow::Result<()> {
     let key = idempotency_key.map(|key| Key::new(key).begun_at(Instant::now()));
     if exec.is_some() {
@@ -128,7 +133,7 @@ pub(crate) async fn run(
         job.places.insert(0, Location::Standard);
     }
     let (size, part) = (size.map(|size| size.0), part.get());
-    job.run(Mode::Copy, Extras { key, size, version, part, exec }).await
+    job.run(Mode::Copy, Extras { key, size, version, part, exec, live }).await
 }
 
 impl Job {
@@ -144,6 +149,11 @@ impl Job {
             "a download has no content type or attributes to set"
         );
         ensure!(!(is_download && extras.key.is_some()), "--idempotency-key is not for a download");
+        let is_upload = !sources.iter().any(|it| matches!(it, Location::Remote(_)));
+        ensure!(
+            is_upload || !extras.live,
+            "--live is for uploads: to read one, use `cat --follow`"
+        );
         let is_single = sources.len() == 1;
         ensure!(is_single || self.if_version.is_none(), "--if-version is for one SOURCE");
         ensure!(is_single || extras.size.is_none(), "--size is for one SOURCE");

@@ -215,7 +215,7 @@ impl Copier {
         let size = self.extras.size.or(source.size());
         self.bar.inc_length(size.unwrap_or(0));
         let options = PutOptions {
-            live: false,
+            live: self.extras.live,
             key: self.extras.key.clone(),
             condition: self.condition,
             metadata,

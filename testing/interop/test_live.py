@@ -1,0 +1,108 @@
+"""Live uploads and follows over HTTP, and the examples that use them."""
+
+import http.client
+import re
+import socket
+
+from .harness import ROOT, exchange, fetch, needs_ffmpeg, noise
+from .test_prefix_urls import PrefixCase
+
+
+def chunk(data):
+    return b"%x\r\n%s\r\n" % (len(data), data)
+
+
+class Following(PrefixCase):
+    def setUp(self):
+        super().setUp()
+        self.writing = self.prefix_url("", "PUT", "--live")
+        self.reading = self.prefix_url(
+            "", "GET", "--follow", "--wait=2m", "--cache-control=*=public"
+        )
+
+    def begin_put(self, name, first):
+        writer = self.start(self.writing + name, "PUT", "Transfer-Encoding: chunked\r\n")
+        writer.sendall(chunk(first))
+        return writer
+
+    def ask(self, name, headers=""):
+        connection = self.start(self.reading + name, "GET", headers)
+        return self.enterContext(http.client.HTTPResponse(connection))
+
+    def test_p2_a_follower_gets_each_chunk_as_it_comes_and_others_see_nothing(self):
+        follower = self.ask("1.ts", "Range: bytes=0-\r\n")
+        writer = self.begin_put("1.ts", b"first")
+        follower.begin()
+        self.assertEqual((follower.status, follower.read(5)), (200, b"first"))
+        shown = [follower.headers[it] for it in ["Content-Type", "Cache-Control", "ETag"]]
+        self.assertEqual(shown, ["video/mp2t", "public", None])
+        pieces = [b"x", noise(40_000), b"last"]
+        for piece in pieces:
+            writer.sendall(chunk(piece))
+            self.assertEqual(follower.read(len(piece)), piece)
+        self.assertEqual((fetch("GET", self.url("1.ts"))[0], self.names()), (404, []))
+
+        writer.sendall(chunk(b""))
+        self.assertEqual(follower.read(), b"")
+        whole = b"".join([b"first", *pieces])
+        self.assert_holds("1.ts", whole)
+        saved = exchange("GET", self.reading + "1.ts")
+        self.assertEqual((saved.body, saved.headers["Content-Length"]), (whole, str(len(whole))))
+        for headers, expected in [
+            ({"If-None-Match": saved.headers["ETag"]}, (304, b"")),
+            ({"Range": "bytes=1-3"}, (206, b"irs")),
+            ({"Range": "bytes=-3"}, (206, b"ast")),
+        ]:
+            self.assertEqual(fetch("GET", self.reading + "1.ts", headers=headers), expected)
+        beyond = {"Range": "bytes=99999-"}
+        self.assertEqual(fetch("GET", self.reading + "1.ts", headers=beyond)[0], 416)
+
+    def test_p2_c_an_answer_is_whole_only_if_its_upload_is_saved(self):
+        for name, end in {"saved": chunk(b""), "cut": b""}.items():
+            writer, followers = self.begin_put(name, b"0123456789"), []
+            for header, status, content_range, body in [
+                ("", 200, None, b"0123456789"),
+                ("Range: bytes=7-\r\n", 206, "bytes 7-9007199254740991/*", b"789"),
+                ("Range: bytes=2-4\r\n", 206, "bytes 2-4/*", b"234"),
+            ]:
+                followers.append(follower := self.ask(name, header))
+                follower.begin()
+                got = (follower.status, follower.headers["Content-Range"], follower.read(len(body)))
+                self.assertEqual(got, (status, content_range, body))
+            writer.sendall(end)
+            writer.shutdown(socket.SHUT_WR)
+            for follower in followers:
+                if end:
+                    self.assertEqual(follower.read(), b"")
+                else:
+                    # ffmpeg would take a plain close for the end.
+                    self.assertRaises(ConnectionResetError, follower.read)
+        self.assertEqual(self.names(), ["saved"])
+
+    def test_a_playlist_is_never_seen_in_part(self):
+        self.put("a.mpd", b"old")
+        self.begin_put("a.mpd", b"half")
+        self.begin_put("later.ts", b"x")
+        self.ask("later.ts").begin()
+        follower = self.ask("a.mpd")
+        follower.begin()
+        self.assertEqual(follower.read(3), b"old")
+
+    def test_a_client_that_could_not_tell_a_cut_from_an_end_is_refused(self):
+        self.put("1.ts", b"x")
+        shown = ["--silent", "--output", "body", "--write-out", "%{http_code}"]
+        self.assertEqual(self.tool("curl", "--http1.0", *shown, self.reading + "1.ts"), "505")
+
+
+@needs_ffmpeg
+class Examples(PrefixCase):
+    def test_a_player_that_follows_is_ahead_of_one_that_waits(self):
+        said = self.tool(ROOT / "examples/live/dash.py", f"kh://{self.bucket}/news/")
+        medians = dict(re.findall(r"(\w+): median (\d+)", said))
+        self.assertLess(int(medians["following"]), int(medians["waiting"]) - 200, said)
+
+    def test_a_master_is_transcoded_during_its_upload(self):
+        self.tool(ROOT / "examples/live/transcode.sh", f"kh://{self.bucket}/")
+        count = ["-count_frames", "-show_entries", "stream=nb_read_frames", "-of", "csv=p=0"]
+        frames = self.tool("ffprobe", "-v", "error", *count, self.url("180p.ts"))
+        self.assertEqual(frames.split()[0], "125")
