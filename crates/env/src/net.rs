@@ -113,6 +113,14 @@ impl TcpStream {
         }
     }
 
+    /// Sets whether closing resets the connection, and drops what has not been sent.
+    pub fn reset_on_close(&self, resets: bool) -> io::Result<()> {
+        match &self.0 {
+            Real(tcp) => SockRef::from(tcp).set_linger(resets.then_some(Duration::ZERO)),
+            Simulated(_) => Ok(()),
+        }
+    }
+
     /// Has the kernel probe the peer after this long a silence, and so find out if it is dead.
     pub fn keep_alive(&self, idle: Duration) -> io::Result<()> {
         match &self.0 {

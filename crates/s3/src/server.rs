@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use http::header::CONNECTION;
+use http::header::{CONNECTION, CONTENT_LENGTH};
 use http::{HeaderValue, Request, Version};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -156,7 +156,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 
 /// Until it has sent a signed request, a connection may have to make room for a newer one.
 async fn serve_connection(
-    Incoming { socket, permit, accepted, address }: Incoming,
+    Incoming { mut socket, permit, accepted, address }: Incoming,
     spoke_by: Instant,
     tls: Option<Arc<rustls::ServerConfig>>,
     handler: Arc<Handler>,
@@ -166,30 +166,28 @@ async fn serve_connection(
     _ = socket.keep_alive(IDLE_TIME);
     _ = socket.set_nodelay(true);
     _ = socket.limit_unsent(MAX_UNSENT_BYTES);
+    // ffmpeg takes a plain close for the end of a chunked answer, so one that is cut must end in a reset.
+    // Asking for that now covers the death of this process too.
+    _ = socket.reset_on_close(true);
     let permit = Arc::new(permit);
     let serve = async {
         let Some(tls) = tls else {
-            return serve_http(
-                socket,
-                (address, accepted, Some(spoke_by)),
-                &permit,
-                handler,
-                &drain,
-            )
-            .await;
+            let origin = (address, accepted, Some(spoke_by));
+            return serve_http(&mut socket, origin, &permit, handler, &drain).await;
         };
-        let handshake = Box::pin(TlsSocket::accept(socket, tls));
-        if let Ok(Ok(socket)) = timeout(IDLE_TIME, handshake).await {
-            serve_http(socket, (address, accepted, None), &permit, handler, &drain).await;
-        }
+        let handshake = Box::pin(TlsSocket::accept(&mut socket, tls));
+        let Ok(Ok(socket)) = timeout(IDLE_TIME, handshake).await else { return false };
+        serve_http(socket, (address, accepted, None), &permit, handler, &drain).await
     };
-    tokio::select! {
+    let is_cut = tokio::select! {
         biased;
-        () = permit.evicted() => {}
-        () = serve => {}
-    }
+        () = permit.evicted() => false,
+        is_cut = serve => is_cut,
+    };
+    _ = socket.reset_on_close(is_cut);
 }
 
+/// Says whether it has ended by cutting a chunked answer short.
 /// `first_sent_by` is known if the connection's first bytes were those of a request.
 async fn serve_http<S>(
     mut socket: S,
@@ -197,7 +195,8 @@ async fn serve_http<S>(
     permit: &Arc<Permit>,
     handler: Arc<Handler>,
     drain: &Drain,
-) where
+) -> bool
+where
     S: AsyncRead + AsyncWrite + Unpin,
 {
     let mut http = http1::Builder::new();
@@ -206,7 +205,8 @@ async fn serve_http<S>(
     // ffmpeg closes as soon as it has sent its last chunk. Its upload must go on to its commit.
     http.half_close(true);
     let (is_first, is_muted) = (AtomicBool::new(true), &AtomicBool::new(false));
-    let interim = Interim::default();
+    let (interim, is_chunked) = (Interim::default(), &AtomicBool::new(false));
+    let is_cut = |error: hyper::Error| error.is_user() && is_chunked.load(Ordering::Relaxed);
     let service = service_fn(|mut request: Request<_>| {
         let now = Instant::now();
         request.extensions_mut().insert(match is_first.swap(false, Ordering::Relaxed) {
@@ -221,6 +221,7 @@ async fn serve_http<S>(
         let is_ignored = ffmpeg::ignores_answer(&request);
         handler.clone().answer(request).map_ok(move |mut answer| {
             is_muted.store(is_ignored && answer.status().is_success(), Ordering::Relaxed);
+            is_chunked.store(!answer.headers().contains_key(CONTENT_LENGTH), Ordering::Relaxed);
             if !is_ignored && drain.announced.is_cancelled() {
                 answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -232,15 +233,16 @@ async fn serve_http<S>(
         let mut connection = pin!(http.serve_connection(socket, service));
         let Some(ended) = drain.closing.run_until_cancelled(connection.as_mut()).await else {
             connection.as_mut().graceful_shutdown();
-            _ = connection.await;
-            return;
+            return connection.await.is_err_and(is_cut);
         };
         if let Err(error) = ended {
             // A download that was cut short ends here. Its client must see the connection close.
-            return tracing::debug!(%error, "a connection failed");
+            tracing::debug!(%error, "a connection failed");
+            return is_cut(error);
         }
     }
     // Closing on a client that is still sending a refused body would reset the connection, and
     // the client would never read why.
     _ = timeout(CLOSING_TIME, io::copy(&mut socket, &mut io::sink())).await;
+    false
 }
