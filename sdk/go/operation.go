@@ -107,6 +107,7 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, 
 	if err != nil {
 		return nil, err
 	}
+	defer conn.opening.Add(-1)
 	if o.key != nil && len(o.key.Id) == 0 { // only now is the gateways' clock known (O-16)
 		o.key.Id, o.key.IssuedMs = make([]byte, 16), uint64(o.client.pool.now().UnixMilli())
 		o.key.Origin = conn.origin

@@ -59,6 +59,9 @@ type connection struct {
 	origin  *uint64 // from its welcome (O-73)
 	gateway *gateway
 	load    *health.Load
+	// opening counts the streams that it was chosen for and does not have yet. Without them, every call of
+	// a burst would take the same connection for the emptiest.
+	opening atomic.Int32
 
 	// The rest is guarded by pool.mu.
 	status     status
@@ -114,6 +117,7 @@ type avoidance struct {
 func (a avoidance) most() *gateway { return cmp.Or(a.lacking, a.last) }
 
 // get returns the best connection for a new stream, on a gateway that is not to be avoided if it can.
+// It adds one to the connection's opening, which the caller takes off again.
 func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline time.Time) (*connection, error) {
 	for began, waited := time.Now(), false; ; waited = true {
 		if p.life.Err() != nil {
@@ -131,6 +135,9 @@ func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline ti
 		if usable && time.Now().Before(p.earlyUntil) && len(p.open) < p.config.Connections {
 			usable = best.early < earlyStreams
 			best.early++
+		}
+		if usable {
+			best.opening.Add(1)
 		}
 		dialled, pause := p.dialled, pollPeriod
 		if left := time.Until(p.earlyUntil); left > 0 {
@@ -214,7 +221,7 @@ func (p *pool) choose(avoid avoidance, small bool) (best *connection, ideal bool
 			if isFull(state, small) { // stalled streams may keep its slots for ever
 				standing = max(standing, 4*int(slow)+3)
 			}
-			candidates = append(candidates, candidate{c, standing, state.Streams, c.load.Cost(now)})
+			candidates = append(candidates, candidate{c, standing, state.Streams + int(c.opening.Load()), c.load.Cost(now)})
 		}
 	}
 	if len(candidates) == 0 {
