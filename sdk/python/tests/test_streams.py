@@ -182,7 +182,8 @@ def test_p2_c_cancelling_a_task_aborts(old):
     asyncio.run(main())
 
 
-def test_a_cancelled_read_loses_nothing(bucket):
+@pytest.mark.parametrize("has_unwound", [False, True])
+def test_a_cancelled_read_loses_nothing(bucket, has_unwound):
     body = noise(4 * MIB)
 
     async def main():
@@ -196,6 +197,8 @@ def test_a_cancelled_read_loses_nothing(bucket):
             await asyncio.sleep(0)
             time.sleep(0.05)  # noqa: ASYNC251
             assert task.cancel()
+            if has_unwound:
+                await asyncio.wait([task])
             assert await reader.read(3) + b"".join([it async for it in reader]) == body
 
     asyncio.run(main())

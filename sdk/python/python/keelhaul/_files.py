@@ -13,6 +13,8 @@ from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
 from ._vetoes import Vetoes
 
+_BUFFER_BYTES = 32 << 10
+
 
 class _RawReader(io.RawIOBase):
     def __init__(self, pool: _native.Client, at: tuple[str, str], download: _native.Download):
@@ -41,7 +43,9 @@ class _RawReader(io.RawIOBase):
 
     def readinto(self, buffer: Any) -> int:
         view = memoryview(buffer).cast("B")
-        piece = self._next(lambda download: download.read(len(view)))
+        # A large read takes the GIL once, and not for each batch that arrives.
+        read = _native.Download.read_fully if len(view) > _BUFFER_BYTES else _native.Download.read
+        piece = self._next(lambda download: read(download, min(len(view), PIECE_BYTES)))
         view[: len(piece)] = piece
         return len(piece)
 
@@ -83,7 +87,7 @@ class Reader(io.BufferedReader):
 
     def __init__(self, pool: _native.Client, at: tuple[str, str], download: _native.Download):
         raw = _RawReader(pool, at, download)
-        super().__init__(raw, buffer_size=32 << 10)
+        super().__init__(raw, buffer_size=_BUFFER_BYTES)
         self.info = raw.info
 
 
