@@ -5,7 +5,7 @@ the library ever needs the interpreter's lock (the GIL). One binding thus serves
 asyncio. After a fork, the child connects again and leaves what it inherited alone.
 
 **Status:** decided in the first version, and still in force. [Another entry](python-close.md) says
-when closing a file saves it.
+when closing a file saves it, and [a later one](filling-python-bytes-in-place.md) has the present speeds.
 
 ## The problem
 

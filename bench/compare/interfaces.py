@@ -95,11 +95,12 @@ class Bench:
 
     def drive(self, target: Path, interface: str, case: Case, prefix: str) -> float:
         python = [target / "python-release/bin/python", ROOT / "sdk/python/bench_driver.py"]
-        driver = {
+        drivers: dict[str, list[object]] = {
             "Rust": [target / "release/examples/bench_driver"],
             "Go": [target / "release/go-bench-driver"],
             "Python": [*python, "blocking"],
-        }.get(interface, [*python, interface])
+        }
+        driver = drivers.get(interface, [*python, interface])
         job = dataclasses.asdict(case) | {"bucket": BUCKET, "prefix": prefix}
         job |= {"data": str(self.folder / "data"), "stride": STRIDE}
         return float(self.client(*driver, json.dumps(job)))
@@ -130,8 +131,8 @@ def prepare(rig: Rig, target: Path, case: Case) -> Iterator[Bench]:
     with tempfile.TemporaryDirectory(prefix="keelhaul-bench-", dir=rig.scratch) as name:
         bench = Bench(rig, Path(name), case, os.urandom(case.size + case.objects * STRIDE))
         (bench.folder / "data").write_bytes(bench.data)
-        memory = rig.gateway_memory
-        setup = Setup(rig.keelhaul, bench.folder, rig.server_cores, 1, memory, rig.settings)
+        memory, settings = rig.gateway_memory, ["gateway.cache=0B", *rig.settings]
+        setup = Setup(rig.keelhaul, bench.folder, rig.server_cores, 1, memory, settings)
         with keelhaul.start(setup):
             bench.client(rig.keelhaul, "mb", f"kh://{BUCKET}")
             if case.call != "put":
