@@ -28,3 +28,12 @@ func TestFollows(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowThatFailsThoughItsUploadSucceedsIsUnanswered(t *testing.T) {
+	follow := attempt("follow", "f", 2, 3).ends("failure", "UploadAborted", "aborted").told("followed", "a")
+	for want, upload := range map[string]line{"pass": put("a", 1, 4, 0).aborted(), "P1.f": put("a", 1, 4, 1)} {
+		if got := check(t, section(true, upload, follow), "--min-success=1"); got != want {
+			t.Errorf("%s, and not %s", got, want)
+		}
+	}
+}

@@ -39,6 +39,23 @@ fn p1_to_p4_hold_through_faults_of_processes_links_and_clocks() {
 }
 
 #[test]
+fn l_b_c_follows_go_on_through_faults_of_gateways_storage_nodes_and_the_catalog() {
+    use Kind::*;
+    Suite::run(&Plan { loads: vec!["live".into()], ..plan() }, |suite| {
+        for (kind, node) in [
+            (Kill, "gateway-0"),
+            (PowerCut, "storage-1"),
+            (Pause, "gateway-1"),
+            (Isolation, "storage-0"),
+            (Kill, "catalog-0-0"),
+            (Terminate, "gateway-0"),
+        ] {
+            suite.endure(&[briefly(kind, node)]);
+        }
+    });
+}
+
+#[test]
 fn p1_to_p4_hold_while_the_clients_link_is_slow_and_lossy() {
     Suite::run(&plan(), |suite| {
         let fault = briefly(Kind::BadClientLink, "gateway-0");

@@ -8,7 +8,7 @@ use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
 use keelhaul_model::object::request::Operation;
-use keelhaul_model::object::{Get, IdempotencyKey, Metadata, Put, Request, Watch};
+use keelhaul_model::object::{Follow, Get, IdempotencyKey, Metadata, Put, Request, Watch};
 use keelhaul_mux::{ClientStream, Connection, Credit, Open};
 use prost::Message;
 
@@ -41,8 +41,17 @@ fn open(operation: Operation) -> Open {
 
 async fn park_a_download(_: &Rude, connection: &Connection) -> ClientStream {
     let get = Get { bucket: BUCKET.into(), name: NAME.into(), ..Get::default() };
+    read_a_little(connection, Operation::Get(get)).await
+}
+
+async fn park_a_follower(_: &Rude, connection: &Connection) -> ClientStream {
+    let follow = Follow { bucket: BUCKET.into(), name: NAME.into(), ..Follow::default() };
+    read_a_little(connection, Operation::Follow(follow)).await
+}
+
+async fn read_a_little(connection: &Connection, read: Operation) -> ClientStream {
     let credit = Credit::Exactly(connection.account().try_lease(BLOCKS_READ).unwrap());
-    let stream = connection.open(Open { credit, ..open(Operation::Get(get)) }).await.unwrap();
+    let stream = connection.open(Open { credit, ..open(read) }).await.unwrap();
     for _ in 0..BLOCKS_READ {
         stream.recv().await.unwrap().unwrap();
     }
@@ -122,6 +131,11 @@ async fn assert_cheap(most_bytes: usize, park: impl AsyncFn(&Rude, &Connection) 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_parked_download_costs_at_most_4_kib_and_is_charged_for_it() {
     assert_cheap(MOST_BYTES, park_a_download).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_parked_follower_costs_at_most_5_kib_and_is_charged_for_it() {
+    assert_cheap(5 * KIB, park_a_follower).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -37,3 +37,10 @@ func (j *judge) checkFollow(operation *history.Operation, result *history.Result
 		find("L.b", fmt.Sprintf("ended well before %s had sent its end mark", put.ID))
 	}
 }
+
+// lostItsUpload says whether a follow was told that its upload was aborted, though that succeeded (L.c).
+func (j *judge) lostItsUpload(call *history.Call) bool {
+	put := j.history.Named(call.Result.Followed)
+	return call.Attempts[len(call.Attempts)-1].Error == "UploadAborted" &&
+		put != nil && put.Calls[0].Result.Status == "ok"
+}

@@ -8,7 +8,7 @@ func (j *judge) checkAvailability() {
 	var all, reads, feed tally
 	for _, operation := range j.history.Operations {
 		for _, call := range operation.Calls {
-			if call.Result.GaveUp() {
+			if call.Result.GaveUp() && !j.lostItsUpload(call) {
 				continue
 			}
 			all.count(call.Result.IsAnswer())

@@ -79,6 +79,7 @@ fn main() -> ExitCode {
     println!("seed {seed}; records are in {}", out.display());
 
     let mut plan = Plan { seed, out: Some(out), round: args.round, ..Plan::default() };
+    plan.loads.push("live".into());
     let cluster = plan.cluster.catalog_shards(SHARDS).gateways(args.gateways);
     let cluster = cluster.catalog_members(args.catalog_members).storage(args.storage);
     plan.cluster = args.set.iter().fold(cluster, |cluster, setting| cluster.set(setting));

@@ -17,9 +17,13 @@ struct Tally {
 }
 
 impl Service {
-    /// The `feed` workload has pools of its own, and all others share theirs.
+    /// The `feed` and `live` workloads have pools of their own, and all others share theirs.
     pub(crate) fn count(&mut self, workload: &str, verdict: &Verdict) {
-        let load = if workload == "feed" { "the feed's load" } else { "the main load" };
+        let load = match workload {
+            "feed" => "the feed's load",
+            "live" => "the live load",
+            _ => "the main load",
+        };
         for (what, calls, answered) in [
             ("calls", verdict.calls, verdict.answered),
             ("reads", verdict.reads, verdict.reads_answered),
