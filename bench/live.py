@@ -29,6 +29,7 @@ ROWS = {
     "farm": Row("live-delay", 2, beside_farm=True),
     "control": Row("live-channels", 4, SMALL_ONLY),
     "channels": Row("live-channels", 4),
+    "radio": Row("live-radio", 4),
     "crowd": Row("live-crowd", 4),
 }
 

@@ -5,17 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::{digest, hmac};
 use keelhaul_node::Shutdown;
-use keelhaul_s3::{AccessKey, Config, Server};
+use keelhaul_s3::{AccessKey, CacheRule, Config, Delivery, Server, presign_prefix};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 
-/// Lines end with a bare line feed in the heads. `UPLOAD` stands for the id of a multipart upload.
+/// Lines end with a bare line feed in the heads. `UPLOAD` stands for the id of a multipart upload,
+/// and `PREFIX/` for the path of a URL for a prefix.
 const SAMPLES: &str = include_str!("s3-samples.txt");
 const SECRET: &str = "secret";
 
@@ -36,9 +37,13 @@ pub fn exchange(input: &[u8]) {
     if text.contains("UPLOAD") {
         text = text.replace("UPLOAD", &begin_upload());
     }
+    let has_capability = text.contains("PREFIX/");
+    if has_capability {
+        text = text.replace("PREFIX/", &prefix_path());
+    }
     let is_signed = flags % 4 != 0;
     let answer = send(&edit(text.replace("\\r", "\r").into_bytes(), edits), is_signed);
-    assert!(is_signed || !answer.starts_with("HTTP/1.1 2"), "{answer}");
+    assert!(is_signed || has_capability || !answer.starts_with("HTTP/1.1 2"), "{answer}");
     // Or every later input would find nothing to work on.
     if answer.starts_with("HTTP/1.1 204") || answer.contains("<Deleted>") {
         send(b"PUT /a/a HTTP/1.1\nhost: h\n\nsome bytes", true);
@@ -55,6 +60,20 @@ fn edit(mut text: Vec<u8>, mut edits: &[u8]) -> Vec<u8> {
         text.splice(start..end, bytes.iter().copied());
     }
     text
+}
+
+fn prefix_path() -> String {
+    let rules = vec![CacheRule::new("*.t?", "max-age=1").unwrap()];
+    let (cache_found, cache_missing) = (rules.clone(), rules);
+    let delivery = Delivery { wait_ms: 1, cache_found, cache_missing, live: true, follow: true };
+    let (methods, hour) =
+        (["GET".into(), "PUT".into()], (SystemTime::now(), Duration::from_hours(1)));
+    let url = presign_prefix("http://h", &key(), (&methods, "a/"), hour, delivery).unwrap();
+    url.replace("http://h", "")
+}
+
+fn key() -> AccessKey {
+    AccessKey { access_key: "key".into(), secret_key: SECRET.into(), token: None }
 }
 
 fn begin_upload() -> String {
@@ -133,7 +152,7 @@ fn hex(bytes: &[u8]) -> String {
 
 async fn start() -> String {
     let config = Config {
-        keys: vec![AccessKey { access_key: "key".into(), secret_key: SECRET.into(), token: None }],
+        keys: vec![key()],
         domain: "h".into(),
         ..Config::new("127.0.0.1:0".into(), crate::server::start().await)
     };
