@@ -32,7 +32,6 @@ mod hashing;
 mod head;
 mod headers;
 mod hosted;
-mod https;
 mod intake;
 mod interim;
 mod keep_alive;

@@ -19,16 +19,17 @@ use keelhaul_node::{Monitor, Node, Role};
 use tokio::io::{self, AsyncRead, AsyncWrite};
 use tokio::net::lookup_host;
 use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::accounts::Accounts;
+use crate::body::PIECE_BYTES;
 use crate::config::Config;
 use crate::drain::Drain;
 use crate::ffmpeg::{self, MutedSocket};
 use crate::handler::Handler;
 use crate::headers::MAX_HEADERS;
-use crate::https::TlsSocket;
 use crate::interim::Interim;
 use crate::metrics::Metrics;
 use crate::overwrites::Arrival;
@@ -81,8 +82,7 @@ impl Server {
     }
 
     async fn start(config: Config, host: Option<&Node>) -> Result<Self, Error> {
-        let tls =
-            config.tls.clone().map(|it| Tls::load(it, config.client.tls_records)).transpose()?;
+        let tls = config.tls.clone().map(Tls::load).transpose()?;
         let cannot_listen = |error| Error::Listen(config.listen.clone(), error);
         let listener = listen(&config.listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
@@ -158,7 +158,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 async fn serve_connection(
     Incoming { mut socket, permit, accepted, address }: Incoming,
     spoke_by: Instant,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
     drain: Drain,
 ) {
@@ -175,7 +175,7 @@ async fn serve_connection(
             let origin = (address, accepted, Some(spoke_by));
             return serve_http(&mut socket, origin, &permit, handler, &drain).await;
         };
-        let handshake = Box::pin(TlsSocket::accept(&mut socket, tls));
+        let handshake = tls.accept_with(&mut socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
         let Ok(Ok(socket)) = timeout(IDLE_TIME, handshake).await else { return false };
         serve_http(socket, (address, accepted, None), &permit, handler, &drain).await
     };

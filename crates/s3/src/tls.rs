@@ -5,12 +5,11 @@ use std::future::pending;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use keelhaul_mux::tls::RecordLayer;
 use keelhaul_node::reload;
 use parking_lot::RwLock;
-use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::TlsAcceptor;
 
 use crate::setup_error::Error;
 
@@ -21,23 +20,17 @@ type Contents = (Vec<u8>, Vec<u8>);
 pub(crate) struct Tls {
     files: Files,
     at_start: Contents,
-    records: RecordLayer,
-    acceptor: RwLock<Arc<ServerConfig>>,
+    acceptor: RwLock<TlsAcceptor>,
 }
 
 impl Tls {
-    pub(crate) fn load(files: Files, records: RecordLayer) -> Result<Self, Error> {
+    pub(crate) fn load(files: Files) -> Result<Self, Error> {
         let at_start = read(&files)?;
-        Ok(Self {
-            acceptor: RwLock::new(acceptor(&files, &at_start, records)?),
-            files,
-            at_start,
-            records,
-        })
+        Ok(Self { acceptor: RwLock::new(acceptor(&files, &at_start)?), files, at_start })
     }
 
     /// For one new connection.
-    pub(crate) fn acceptor(&self) -> Arc<ServerConfig> {
+    pub(crate) fn acceptor(&self) -> TlsAcceptor {
         self.acceptor.read().clone()
     }
 }
@@ -47,8 +40,7 @@ pub(crate) async fn follow(tls: Option<&Tls>) {
     let Some(tls) = tls else { return pending().await };
     let files = tls.files.clone();
     let apply = |found: &Contents| {
-        *tls.acceptor.write() =
-            acceptor(&tls.files, found, tls.records).map_err(Error::in_reload)?;
+        *tls.acceptor.write() = acceptor(&tls.files, found).map_err(Error::in_reload)?;
         Ok(())
     };
     let read = move || read(&files).map_err(Error::in_reload);
@@ -60,21 +52,17 @@ fn read((chain, key): &Files) -> Result<Contents, Error> {
     Ok((read(chain)?, read(key)?))
 }
 
-fn acceptor(
-    (chain, key): &Files,
-    pem: &Contents,
-    records: RecordLayer,
-) -> Result<Arc<ServerConfig>, Error> {
+fn acceptor((chain, key): &Files, pem: &Contents) -> Result<TlsAcceptor, Error> {
     let certificates = CertificateDer::pem_slice_iter(&pem.0).collect::<Result<_, _>>();
     let certificates = certificates.map_err(|error| Error::in_file(chain, error))?;
     let secret = PrivateKeyDer::from_pem_slice(&pem.1).map_err(|it| Error::in_file(key, it))?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let config = ServerConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])
+    let config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
         .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
     let mut config = config.map_err(|error| Error::in_file(chain, error))?;
     // Tickets are sent after the handshake, when ffmpeg may have written its put and closed. Its
     // kernel would answer them with a reset, and throw away what it had yet to send.
     config.send_tls13_tickets = 0;
-    Ok(records.for_server(Arc::new(config)))
+    Ok(Arc::new(config).into())
 }

@@ -106,10 +106,7 @@ impl Records {
     /// Writes `plaintext`, of at most [`MAX_PLAINTEXT`] bytes, as one record at the front of `out`,
     /// and returns how much it wrote. `out` must be longer by [`MAX_OVERHEAD`].
     pub fn seal(&mut self, plaintext: &[u8], out: &mut [u8]) -> io::Result<usize> {
-        // That alert closes only the peer's direction (section 6.1).
-        if self.failure.as_deref() != Some(&Error::AlertReceived(AlertDescription::CloseNotify)) {
-            self.check()?;
-        }
+        self.check()?;
         self.layer.seal(plaintext, out).map_err(invalid)
     }
 
