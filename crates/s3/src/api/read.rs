@@ -23,6 +23,7 @@ use super::follow::Followed;
 use super::retention::retained_until;
 use super::version_id::Target;
 use crate::access::ByPrefixUrl;
+use crate::body::PIECE_BYTES;
 use crate::checksum::with_checksum;
 use crate::conditions::{Preconditions, Verdict};
 use crate::detail::{Detail, checksum_of};
@@ -84,7 +85,7 @@ pub(super) async fn get_object(
     let answer = reading.answer(target, download.info())?;
     // An error in mid-body closes the connection short of its Content-Length (P4.g).
     let lease = Arc::clone(&caller.client);
-    let pieces = download.into_blocks().inspect(move |_| _ = &lease);
+    let pieces = download.into_pieces(PIECE_BYTES).inspect(move |_| _ = &lease);
     let body = StreamingBlob::wrap(SyncStream::new(pieces));
     Ok(answer.map_output(|output| GetObjectOutput { body: Some(body), ..output }))
 }
