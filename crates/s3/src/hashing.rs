@@ -18,12 +18,15 @@ use tokio::task::spawn_blocking;
 /// Every lane is given this much at a time.
 const UNIT_BYTES: usize = 16 << 10;
 
-/// A body that has queued so many units waits until half are left. With fewer, the thread runs dry while
+/// A body that has queued more units than this waits until half are left. With fewer, the thread runs dry while
 /// the body's task is being woken.
 const QUEUE_UNITS: usize = 32;
 
-/// A full queue, and the piece that filled it.
-const QUEUE_BYTES: usize = (QUEUE_UNITS + 8) * UNIT_BYTES;
+/// The same for one of few bodies. Two stripes keep its thread busy while it waits for credit.
+const LONG_QUEUE_UNITS: usize = 128;
+
+/// By how much the piece that fills a queue may overfill it.
+const PIECE_UNITS: usize = 9;
 
 /// How many bodies one thread takes. With more, each byte costs less, and each body moves more slowly.
 const LANES: usize = 32;
@@ -58,6 +61,8 @@ impl Work {
 struct Queue {
     state: Md5State,
     units: VecDeque<Vec<u8>>,
+    /// With more than this it is full.
+    length: usize,
     /// Held while any unit waits or is being hashed. So a stalled body holds none.
     charge: Option<Charge>,
     /// Who waits, and until how few units are left.
@@ -75,7 +80,7 @@ impl Hashers {
         if queue.charge.is_some() {
             return queue.units.push_back(unit);
         }
-        queue.charge = self.budget.try_charge(QUEUE_BYTES as u64);
+        queue.charge = self.budget.try_charge(((queue.length + PIECE_UNITS) * UNIT_BYTES) as u64);
         if queue.charge.is_none() {
             return queue.state.update(&unit);
         }
@@ -156,13 +161,18 @@ pub(crate) struct Md5 {
 
 impl Md5 {
     pub(crate) fn by(hashers: Arc<Hashers>) -> Self {
-        hashers.work.lock().bodies += 1;
-        Self { hashers: Some(hashers), queue: Arc::default(), rest: Vec::new() }
+        let length = {
+            let mut work = hashers.work.lock();
+            work.bodies += 1;
+            if work.bodies <= FEW_BODIES { LONG_QUEUE_UNITS } else { QUEUE_UNITS }
+        };
+        let queue = Arc::new(Mutex::new(Queue { length, ..Queue::default() }));
+        Self { hashers: Some(hashers), queue, rest: Vec::new() }
     }
 
     /// Waits until another piece may be [added](Self::update). Cancel-safe.
     pub(crate) async fn room(&self) {
-        self.wait(|queue| (queue.units.len() >= QUEUE_UNITS).then_some(QUEUE_UNITS / 2)).await;
+        self.wait(|queue| (queue.units.len() > queue.length).then_some(queue.length / 2)).await;
     }
 
     pub(crate) fn update(&mut self, mut piece: &[u8]) {
@@ -220,7 +230,8 @@ mod tests {
             md5.update(
                 rest.split_off(..rest.len().min(random.random_range(..128_usize << 10))).unwrap(),
             );
-            assert!(md5.queue.lock().units.len() * UNIT_BYTES <= QUEUE_BYTES);
+            let queue = md5.queue.lock();
+            assert!(queue.units.len() <= queue.length + PIECE_UNITS);
         }
         md5.settle().await;
         assert_eq!(md5.digest()[..], md5::Md5::digest(&body)[..], "seed {seed}");
