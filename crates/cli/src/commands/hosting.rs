@@ -32,10 +32,7 @@ impl Front {
             server.serve(shutdown).await;
             Ok(())
         };
-        let thread = spawn_blocking(move || {
-            keelhaul_env::scheduling::give_way();
-            runtime::block_on(threads, serve)
-        });
+        let thread = spawn_blocking(move || runtime::block_on(threads, serve));
         match told.await {
             Ok(endpoint) => Ok(Self { endpoint, local, thread }),
             Err(_) => Err(thread.await?.err().context("the S3 front did not start")?),
