@@ -50,6 +50,21 @@ The first idea was that a follower keeps to one idempotency key. That is wrong i
 The alternative was for each follower to read again what no checkpoint had covered, and compare. That trusts no
 writer, but costs up to two chunks for each follower at the worst moment, and each client library would need it.
 
+## First measurements
+
+Each is one run of 8 to 15 s, with the servers and the load on five cores of a busy machine. The last two
+kept their data in memory.
+
+| Load | Flush to follower, p50 | p99 |
+|---|---|---|
+| `live-delay`: audio, and video | 2.5 and 2.7 ms | 6.2 and 7.2 ms |
+| `live-crowd`: 2,000 followers of one upload | 19 ms | 40 ms |
+| `live-delay` beside `farm-mix` at 0.4 of its pace | 1.9 and 2.0 ms | 4.2 and 4.5 ms |
+| 80 of the channels of `live-channels`, with 1,600 followers | 3.4 ms | 7.6 ms |
+
+The crowd's 741 MB/s took 1.36 cores of the gateways and 0.07 of the storage nodes. With the relay's blocks
+withheld, a test with 120 followers read each byte from storage 68 times.
+
 ## What failed
 
 One more pointer in the writer took it from 320 bytes to 328, and so to the allocator's next size. A parked
