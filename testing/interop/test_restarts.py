@@ -81,7 +81,7 @@ class Restarts(PrefixCase):
         fronts = [start_front(n) for n in range(2)]
         self.spawn("haproxy", "-db", "-q", "-f", ROOT / "deploy/haproxy.cfg", env=settings)
         self.wait_until("HAProxy listens", lambda: listens(port))
-        url = self.prefix_url("", "PUT", f"--endpoint=http://127.0.0.1:{port}")
+        url = self.prefix_url("", "PUT", "--live", f"--endpoint=http://127.0.0.1:{port}")
         camera = "-re -f lavfi -i testsrc=size=160x120:rate=10 -c:v libx264 -tune zerolatency -g 5"
         encoders = {
             name: self.spawn(
