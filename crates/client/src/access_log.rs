@@ -1,8 +1,6 @@
 //! A bucket's access log: turning it on, and what a proxy tells it of its own clients.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use keelhaul_model::object::configure_bucket::Change;
 use keelhaul_model::object::request::Operation as Request;
@@ -10,31 +8,7 @@ pub use keelhaul_model::object::{LogTo, ReportRefusal, Via};
 
 use crate::operation::Operation;
 use crate::requests::Reply;
-use crate::{Client, Result};
-
-/// One request that a proxy has been sent.
-#[derive(Debug)]
-pub struct Proxied {
-    via: Via,
-    was_forwarded: AtomicBool,
-}
-
-impl Proxied {
-    /// A request from the sender that `via` describes.
-    pub fn new(via: Via) -> Arc<Self> {
-        Arc::new(Self { via, was_forwarded: AtomicBool::new(false) })
-    }
-
-    /// Whether any request has been made of the cluster for it.
-    pub fn was_forwarded(&self) -> bool {
-        self.was_forwarded.load(Relaxed)
-    }
-
-    pub(crate) fn forward(&self) -> Box<Via> {
-        self.was_forwarded.store(true, Relaxed);
-        Box::new(self.via.clone())
-    }
-}
+use crate::{Client, Proxied, Result};
 
 impl Client {
     /// Has every request to `bucket` logged under a prefix of another bucket, or with `None`, no longer.

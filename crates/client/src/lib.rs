@@ -56,6 +56,7 @@ mod options;
 mod pool;
 mod probe;
 mod profile;
+mod proxied;
 mod requests;
 mod retry;
 mod settings;
@@ -70,7 +71,7 @@ mod usage;
 mod versions;
 mod watch;
 
-pub use access_log::{LogTo, Proxied, ReportRefusal, Via};
+pub use access_log::{LogTo, ReportRefusal, Via};
 pub use client::{Builder, Client};
 pub use config::{Config, parse_secret_toml};
 pub use download::{Chunk, Download, Follow, Sink};
@@ -93,6 +94,7 @@ pub use options::{
     BucketOptions, Condition, CopyOptions, DeleteOptions, FollowOptions, GetOptions, ListOptions,
     PutOptions, Range,
 };
+pub use proxied::Proxied;
 pub use settings::{BucketSettings, LifecycleRule, RevokedUrl, Versioning};
 pub use source::{FileChanged, FileSource, Pages, ReaderSource, Source};
 pub use undo::{UndoOptions, UndoOutcome, UndoTo, Undone};

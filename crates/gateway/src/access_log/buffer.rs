@@ -5,15 +5,31 @@ use std::mem;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::cluster::AccessLog;
 use keelhaul_model::object::LogTo;
-use keelhaul_mux::{Account, Page};
+use keelhaul_mux::{Account, Budget, Charge, Page};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
 
-use super::Memory;
-
 /// A batch is saved early once it has this share of all the logs' memory.
 const EARLY_SHARE: u64 = 16;
+
+/// What all the logs share.
+pub(super) struct Memory {
+    /// Tenants share it as they do the gateway's own budget.
+    records: Budget,
+    /// For the pages on their way to storage, so that full buffers can be saved.
+    pub(super) sending: Budget,
+    _charge: Charge,
+}
+
+impl Memory {
+    pub(super) fn set_aside(budget: &Budget) -> Option<Self> {
+        let records = budget.usage().limit / 32;
+        let sending = (records / 8).min(4 << 20);
+        let _charge = budget.set_aside(records + sending)?;
+        Some(Self { records: Budget::new(records), sending: Budget::new(sending), _charge })
+    }
+}
 
 pub(super) struct Log {
     pub(super) rule: AccessLog,
