@@ -1,0 +1,69 @@
+# A gateway can serve S3 itself
+
+The front can run in a gateway's process. It stays a client with a token, on threads and in memory of
+its own, but its connections to that gateway are queues that share the blocks' memory.
+
+**Status:** decided, and off unless a gateway is given an `s3_port`, since it puts the parsers of
+strangers' HTTP beside a node's key.
+
+## The problem
+
+Each process that a byte crosses costs about a second a GB: two passes of AES, and five copies. Through a
+front, gets of 4 MiB ran at 0.62 of SeaweedFS's, and no size of buffer changed that.
+
+## Where to join the two
+
+| Option | |
+|---|---|
+| The front calls the gateway's functions | Not built. Tokens, revocation, quotas, fair queues, retries and every rule about stalls hang on connections and streams, so each would need a second form. |
+| A socket on loopback, with one byte standing for each block | The first prototype. It keeps TLS and two system calls for each batch, and finds its peer by port numbers. |
+| **A second carrier under the same driver** | Chosen. Both ends run the whole protocol, so nothing above `crates/mux` knows. |
+
+A block's memory and its charge are separate. The receiver covers the same memory with a page that its
+credit had set aside, and the sender's page is freed as if it had been encrypted. Passing the `Block`
+itself would have let a stalled HTTP client keep the gateway's pages.
+
+## Memory
+
+The front's part is taken out of `node.memory` before the gateway's budget is made. Charging it to that
+budget instead would have left a gateway 17% of its memory for windows, since the ceilings are
+percentages of the whole. The price of a fixed part is that neither side can use what the other leaves
+idle.
+
+Counting what a connection can hold found one thing unbounded, in separate fronts too: a list's answer
+has up to megabytes of XML, and its client need never read it. Such answers are now charged.
+
+## Threads
+
+Servers on three cores of a busy machine; the median of three rounds. One native client gets 4 KiB
+objects one after another, beside 512 HTTPS connections that do the same.
+
+| The front is | Native gets a second | p99, ms |
+|---|---|---|
+| A process of its own (`ef32bf44`) | 118 | 33 |
+| In the gateway's runtime | 114 | 21 |
+| **In a runtime of its own** | 640 | 7.6 |
+| The same, with batch threads | 620 | 8.8 |
+
+One runtime was about 8% faster for popular gets, and no faster for puts. Batch threads, which help
+storage nodes, helped nothing here: beside bulk puts, a small S3 get's p99 was 69 ms with them and 54
+without.
+
+## What gained nothing
+
+On the same three cores, in three rounds. The servers' CPU in s/GB, for objects of 4 MiB:
+
+| | Popular gets | Puts |
+|---|---|---|
+| Our own TLS records for HTTPS, and blocks given to hyper with no copy | 0.87 | 5.32 |
+| ... but with rustls's records | 0.83 | 5.29 |
+| ... but with blocks copied | 0.87 | |
+| ... with buffers of 128 KiB, not 64 | 0.89 | 5.36 |
+| ... with 64 KiB unsent in the kernel, not 16 | 0.91 | |
+
+The guess had been that copies were the cost. But a quarter of a popular get's time is the first read of
+its bytes from memory, which falls to the checksum, and every copy after that is from the cache. The first
+row's two changes were committed and removed again. The rounds differed by up to 25%, so a gain of a few
+percent would not have shown.
+
+**Topic:** Clients and the S3 front. One hop of TLS fewer for each byte.
