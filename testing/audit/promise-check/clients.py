@@ -80,12 +80,13 @@ class Native:
         resumes = (
             write.attempts > 1
             and not write.doomed
-            and (write.how == "resumed" or random.random() < 0.3)
+            and (write.how in ("resumed", "live") or random.random() < 0.3)
         )
         declared = (
             write.size + 1 if write.how == "too-short" else write.size if write.id % 3 else None
         )
         request |= {6: declared, 7: Fixed(salt := random.getrandbits(64)), 8: resumes or None}
+        request[10] = Fixed(write.id) if write.how == "live" else None
         async with link.open("put", request, 0, None if midway else time_left) as stream:
             at = 0
             if resumes:
@@ -151,6 +152,12 @@ class Native:
         link, request = link or await self.link(call), {1: self.scene["bucket"], 2: call["name"]}
         if call["op"] == "head":
             return call.update(info(await link.call("head", request, call.get("time_left_ms"))))
+        if call.get("how") == "follow":  # Its bytes count as read only if it ends well.
+            async with link.open("follow", request, 16) as stream:
+                await stream.until(lambda: stream.head is not None)
+                data = b"".join([block async for block in stream.body(stream.head.get(2, 0))])
+                call |= info(await stream.answer())
+                return delivered(call, data)
         kind, a, b = call.get("range") or (None, 0, 0)
         request[3] = {"bounded": {1: {1: a, 2: b}}, "from": {2: a}, "suffix": {3: a}, None: None}[
             kind
@@ -442,6 +449,7 @@ class Command:
                 path.write_bytes(data)
                 return self.info(await self.run(call, "cp", path, url, "--json", *options))
         options += [f"--size={write.size + 1}"] * (write.how == "too-short")
+        options += ["--live"] * (write.how == "live")
         return self.info(await self.run(call, "cp", "-", url, "--json", *options, data=data))
 
     async def put_file(self, bucket, name, path):

@@ -41,6 +41,9 @@ SETTINGS = {
     },
     "s3": {"threads": 2},
 }
+# A gateway that serves S3 too is left with as much memory as the others.
+HOSTED_BYTES = 128 << 20
+HOST_SETTINGS = {"node": {"memory": "192MiB"}, "s3": {"memory": f"{HOSTED_BYTES}B"}}
 RULES = (
     "table ip rig { set cut { type ipv4_addr . ipv4_addr; }\n"
     + "chain lossy { type filter hook prerouting priority 0; }\n"
@@ -151,6 +154,8 @@ class Node:
             "port": PORTS[self.role],
         }
         entry |= {"data_dir": str(self.data)} if self.has_disk else {}
+        if self.name in self.farm.hosts:
+            entry |= {"s3_port": PORTS["s3"], "settings": HOST_SETTINGS}
         return entry | ({"shard": self.shard} if self.role == "catalog" else {})
 
     def command(self, *options):
@@ -249,6 +254,7 @@ class Farm:
             disk_bytes,
         )
         self.nodes, self.retired, self.count, self.settings = {}, [], 0, SETTINGS
+        self.hosts: list[str] = []  # The gateways that serve S3.
         shell("ip", "link", "set", "lo", "up")
         shell("sysctl", "-qw", "net.ipv4.ip_forward=1")
         shell("nft", "-f", "-", input=RULES)
@@ -312,6 +318,9 @@ class Farm:
 
     def all(self, *roles):
         return [it for it in self.nodes.values() if it.role in roles or not roles]
+
+    def fronts(self) -> list[Node]:
+        return [it for it in self.all() if it.role == "s3" or it.name in self.hosts]
 
     def shard(self, number):
         return [it for it in self.all("catalog") if it.shard == number]

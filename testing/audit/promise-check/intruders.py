@@ -199,7 +199,7 @@ def revoke_a_token(nemesis):
 def revoke_urls(nemesis):
     """One URL has the fronts' own key, and the other a key of a tenant with a bucket of the same name."""
     farm, scene = nemesis.farm, nemesis.scene
-    for keys in (it.home / "keys.toml" for it in farm.all("s3")):
+    for keys in (it.home / "keys.toml" for it in farm.fronts()):
         if '"neighbour"' not in (text := keys.read_text()):
             text += f'\n[[key]]\naccess_key = "neighbour"\nsecret_key = "{scene["secret_key"]}"\n'
             (new := keys.with_suffix(".new")).touch(0o600)

@@ -17,8 +17,11 @@ import random
 import re
 from types import SimpleNamespace
 
+from access import judge_log
 from content import digest
+from follows import Follows
 from lives import Life
+from mirrors import judge_mirror
 
 # No attempt of ours should ever get these, unless it was meant to fail.
 WRONG_CODES = {
@@ -136,6 +139,13 @@ class Judge:
         lives = sorted(self.lines["life"], key=lambda it: it["name"])
         for _, life in itertools.groupby(lives, lambda it: it["name"]):
             Life(list(life), self.check).judge()
+        broadcasts = sorted(self.lines["live"], key=lambda it: it["name"])
+        for _, broadcast in itertools.groupby(broadcasts, lambda it: it["name"]):
+            Follows(list(broadcast), self).judge()
+        for line in self.lines["log"]:
+            judge_log(line, self)
+        for line in self.lines["mirror"]:
+            judge_mirror(line, self.check)
         self.judge_hung_disks()
         self.judge_the_rest()
 
@@ -405,7 +415,7 @@ class Judge:
                     )
                     if write.id in placed:
                         self.check(
-                            [3] + [106] * (write.by == "s3"),
+                            [3] + [106] * (write.by == "s3") + [43] * (write.by in LIBRARIES),
                             False,
                             f"a {what} took effect twice",
                             write.first,
@@ -436,6 +446,7 @@ class Judge:
                 )
             self.checked.update(
                 [3] * (len(write.lines) > 1)
+                + [43] * (write.by in LIBRARIES and not write.keyed)
                 + [2, 32] * write.is_dead
                 + [33] * (write.is_dead and write.by in LIBRARIES)
             )
@@ -624,6 +635,9 @@ class Judge:
             promises = (
                 [6, 52] + [54] * bool(read.get("range")) + [53] * bool(read.get("pinned")) + through
             )
+            promises += [178] * read.get("name", "").startswith("hot/popular/")
+            promises += [181] * (read["by"] == "s3" and read["via"].startswith("gateway"))
+            promises += [170] * (read.get("how") == "follow")
             promises += [14, 24] * (read.get("how") == "final")
             is_true = any(shows(read, it) for it in ([states[index]] if index else states))
             self.check(promises, is_true, f"{what} gave wrong bytes", read)
@@ -688,7 +702,14 @@ class Judge:
                 self.check([76], slow <= len(times) / 100, what, fault)
 
     def judge_the_rest(self):
+        wrong_clocks = [
+            it["start"]
+            for it in self.faults
+            if it["kind"] == "wrong-clock" and it["nodes"][0].startswith("gateway")
+        ]
         for line in self.lines["claim"]:
+            if line.get("needs_true_clocks") and any(it < line["end"] for it in wrong_clocks):
+                continue  # X33
             if "start" not in line or not self.is_excused(line, line["via"]):
                 kind = re.sub(r"\d[\d.]*|\[.*?\]|'.*?'", "_", line["what"])[:110].replace(
                     ": ", ", "
@@ -709,11 +730,13 @@ class Judge:
             )
             if line["role"] == "gateway":
                 self.check(
-                    [12, 71, 73],
-                    line["real"] <= line["limit"] + SLACK_BYTES,
+                    [12, 71, 73] + [181] * bool(line["hosted"]),
+                    line["real"] <= line["limit"] + line["hosted"] + SLACK_BYTES,
                     f"a gateway's real memory is over its budget: {line}",
                     line,
                 )
+                is_within = line["cached"] <= line["limit"] / 2
+                self.check([179], is_within, f"a cache has over half the budget: {line}", line)
         # The project's own clients, when they were given time, and one node or machine at most was in trouble.
         own = [
             it
@@ -770,12 +793,19 @@ class Judge:
                 f"  {by}: {len(calls)} attempts,",
                 dict(collections.Counter(it["code"] for it in calls).most_common(12)),
             )
-        for kind, whose in {"call": "the faults' own", "life": "kept versions"}.items():
-            if calls := lines[kind]:
+        for kind, whose in {
+            "call": "the faults' own",
+            "life": "kept versions",
+            "live": "live",
+            "asked": "logged",
+        }.items():
+            if calls := [it for it in lines[kind] if "code" in it]:
                 codes = dict(collections.Counter(it["code"] for it in calls).most_common(12))
                 print(f"  {whose}: {len(calls)} attempts, {codes}")
         real = [it["real"] >> 20 for it in lines["memory"] if it["role"] == "gateway"]
         print(f"  a gateway's real memory was at most {max(real, default=0)} MiB")
+        hits = max((it["hits"] for it in lines["memory"]), default=0)
+        print(f"  one gateway's cache served up to {hits / 1e6:.0f} MB between its starts")
         print(
             "  checks by promise:",
             " ".join(f"{it}:{count}" for it, count in sorted(self.checked.items()) if count),
@@ -845,7 +875,43 @@ def doctor(lines):
     entries = lambda lie: lambda it: it | {"entries": lie(it["entries"])}
     did = lambda op: lambda it: (it["op"], it["code"], it["kind"]) == (op, "OK", "locked")
     is_refused = lambda it: it["code"] == "Forbidden" and it["kind"] == "locked"
+    uploads = collections.Counter(it["name"] for it in lines if it.get("op") == "upload")
+    calm = min(it["start"] for it in lines if it["t"] == "fault")
+    live = lambda op: lambda it: it["op"] == op and uploads[it["name"]] == 1 and it["end"] < calm
+    followed = lambda it: live("follow")(it) and it["code"] == "OK" and it["bytes"] > 8
+    is_cut = lambda it: it["op"] == "follow" and it["code"] == "UploadAborted" and it["bytes"] > 8
+    is_head = lambda it: live("head")(it) and it["code"] == "OK"
+    is_waited_for = lambda it: live("flush")(it) and it["waited_for"]
+    records = lambda lie: lambda it: it | {"records": lie(it["records"])}
+    op = lambda op: lambda it: it["op"] == op
     lies = [
+        (169, "a follow with a wrong byte", "live", is_cut, change(sha="0")),
+        (170, "a good end with no commit", "live", is_cut, change(code="OK")),
+        (170, "a good end before the commit", "live", followed, change(start=0, end=1)),
+        (170, "a short follow", "live", followed, change(bytes=0)),
+        (171, "a head that sees a live upload", "live", is_head, change(start=0, end=1)),
+        (172, "a flush that is held back", "live", is_waited_for, change(behind=[["go", 0]])),
+        (173, "a follow that denies a commit", "live", followed, change(code="UploadAborted")),
+        (
+            176,
+            "a failed program's output",
+            "live",
+            lambda it: it.get("fate") == "cancelled",
+            change(by="exec", code="OK"),
+        ),
+        (179, "a cache that is too large", "memory", lambda it: it["hits"], change(cached=1 << 40)),
+        (182, "a log without a record", "log", bool, records(lambda it: it[1:])),
+        (183, "a record that is there twice", "log", bool, records(lambda it: it * 2)),
+        (187, "a copy with other metadata", "mirror", op("copy"), change(marks={})),
+        (
+            188,
+            "a mirror that goes back",
+            "mirror",
+            op("feeds"),
+            lambda it: it | {"west": it["west"] * 2},
+        ),
+        (189, "a mirror that lags for good", "mirror", op("running"), change(west=["Other"])),
+        (190, "a mirror that ends too soon", "mirror", op("once"), change(west=["Other"])),
         (150, "a lost version", "life", is_look, entries(lambda it: it[:-1])),
         (150, "a version with other bytes", "life", did("put"), change(size=1)),
         (152, "a version that is listed twice", "life", is_look, entries(lambda it: it * 2)),

@@ -68,8 +68,8 @@ class Python:
     async def put(self, how, at, data, options):
         if how == "raises-in-a-stack":
             return await asyncio.to_thread(self.fail_behind_a_wrapper, at, data, options)
-        if how in ("writer", "raises"):
-            async with self.client.writer(*at, **options) as writer:
+        if how in ("writer", "raises", "live"):
+            async with self.client.writer(*at, **options, live=how == "live") as writer:
                 await writer.write(data)
                 if how == "raises":
                     raise JobFailed
@@ -172,6 +172,7 @@ class Go:
             request["Op"] = {"writer": "stream", "raises": "broken", "shrinks": "shrinking"}.get(
                 write.how, "put"
             )
+            request["Live"] = write.how == "live"
         call["sent"] = True
         reply = await self.ask(request)
         return {"version": reply["version"] or None} if write.op == "delete" else self.info(reply)

@@ -19,8 +19,13 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
+import access
+import buckets
 import chores
+import downloads
 import errands
+import live
+import mirrors
 import versions
 from clients import S3, Command, Native
 from libraries import Go, Python
@@ -28,9 +33,10 @@ from wire import BLOCK, Dates, Error, Fixed, decode, fields, new_key
 
 now = time.monotonic
 KIB, MIB = 1 << 10, 1 << 20
-PROCESSES = ["native", "native", "s3", "command", "stalls", "python", "go"]
+PROCESSES = ["native", "native", "s3", "command", "stalls", "python", "go", "live", "buckets"]
 CLIENTS = {"s3": S3, "command": Command, "python": Python, "go": Go}
 KEEPS_VERSIONS = 0  # Its waiting tasks would crowd out the calls of the command or of Go.
+IS_LOGGED, HAS_MIRRORS = 7, 8
 ERRANDS = {  # By the number of the process.
     1: [errands.copy_by_version],
     2: [errands.use_a_site, errands.use_a_site],
@@ -43,8 +49,20 @@ ERRANDS = {  # By the number of the process.
     ],
     5: [chores.upload_a_file_that_is_edited],
     KEEPS_VERSIONS: [versions.fight_over_a_name] * 5,
+    IS_LOGGED: [live.broadcast] * 8 + [access.ask_a_front] * 3 + [downloads.read_what_is_popular],
+    HAS_MIRRORS: [
+        mirrors.write,
+        mirrors.write,
+        mirrors.disturb,
+        downloads.download_in_ranges,
+        buckets.add_a_feed,
+        buckets.reach_a_quota,
+        buckets.undo_a_mistake,
+        buckets.lock_through_s3,
+    ],
 }
 BURSTS_A_SECOND = {"native": 50, "s3": 15, "command": 4, "python": 12, "go": 6}
+BURSTS_A_SECOND |= {"live": 8, "buckets": 1}
 HOT = ["a", "a/b", "b \x01+%", "é" * 100, "c", "d"]
 BOUNDARIES = [0, 1, 2000] + [
     it + off for it in (BLOCK, 256 * KIB, MIB, 3 * MIB // 2) for off in (-1, 0, 1)
@@ -57,6 +75,7 @@ PUTS = {
         "parts": 5,
         "parts-and-abort": 2,
         "resumed": 1,
+        "live": 6,
         "cancelled": 3,
         "hung-up": 0.05,
         "too-short": 1,
@@ -73,9 +92,16 @@ PUTS = {
         "bad-md5": 1,
         "bad-sha256": 1,
     },
-    "command": {"pipe": 10, "file": 10, "too-short": 1},
-    "python": {"plain": 20, "file": 10, "writer": 10, "raises": 1, "raises-in-a-stack": 1},
-    "go": {"plain": 20, "writer": 10, "raises": 1, "shrinks": 1},
+    "command": {"pipe": 10, "file": 10, "live": 3, "too-short": 1},
+    "python": {
+        "plain": 20,
+        "file": 10,
+        "writer": 10,
+        "live": 4,
+        "raises": 1,
+        "raises-in-a-stack": 1,
+    },
+    "go": {"plain": 20, "writer": 10, "live": 4, "raises": 1, "shrinks": 1},
 }
 DOOMED = {
     "cancelled": 44,
@@ -125,7 +151,7 @@ class Write:
 class Load:
     def __init__(self, number, scene, orders):
         self.number, self.scene, self.orders, self.role = number, scene, orders, PROCESSES[number]
-        self.by = "native" if self.role == "stalls" else self.role
+        self.by = self.role if self.role in CLIENTS else "native"
         self.native = Native(scene)
         self.client = self.native if self.by == "native" else CLIENTS[self.by](scene)
         self.ids, self.colds = itertools.count(number + 10, len(PROCESSES)), itertools.count()
@@ -360,7 +386,9 @@ class Load:
         await self.read(name, range=None if name.startswith("cold") else wanted)
 
     async def get_oddly(self, name):
-        if self.by == "native" and random.random() < 0.7:
+        if self.by == "native" and random.random() < 0.4:
+            await self.read(name, how="follow")
+        elif self.by == "native" and random.random() < 0.7:
             await self.read(name, pinned=self.seen.get(name))
         elif self.by == "native":
             await self.read(name, wait_ms=300)
@@ -394,7 +422,7 @@ class Load:
             self.replay: 10,
             self.reuse_key: 2,
             self.get: 25,
-            self.get_oddly: 5,
+            self.get_oddly: 8,
             self.head: 5,
             self.get_old: 8,
             self.list_near: 4,
@@ -711,6 +739,12 @@ class Load:
             for name, size in {"fixed/small": 2048, "fixed/medium": 2 * MIB}.items():
                 assert (await self.attempt(self.new("put", name, size=size), 60))["code"] == "OK"
 
+    async def prepare_errands(self) -> None:
+        if self.number == IS_LOGGED:
+            await access.prepare(self)
+        if self.number == HAS_MIRRORS:
+            await mirrors.prepare(self)
+
     async def start(self):
         self.spawn(self.repeat(self.stall, 0.5) if self.role == "stalls" else self.mix())
         if self.number == 0:
@@ -772,6 +806,10 @@ class Load:
         await self.each({it.name for it in self.writes}, one)
         if self.number == KEEPS_VERSIONS:
             await versions.read_back(self)
+        if self.number == IS_LOGGED:
+            await access.read_back(self)
+        if self.number == HAS_MIRRORS:
+            await mirrors.read_back(self)
         if self.number == 0:
             await self.list("", 120)
             await self.follow(f"final-{now():.0f}", lambda: True)

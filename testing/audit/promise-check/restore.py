@@ -1,9 +1,11 @@
 """A restore from a backup that was taken under load, by the runbook, but that one gateway sleeps through it."""
 
 import asyncio
+import json
 import shutil
 import signal
 import time
+from typing import Any
 
 import judge
 from clients import Native
@@ -14,6 +16,7 @@ from recovery import recover
 from wire import Error, decode, new_key
 
 LATER = "later"  # A bucket that the backup lacks, and that is made again after the restore.
+VAULT = "kh://vault"
 
 
 class Restore:
@@ -21,6 +24,10 @@ class Restore:
         self.farm, self.scene, self.began = nemesis.farm, nemesis.scene, time.monotonic()
         keeper = self.farm.nodes["keeper-0"].home / "config.toml"
         self.file = [self.farm.root / "backup", "--keeper-config", keeper]
+        shell(*self.farm.command("mb", VAULT))
+        shell(*self.farm.command("bucket", "set", VAULT, "--keep-old=1d", "--lock"))
+        put = self.farm.command("cp", "-", f"{VAULT}/a", "--json")
+        self.takes = {json.loads(shell(*put, input=it))["version"]: it for it in "abc"}
         shell(self.farm.program, "catalog", "backup", *self.file)
         # A gateway whose clock is ahead would give a library the second key.
         keys = [new_key(), new_key() | {2: int(time.time() + 1800) * 1000, 4: 0}]
@@ -57,20 +64,41 @@ class Restore:
         asyncio.run(self.compare(nemesis, sleeper))
         sleeper.kill()
         sleeper.start()
+        self.look_in_the_vault(nemesis)
         # What was replaced since the backup has lost its bytes, and the runbook has it deleted.
         farm.run("rm", "-r", f"kh://{self.scene['bucket']}/hot/")
 
         def is_healthy():
             for it in (report := farm.report()).get("lost_objects", []):
-                farm.run("rm", f"kh://{it['bucket']}/{it['name']}")
+                self.give_up(f"kh://{it['bucket']}/{it['name']}")
             return report["healthy"]
 
         if not nemesis.claim(
-            [101], until(is_healthy, 90), f"not healthy: {farm.report()['problems']}"
+            [101],
+            until(is_healthy, 90),
+            f"not healthy: {[farm.report().get(it) for it in ('problems', 'lost_objects')]}",
         ):
             return False
         shell(*farm.command("admin", "resume-collection"))
         return True
+
+    def give_up(self, url: str) -> None:
+        """A delete alone would leave a lost version among those that its bucket keeps."""
+        self.farm.run("rm", url)
+        self.farm.run("rm", url, "--all-versions")
+
+    def look_in_the_vault(self, nemesis: Any) -> None:
+        for version, text in self.takes.items():
+            removal, read = (
+                self.farm.run(it, f"{VAULT}/a", f"--version={version}") for it in ("rm", "cat")
+            )
+            what = f"a locked version's removal ended with {removal.returncode}: {read.stderr}"
+            nemesis.claim([157], removal.returncode and read.stdout == text, what)
+        urls = [f"kh://{self.scene['bucket']}-{it}" for it in ("east", "west")]
+        options = ["--once", "--delete", f"--dest-config={self.scene['config']}"]
+        mirror = self.farm.run("mirror", *urls, *options)
+        is_refused = mirror.returncode and "recover" in mirror.stderr
+        nemesis.claim([191], is_refused, f"a mirror took a restored source: {mirror.stderr}")
 
     async def ask_the_sleeper(self, nemesis, sleeper):
         """It wakes in the old generation, and remembers a bucket of this name."""

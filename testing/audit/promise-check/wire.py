@@ -11,11 +11,13 @@ import struct
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 
 BLOCK = 16384
 HELLO, WELCOME, GOAWAY, PING, PONG, SLOTS, WANT_SLOTS = range(1, 8)
 OPEN, HEAD, DATA, END, NOTE, CLOSE = range(0x10, 0x16)
 WINDOW_UPDATE, WANT, RECLAIM, FORFEIT = range(0x20, 0x24)
+ON_ANSWER: list[Callable[..., None]] = []  # Each is told of every stream's end.
 OPERATIONS = {
     "put": 2,
     "get": 3,
@@ -29,6 +31,7 @@ OPERATIONS = {
     "set": 13,
     "remove_version": 14,
     "list_versions": 16,
+    "follow": 17,
     "create_multipart": 20,
     "complete": 21,
     "abort": 22,
@@ -51,6 +54,7 @@ CODES = {
     0x224: "UploadNotFound",
     0x225: "NoFeed",
     0x226: "CursorExpired",
+    0x227: "UploadAborted",
     0x230: "ConditionFailed",
     0x231: "KeyReused",
     0x232: "BucketExists",
@@ -280,6 +284,7 @@ class Connection:
             asyncio.Event(),
             time.monotonic(),
         )
+        self.address, self.token = address, token
         self.limit = self.opened = self.asked = self.callers = 0
         self.given = self.granted = self.owed = self.forfeited = self.allowance = (
             self.allowance_forfeited
@@ -399,16 +404,17 @@ class Connection:
             raise Error("Lost", "before OPEN", definite=True)
         self.opened, self.given = self.opened + 1, self.given + credit
         stream = self.streams[self.opened] = Stream(self, self.opened, credit)
-        request = encode(
-            {1: Fixed(random.getrandbits(64)), OPERATIONS[operation]: request, 15: time_left_ms}
-        )
-        self.frame(OPEN, stream.number, struct.pack(">HH", 0, credit) + request)
+        number, start = random.getrandbits(64), time.monotonic()
+        encoded = encode({1: Fixed(number), OPERATIONS[operation]: request, 15: time_left_ms})
+        self.frame(OPEN, stream.number, struct.pack(">HH", 0, credit) + encoded)
         try:
             yield stream
         finally:
             if stream.closed is None:
                 stream.finish(Error("Cancelled"))
                 self.frame(CLOSE, stream.number, b"\x03\x01")
+            for tell in ON_ANSWER:
+                tell(self, number, operation, request, start, stream.closed)
 
     async def call(self, operation, request, time_left_ms=None, credit=0):
         async with self.open(operation, request, credit, time_left_ms) as stream:

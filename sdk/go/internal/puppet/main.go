@@ -11,13 +11,16 @@ import (
 	"log"
 	"os"
 	"testing/iotest"
+	"time"
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 )
 
 type request struct {
 	Op, Bucket, Name, Source, Key string
-	Absent                        bool
+	Absent, Live                  bool
+	Offset                        int64
+	Wait                          time.Duration
 	Version                       uint64
 	Body                          []byte
 	Attributes                    map[string]string
@@ -42,6 +45,37 @@ func (s shrinking) Seek(offset int64, whence int) (int64, error) {
 		at++
 	}
 	return at, err
+}
+
+// paced gives its bytes in pieces, as an encoder does.
+type paced struct {
+	io.Reader
+	piece int
+}
+
+func (p paced) Read(into []byte) (int, error) {
+	if p.piece <= len(into) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return p.Reader.Read(into[:min(len(into), p.piece)])
+}
+
+func (r request) source() io.Reader {
+	if r.Live {
+		return paced{bytes.NewReader(r.Body), len(r.Body)/15 + 1}
+	}
+	return bytes.NewReader(r.Body)
+}
+
+func (r request) follow(ctx context.Context, client *keelhaul.Client) ([]byte, keelhaul.ObjectInfo, error) {
+	follower, err := client.Follow(ctx, r.Bucket, r.Name, &keelhaul.FollowOptions{Offset: r.Offset, Wait: r.Wait})
+	if err != nil {
+		return nil, keelhaul.ObjectInfo{}, err
+	}
+	defer follower.Close()
+	body, err := io.ReadAll(follower)
+	info, _ := follower.Info()
+	return body, info, err
 }
 
 func main() {
@@ -73,17 +107,19 @@ func (r request) send(ctx context.Context, client *keelhaul.Client) (body []byte
 	} else if r.Version != 0 {
 		condition = keelhaul.IfVersion(r.Version)
 	}
-	put := &keelhaul.PutOptions{Metadata: keelhaul.Metadata{Attributes: r.Attributes}, If: condition, Key: key}
+	put := &keelhaul.PutOptions{Metadata: keelhaul.Metadata{Attributes: r.Attributes}, If: condition, Key: key, Live: r.Live}
 	switch r.Op {
 	case "put":
 		info, err = client.PutBytes(ctx, r.Bucket, r.Name, r.Body, put)
 	case "stream": // It can neither be measured nor read twice.
-		info, err = client.Put(ctx, r.Bucket, r.Name, io.MultiReader(bytes.NewReader(r.Body)), put)
+		info, err = client.Put(ctx, r.Bucket, r.Name, io.MultiReader(r.source()), put)
 	case "broken":
-		source := io.MultiReader(bytes.NewReader(r.Body), iotest.ErrReader(errors.New("the source broke")))
+		source := io.MultiReader(r.source(), iotest.ErrReader(errors.New("the source broke")))
 		info, err = client.Put(ctx, r.Bucket, r.Name, source, put)
 	case "shrinking":
 		info, err = client.Put(ctx, r.Bucket, r.Name, shrinking{bytes.NewReader(r.Body)}, put)
+	case "follow":
+		return r.follow(ctx, client)
 	case "copy":
 		info, err = client.Copy(ctx, r.Bucket, r.Name, r.Bucket, r.Source, &keelhaul.CopyOptions{If: condition, Key: key})
 	case "delete":
