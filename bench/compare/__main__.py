@@ -9,9 +9,10 @@ import re
 import resource
 import signal
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
-from . import catalog, coding, drills, faults, floor, interfaces, sizes, tables, thumbnails
+from . import catalog, coding, drills, faults, floor, interfaces, reads, sizes, tables, thumbnails
 from .failover import FAULTS, elections, longest_waits
 from .figures import number, one_line, values
 from .plans import PLANS, ROOT, plan_for
@@ -85,12 +86,23 @@ def names(options: argparse.Namespace, rig: Rig) -> int:
 
 def coded(options: argparse.Namespace, rig: Rig) -> int:
     """Measures the byte path against its floors, with this build and an earlier one in turn."""
+    return run_rows(coding.ROWS, options, rig)
+
+
+def reading(options: argparse.Namespace, rig: Rig) -> int:
+    """Measures bulk reads from a gateway's cache, the page cache and the disk, and a copy."""
+    return run_rows(reads.ROWS, options, rig)
+
+
+def run_rows(
+    rows: dict[str, Callable[[Rig], coding.Figures]], options: argparse.Namespace, rig: Rig
+) -> int:
     is_bad = False
-    for name in options.only or coding.ROWS:
+    for name in options.only or rows:
         for _ in range(options.rounds):
             for label, build in builds(options, rig).items():
                 try:
-                    print(label + faults.line(name, coding.ROWS[name](build)), flush=True)
+                    print(label + faults.line(name, rows[name](build)), flush=True)
                 except Failed as failure:
                     print(f"{label}{name} failure: {failure}", flush=True)
                     is_bad = True
@@ -228,7 +240,7 @@ def parser() -> argparse.ArgumentParser:
     many.add_argument("workloads", nargs="*", default=list(PLANS))
     many.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     many.add_argument("--rounds", type=int, default=3)
-    for action, choices in ((names, catalog.ROWS), (coded, coding.ROWS)):
+    for action, choices in ((names, catalog.ROWS), (coded, coding.ROWS), (reading, reads.ROWS)):
         rows = command(action)
         rows.add_argument("--only", nargs="+", choices=choices)
         rows.add_argument("--before", type=Path, help="an earlier build's binary, to compare with")

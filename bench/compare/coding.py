@@ -28,6 +28,7 @@ Figures = dict[str, float]
 # The disk's bytes for each of an upload's, as 4+2.
 CODED_BYTES = 1.5
 
+NO_CACHE = "gateway.cache=0B"
 COUNTERS_PERIOD_S = 0.25
 DEGRADED = standard("degraded").file
 # The farm's paced uploads begin within 5 s, and then fill a stripe every 21 s.
@@ -95,10 +96,10 @@ class Bench:
 
 
 @contextlib.contextmanager
-def started(rig: Rig, *settings: str) -> Iterator[Bench]:
+def started(rig: Rig, *settings: str, gateways: int = 1) -> Iterator[Bench]:
     with tempfile.TemporaryDirectory(prefix="keelhaul-bench-", dir=rig.scratch) as name:
         folder, settings = Path(name), [*settings, *rig.settings]
-        setup = Setup(rig.keelhaul, folder, rig.server_cores, 1, rig.gateway_memory, settings)
+        setup = Setup(rig.keelhaul, folder, rig.server_cores, gateways, rig.gateway_memory, settings)
         with keelhaul.start(setup) as cluster:
             yield Bench(rig, cluster, folder, keelhaul.nodes(rig.keelhaul, folder))
 
@@ -124,7 +125,7 @@ def put(rig: Rig) -> Figures:
 
 def get(rig: Rig) -> Figures:
     relay = floor.relay(rig, "get")
-    with started(rig) as bench:
+    with started(rig, NO_CACHE) as bench:
         # The warm-up brings the objects into the page cache, where the relay's are.
         figures = bench.measure(standard("bulk-get").file, "--warmup=4s", "--duration=3s")
     return pick(figures, "mb_s", "cpu_s_gb") | {
@@ -134,7 +135,7 @@ def get(rig: Rig) -> Figures:
 
 def alone(rig: Rig) -> Figures:
     relay = floor.relay(rig, "one_lane")
-    with started(rig) as bench:
+    with started(rig, NO_CACHE) as bench:
         file, fields = bench.folder / "alone.toml", {"op": "get", "count": 4, "prefill": "true"}
         file.write_text(sizes.WORKLOAD.format(size=sizes.LONG, seconds=3, **fields))
         mb_s = bench.measure(file, "--warmup=3s")["mb_s"]
@@ -165,7 +166,7 @@ def ranges(rig: Rig) -> Figures:
         run(*bench.command(DEGRADED, "--only=range", "--no-prefill"))
         return bench.report()["classes"]["range"]["p99_ms"]
 
-    with started(rig) as bench:
+    with started(rig, NO_CACHE) as bench:
         # Otherwise the first run would read from the disk, and leave the cache warm for the second.
         run(*bench.command(DEGRADED, "--only=read-through"))
         healthy = p99_ms()

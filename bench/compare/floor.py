@@ -17,6 +17,8 @@ WORKS = {
     "put_coded": ("put-coded", 16, 2048),
     "get": ("get", 16, 8192),
     "one_lane": ("get", 1, 2048),
+    "get_from_disk": ("get-from-disk", 16, 4096),
+    "one_lane_from_disk": ("get-from-disk", 1, 1024),
 }
 
 # One huge page, which reaches the device as one piece, as a storage node's writes do.

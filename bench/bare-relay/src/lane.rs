@@ -113,7 +113,7 @@ fn store(mut gateway: Link, file: &File, objects: usize, cells_each: usize) -> R
     Ok(())
 }
 
-/// What downloads read: a file in the page cache, which is far larger than the processor's caches.
+/// What downloads read: a file that is far larger than the processor's caches.
 pub(crate) struct Stored {
     file: File,
     checksums: Vec<Checksums>,
@@ -122,7 +122,8 @@ pub(crate) struct Stored {
 impl Stored {
     const BYTES: usize = 1 << 30;
 
-    pub(crate) fn create(folder: &Path) -> Result<Arc<Self>> {
+    /// It is left in the page cache, and read with `flags`.
+    pub(crate) fn create(folder: &Path, flags: OFlags) -> Result<Arc<Self>> {
         let (file, cell) = (tempfile::tempfile_in(folder)?, Cell::random()?);
         let mut checksums = Vec::new();
         for offset in (0..Self::BYTES as u64).step_by(CELL_BYTES) {
@@ -131,6 +132,7 @@ impl Stored {
             checksums.push(cell.compute_checksums());
         }
         file.sync_data()?;
+        fcntl_setfl(&file, flags)?;
         Ok(Arc::new(Self { file, checksums }))
     }
 }

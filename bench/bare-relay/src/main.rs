@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use clap::{Parser, ValueEnum};
 use keelhaul_model::chunk::Scheme;
+use rustix::fs::OFlags;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -42,6 +43,8 @@ struct Options {
 enum Work {
     /// Downloads from the page cache
     Get,
+    /// Downloads, read directly from the disk
+    GetFromDisk,
     /// Uploads, kept as three copies
     PutCopies,
     /// Uploads, coded as 4+2
@@ -52,7 +55,11 @@ fn main() -> Result<()> {
     let options = Options::parse();
     let (lanes, folder) = (options.lanes.max(1), &options.scratch);
     let objects = (options.mib << 20).div_ceil(OBJECT_BYTES * lanes);
-    let stored = matches!(options.work, Work::Get).then(|| Stored::create(folder)).transpose()?;
+    let stored = match options.work {
+        Work::Get => Some(Stored::create(folder, OFlags::empty())?),
+        Work::GetFromDisk => Some(Stored::create(folder, OFlags::DIRECT)?),
+        Work::PutCopies | Work::PutCoded => None,
+    };
     let mut roles = Vec::new();
     for _ in 0..lanes {
         roles.extend(match (&stored, options.work) {
