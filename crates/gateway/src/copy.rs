@@ -1,11 +1,10 @@
 //! A copy: a download and an upload joined inside the gateway. The bytes are rewritten, so every
 //! chunk keeps exactly one owner (O-44). A copy onto its own name therefore moves none.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use keelhaul_catalog::{Body, BucketName, Object, Refusal, Source, Write, WriteRequest, holds};
-use keelhaul_chunks::{Reader, Saved, Upload, Writer};
+use keelhaul_chunks::{ReadAhead, Reader, Saved, Upload, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::{Copy, Edit, Progress};
@@ -136,26 +135,30 @@ async fn rewrite(
     let (storage, salt) = (&call.storage(context), rand::random());
     let mut reader = Reader::new(storage, source, 0..sum.size, call.stream.account()).await?;
     reader.set_salt(salt);
+    let mut source = ReadAhead::new(reader);
     let upload = Upload { id, owner: write.owner(), salt };
     let mut writer =
         Writer::new(storage, upload, Saved::default()).coding_bursts(call.stream.account());
     let mut checkpoints = Checkpoints::for_copy(call, write);
 
     let (mut last, mut told_at) = (Vec::new(), Instant::now());
-    while !reader.is_done() {
-        let blocks = read(call, &mut reader, &mut writer, &mut checkpoints).await?;
+    while !source.is_done() {
+        let blocks = read(call, &mut source, &mut writer, &mut checkpoints).await?;
+        let size = writer.position().offset + blocks.iter().map(|it| it.len() as u64).sum::<u64>();
         if told_at.elapsed() >= TELL_EVERY {
             told_at = Instant::now();
-            let progress = Progress { size: reader.position().offset, ..Progress::default() };
+            let progress = Progress { size, ..Progress::default() };
             call.stream.send_note(encode(&progress));
         }
-        crate::put::pay_for_blocks(call, blocks.len(), &mut writer).await?;
-        if reader.is_done() {
+        tokio::select! {
+            biased;
+            paid = crate::put::pay_for_blocks(call, blocks.len(), &mut writer) => paid?,
+            error = source.keep_going() => return Err(error),
+        }
+        if source.is_done() {
             last = blocks;
         } else {
-            writer.announce(|| {
-                (sum.size - reader.position().offset).div_ceil(BLOCK_SIZE as u64) as u32
-            });
+            writer.announce(|| (sum.size - size).div_ceil(BLOCK_SIZE as u64) as u32);
             writer.write(blocks)?;
         }
     }
@@ -163,34 +166,23 @@ async fn rewrite(
     Ok((tokio::join!(writer.finish(last, sum), checkpoints.settle()).0?, naming))
 }
 
-/// Reads as many blocks as `writer` has room for, and keeps it and `checkpoints` going meanwhile.
+/// Takes as many blocks as `writer` has room for, and keeps it and `checkpoints` going meanwhile.
 async fn read(
     call: Call<'_>,
-    reader: &mut Reader,
+    source: &mut ReadAhead,
     writer: &mut Writer,
     checkpoints: &mut Checkpoints<'_>,
 ) -> Result<Vec<Block>, Error> {
     loop {
         checkpoints.follow(writer);
-        let room = writer.room();
-        let idle = reader.promised() == 0;
-        let step = pin!(async {
-            if idle {
-                reader.fetch(room).await.map(|()| None)
-            } else {
-                reader.next().await.map(Some)
-            }
-        });
+        let (count, is_idle) = (source.ready().min(writer.room()), source.is_idle());
         tokio::select! {
             biased;
-            result = writer.progress_for(|| idle) => result?,
+            result = writer.progress_for(|| is_idle) => result?,
             result = checkpoints.keep() => result?,
             error = call.stream.closed() => return Err(gone(error)),
-            blocks = step, if room > 0 || !idle => {
-                if let Some(blocks) = blocks? {
-                    return Ok(blocks);
-                }
-            }
+            result = source.progress() => result?,
+            () = async {}, if count > 0 => return Ok(source.take(count)),
         }
     }
 }
