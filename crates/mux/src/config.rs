@@ -18,6 +18,9 @@ pub struct Config {
     /// The most credit that a stream starts with. The default, 256 KiB, lets a small object
     /// arrive in one round trip. Credit costs budget, but no real memory until it is spent.
     pub first_window: u32,
+    /// What a download starts with instead, if it is alone on its connection and memory is plentiful.
+    /// A window needs three round trips to grow to 2 MiB.
+    pub lone_window: u32,
     /// The most that a window grows to. Only a long round trip takes it this far: on a local
     /// network it stops at 2 MiB, or 4 for a download, beyond which a stream is no faster.
     pub max_window: u32,
@@ -55,6 +58,7 @@ impl Default for Config {
             max_streams: 128,
             stream_charge: 4 * 1024,
             first_window: 16,
+            lone_window: 16,
             max_window: 1024,
             opening_allowance: 128,
             sheds_backlog: false,

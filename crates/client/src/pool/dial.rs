@@ -101,6 +101,8 @@ impl Directory {
         let config = mux::Config {
             ping_after: ping_period,
             ping_every: ping_period,
+            // As much as a gateway reads ahead for one stream.
+            lone_window: 128,
             ..mux::Config::default()
         };
         let dialer = Dialer { tls: self.credentials.tls(), budget: self.budget.clone(), config };

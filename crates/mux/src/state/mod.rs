@@ -201,7 +201,9 @@ impl State {
         };
         let id = id.ok_or(Error::Unsent(Loss::Closed))?;
         let following = |limit| {
-            let window = WindowController::following(self.supply.bounds().first()).limited(limit);
+            let first =
+                self.supply.bounds().first_among(self.streams.len(), self.supply.lone_window);
+            let window = WindowController::following(first).limited(limit);
             Receiver::new(self.supply.account.child().empty_lease(), window)
         };
         let receiver = match open.credit {

@@ -22,6 +22,7 @@ pub(super) struct Supply {
     pub(super) account: Account,
     side: Side,
     first_window: u32,
+    pub(super) lone_window: u32,
     max_window: u32,
     /// The shortest so far, or zero.
     pub(super) round_trip: Duration,
@@ -41,6 +42,7 @@ impl Supply {
             account,
             side,
             first_window: config.first_window,
+            lone_window: config.lone_window,
             max_window: config.max_window,
             round_trip: Duration::ZERO,
             starving: VecDeque::new(),

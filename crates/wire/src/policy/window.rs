@@ -59,6 +59,13 @@ impl Bounds {
         self.first
     }
 
+    /// The same for a download that may start with up to `wide`, beside so many `others` on its
+    /// connection. It halves with each of them, so however many stall, they hold under twice that more.
+    pub fn first_among(self, others: usize, wide: u32) -> u32 {
+        let wide = if u64::from(self.burst) < BURST_WINDOW { 0 } else { wide };
+        wide.checked_shr(others as u32).unwrap_or(0).clamp(self.first, self.largest)
+    }
+
     fn within(self, limit: u32) -> Self {
         let [first, largest, burst] = [self.first, self.largest, self.burst].map(|n| n.min(limit));
         Self { first, largest, burst, ..self }

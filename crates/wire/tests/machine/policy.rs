@@ -360,3 +360,13 @@ proptest! {
         prop_assert_eq!(transfer.read, transfer.sent);
     }
 }
+
+#[test]
+fn p5_d_a_first_window_is_wide_only_among_few_streams_and_with_memory_to_spare() {
+    let firsts = |spare_pages| {
+        let bounds = Bounds::new(Side::Client, 16, 1024, Duration::ZERO, spare_pages);
+        [0, 1, 3, 4, 127].map(|others| bounds.first_among(others, 256))
+    };
+    assert_eq!(firsts(10_000), [256, 128, 32, 16, 16]);
+    assert_eq!(firsts(3000), [16; 5]);
+}
