@@ -4,10 +4,10 @@ use std::fs;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, Dir, DirEntry, FallocateFlags, OFlags};
@@ -114,7 +114,7 @@ impl Disk for LocalDisk {
         };
         // What follows a chunk in a file is some other chunk, so read-ahead is wasted.
         let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        Ok(Arc::new(LocalFile(file.into())))
+        Ok(Arc::new(LocalFile(file.into(), OnceLock::new())))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -137,7 +137,21 @@ impl Disk for LocalDisk {
     }
 }
 
-struct LocalFile(fs::File);
+/// With a second handle for direct reads, from the first of those on.
+struct LocalFile(fs::File, OnceLock<OwnedFd>);
+
+impl LocalFile {
+    fn direct(&self) -> Result<&OwnedFd, Errno> {
+        if let Some(direct) = self.1.get() {
+            return Ok(direct);
+        }
+        // The file may have lost its name by now.
+        let path = format!("/proc/self/fd/{}", self.0.as_raw_fd());
+        let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+        let direct = rustix::fs::open(path, flags, 0.into())?;
+        Ok(self.1.get_or_init(|| direct))
+    }
+}
 
 impl File for LocalFile {
     fn read(
@@ -156,6 +170,9 @@ impl File for LocalFile {
         while !buffers.is_empty() {
             let outcome = match reach {
                 Reach::Once => rustix::io::preadv2(&self.0, buffers, offset, DONT_CACHE)
+                    .or_else(|_| rustix::io::preadv(&self.0, buffers, offset)),
+                Reach::Direct => (self.direct())
+                    .and_then(|direct| rustix::io::preadv(direct, buffers, offset))
                     .or_else(|_| rustix::io::preadv(&self.0, buffers, offset)),
                 Reach::Cache => {
                     rustix::io::preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT)

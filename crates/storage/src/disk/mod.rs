@@ -100,6 +100,8 @@ pub enum Reach {
     Device,
     /// The same, but what the device gives is not kept in the cache, if the kernel can help it.
     Once,
+    /// The device fills the buffers itself, if they are whole pages. That takes the least CPU.
+    Direct,
     /// Drops what the cache holds first, as that would hide damage.
     PastCache,
 }

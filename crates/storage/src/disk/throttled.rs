@@ -173,9 +173,11 @@ impl File for ThrottledFile {
             Reach::Cache | Reach::Device | Reach::Once if is_cached() => {}
             Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
             Reach::PastCache => self.device.work(("reread", &self.name), 1, length),
-            Reach::Device | Reach::Once => self.device.work(("read", &self.name), 1, length),
+            Reach::Device | Reach::Once | Reach::Direct => {
+                self.device.work(("read", &self.name), 1, length)
+            }
         }
-        if reach != Reach::Once {
+        if !matches!(reach, Reach::Once | Reach::Direct) {
             self.device.keep(self.number, pages(offset, length));
         }
         self.file.read(buffers, offset, if reach == Reach::Cache { Reach::Device } else { reach })

@@ -96,7 +96,8 @@ impl Files {
             next_number: AtomicU32::new(1),
             expected: Mutex::new(expected),
             handles: RwLock::default(),
-            max_handles: (allowed / 4).min(MAX_HANDLES) as usize,
+            // Each may have two descriptors.
+            max_handles: (allowed / 8).min(MAX_HANDLES) as usize,
             turnover: Mutex::default(),
         })
     }

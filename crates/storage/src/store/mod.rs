@@ -41,6 +41,7 @@ mod piece;
 mod piece_role;
 mod read;
 mod readers;
+mod recent_reads;
 mod reclaim;
 mod record;
 mod recover;

@@ -5,7 +5,7 @@ use std::io::{self, IoSliceMut};
 use std::sync::Arc;
 
 use keelhaul_model::defect::Defect;
-use keelhaul_model::{BLOCK_SIZE, ColumnId};
+use keelhaul_model::{BLOCK_SIZE, ColumnId, Priority};
 use keelhaul_queue::RequestContext;
 
 use super::chunk::{self, ChunkKey, block_count, block_length};
@@ -18,6 +18,9 @@ use crate::disk::Reach;
 
 /// Skipping less than this much of a record is not worth a second system call.
 const WORTH_SKIPPING_BYTES: usize = 2048;
+
+/// A shorter read is a slow download's, which will be back for the rest of its cell.
+const DIRECT_BLOCKS: u32 = 8;
 
 /// How far a spinning disk reads on into the page cache, so that a slow download costs one seek for each
 /// cell and not one for every few blocks.
@@ -66,7 +69,15 @@ impl Store {
         let read = move |buffers: &mut Vec<B>, reach| {
             core.with_chunk(column, key, |sealed| core.read(sealed, first_block, buffers, reach))
         };
-        let (buffers, filled) = self.readers.run(context, count, buffers, read).await?;
+        let may_be_direct =
+            context.priority == Priority::Bulk && count >= DIRECT_BLOCKS && !self.is_spinning();
+        let (buffers, filled) =
+            if may_be_direct && self.readers.is_cold(key, first_block + count / 2) {
+                let read = move |buffers: &mut Vec<B>| read(buffers, Reach::Direct);
+                self.readers.on_thread(context, count, buffers, read).await?
+            } else {
+                self.readers.run(context, count, buffers, read).await?
+            };
         Ok(buffers.into_iter().zip(filled?))
     }
 }
@@ -112,6 +123,9 @@ impl Core {
         let end = first_block.saturating_add(buffers.len() as u32).min(block_count(size));
         let numbers = first_block.min(end)..end;
         let length = |number| block_length(size, number);
+        // A record is read again for each of its chunk's cells.
+        let (heap_reach, reach) =
+            (reach, if reach == Reach::Direct { Reach::Device } else { reach });
         let file = self.files.reader(sealed.file(), reach)?;
         let offset = u64::from(sealed.offset);
 
@@ -152,7 +166,7 @@ impl Core {
                 // Whether those blocks are sound is for their own reads to find.
                 let _ = heap::load(&self.files, &slots[..numbers.len() + ahead]);
             }
-            heap::read(&self.files, &slots[..numbers.len()], &mut slices[1..], reach)?;
+            heap::read(&self.files, &slots[..numbers.len()], &mut slices[1..], heap_reach)?;
         }
 
         let position = Head::parse(sealed, &front).ok_or_else(mismatch)?.position;

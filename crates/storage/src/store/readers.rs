@@ -4,9 +4,12 @@ use std::io;
 
 use keelhaul_model::Priority;
 use keelhaul_queue::{FairQueue, RequestContext};
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 
 use super::Error;
+use super::chunk::ChunkKey;
+use super::recent_reads::RecentReads;
 use super::small_traffic::SmallTraffic;
 use crate::disk::Reach;
 
@@ -15,6 +18,7 @@ use crate::disk::Reach;
 pub(super) struct Readers {
     /// For each [`Priority`], the blocks that may be waiting on threads.
     queue: FairQueue,
+    recent: Mutex<RecentReads>,
     cache_misses: Counter,
     small_traffic: SmallTraffic,
 }
@@ -25,7 +29,12 @@ impl Readers {
     const MOST_BLOCKS: u32 = 64;
 
     pub(super) fn new(cache_misses: Counter, small_traffic: SmallTraffic) -> Self {
-        Self { queue: FairQueue::new([256, 256, 64]), cache_misses, small_traffic }
+        Self {
+            queue: FairQueue::new([256, 256, 64]),
+            recent: Mutex::default(),
+            cache_misses,
+            small_traffic,
+        }
     }
 
     pub(super) async fn run<M: Send + 'static, T: Send + 'static>(
@@ -46,12 +55,30 @@ impl Readers {
         if priority == Priority::Small {
             self.small_traffic.note();
         }
+        let reach = if priority == Priority::Background { Reach::Once } else { Reach::Device };
+        self.on_thread(context, blocks, memory, move |memory| read(memory, reach)).await
+    }
+
+    /// Notes a bulk read, and says whether it should go past the page cache.
+    pub(super) fn is_cold(&self, key: ChunkKey, block: u32) -> bool {
+        let is_cold = self.recent.lock().is_first(key, block);
+        self.cache_misses.inc_by(is_cold.into());
+        is_cold
+    }
+
+    /// Runs a read that is sure to wait for the device.
+    pub(super) async fn on_thread<M: Send + 'static, T: Send + 'static>(
+        &self,
+        context: &RequestContext,
+        blocks: u32,
+        mut memory: M,
+        read: impl FnOnce(&mut M) -> io::Result<T> + Send + 'static,
+    ) -> Result<(M, T), Error> {
         let weight = blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS);
         let permit = self.queue.acquire(context, weight).await;
-        let reach = if priority == Priority::Background { Reach::Once } else { Reach::Device };
         let waiting = tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            let value = read(&mut memory, reach)?;
+            let value = read(&mut memory)?;
             Ok((memory, value))
         });
         waiting.await.unwrap_or(Err(Error::Closed))

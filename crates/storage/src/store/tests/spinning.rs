@@ -34,6 +34,22 @@ async fn a_slow_download_seeks_once_for_many_blocks() {
 }
 
 #[tokio::test]
+async fn only_a_spinning_disk_keeps_a_cell_in_the_page_cache_after_its_first_read() {
+    for (is_spinning, misses) in [(false, [1, 2, 2]), (true, [1, 1, 1])] {
+        let (store, sample) =
+            (spinning(&SimulatedDisk::new(0), is_spinning), Sample::new(1, 1 << 20));
+        for first in (0..64).step_by(16) {
+            sample.append(&store, first..first + 16).await.unwrap();
+        }
+        sample.seal(&store, Epoch(1)).await.unwrap();
+        for so_far in misses {
+            sample.read(&store, 16..32).await.unwrap();
+            assert_eq!(store.metrics().cache_misses.get(), so_far);
+        }
+    }
+}
+
+#[tokio::test]
 async fn beside_reads_seals_share_a_few_syncs_a_second() {
     let disk = SimulatedDisk::new(0);
     let store = spinning(&disk, true);
