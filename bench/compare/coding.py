@@ -99,7 +99,9 @@ class Bench:
 def started(rig: Rig, *settings: str, gateways: int = 1) -> Iterator[Bench]:
     with tempfile.TemporaryDirectory(prefix="keelhaul-bench-", dir=rig.scratch) as name:
         folder, settings = Path(name), [*settings, *rig.settings]
-        setup = Setup(rig.keelhaul, folder, rig.server_cores, gateways, rig.gateway_memory, settings)
+        setup = Setup(
+            rig.keelhaul, folder, rig.server_cores, gateways, rig.gateway_memory, settings
+        )
         with keelhaul.start(setup) as cluster:
             yield Bench(rig, cluster, folder, keelhaul.nodes(rig.keelhaul, folder))
 

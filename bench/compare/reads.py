@@ -136,7 +136,11 @@ ROWS: dict[str, Callable[[Rig], Figures]] = {
     "one_short": lambda rig: from_memory(rig, ONE_SHORT, NO_CACHE),
     "one_long": lambda rig: from_memory(rig, ONE_LONG, NO_CACHE),
     "disk": lambda rig: from_disk(rig, Load(2048), "get_from_disk"),
-    "disk_one_short": lambda rig: from_disk(rig, dataclasses.replace(ONE_SHORT, count=1024), "one_lane_from_disk"),
-    "disk_one_long": lambda rig: from_disk(rig, dataclasses.replace(ONE_LONG, count=20), "one_lane_from_disk"),
+    "disk_one_short": lambda rig: from_disk(
+        rig, dataclasses.replace(ONE_SHORT, count=1024), "one_lane_from_disk"
+    ),
+    "disk_one_long": lambda rig: from_disk(
+        rig, dataclasses.replace(ONE_LONG, count=20), "one_lane_from_disk"
+    ),
     "copy": copy,
 }
