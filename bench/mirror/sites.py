@@ -1,6 +1,7 @@
 """One run: two clusters, the link, and a mirror at one end. It needs namespaces of its own."""
 
 import json
+import os
 import resource
 import subprocess
 import sys
@@ -75,23 +76,34 @@ class Site:
         return float(rest.split()[0])
 
     def arrivals(self) -> dict[Version, float]:
-        """Fills itself with the time at which a reader at this site hears of each version."""
+        """Fills itself with the time at which a reader at this site hears of each version.
+
+        A delete is under the negative of the version that it removed.
+        """
         times: dict[Version, float] = {}
         watch = subprocess.Popen(self.command("watch", BUCKET, "--json"), stdout=subprocess.PIPE)
 
         def follow() -> None:
             for change in map(json.loads, watch.stdout or []):
-                times.setdefault((change["name"], change["version"]), time.monotonic())
+                version = change["version"] if change["kind"] == "put" else -change["version"]
+                times[change["name"], version] = time.monotonic()
 
         Thread(target=follow, daemon=True).start()
         return times
+
+
+def idle_seconds() -> float:
+    """For how long the average one of this run's cores has had nothing to do."""
+    own = {f"cpu{it}" for it in os.sched_getaffinity(0)}
+    rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+    return sum(int(it[4]) for it in rows if it[0] in own) / os.sysconf("SC_CLK_TCK") / len(own)
 
 
 def lag(source: Site, dest: Site, mirror: Words) -> Figures:
     running = subprocess.Popen(mirror)
     written, copied = source.arrivals(), dest.arrivals()
     time.sleep(3)
-    load = "--only=small-put,slow-put,delete --no-prefill --bucket=media --duration=50s"
+    load = "--only=small-put,slow-put,delete --no-prefill --bucket=media --duration=32s"
     run(source.command("bench", "bench/workloads/farm-mix.toml", *load.split()))
     time.sleep(5)
     running.terminate()
@@ -106,7 +118,9 @@ def lag(source: Site, dest: Site, mirror: Words) -> Figures:
     for it in source.entries("--versions"):
         if began := written.get((name := it["name"], it["version"])):
             arrived[name] = min(arrived[name], shown.get((name, it["checksum"]), float("inf")))
-            lags.append(arrived[name] - began)
+            # One that was deleted before it could be copied was missing until then.
+            deleted = written.get((name, -it["version"]), float("inf"))
+            lags.append((arrived[name] if arrived[name] < float("inf") else deleted) - began)
             size += it["size"]
     lags.sort()
     middle, tail = lags[len(lags) // 2], lags[len(lags) * 99 // 100]
@@ -127,6 +141,7 @@ def first_copy(scene: str, source: Site, dest: Site, mirror: Words) -> Figures:
         run(source.command("mv", "-r", files, BUCKET))
     sizes = [size for size, _ in source.contents().values()]
     began, used = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    idle = idle_seconds()
     running, samples = subprocess.Popen([*mirror, "--once"]), []
     while running.poll() is None:
         samples.append((dest.received_bytes(), time.monotonic()))
@@ -136,6 +151,7 @@ def first_copy(scene: str, source: Site, dest: Site, mirror: Words) -> Figures:
     return {
         "steady_mbit": (last[0] - first[0]) * 8e-6 / (last[1] - first[1]),
         "sent_over_size": dest.received_bytes() / sum(sizes),
+        "cores_busy": 1 - (idle_seconds() - idle) / took,
         "seconds": took,
         "mbit": sum(sizes) * 8e-6 / took,
         "objects_per_s": len(sizes) / took,

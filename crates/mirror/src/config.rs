@@ -8,7 +8,7 @@ use serde::Deserialize;
 use crate::route::{Folder, Part, Route};
 
 /// How many connections a mirror keeps to each cluster by default. They set how much it copies at once.
-pub const CONNECTIONS: usize = 12;
+pub const CONNECTIONS: usize = 24;
 
 /// The config of a mirror that is a node of a topology. `deploy/config/mirror.toml` is an example.
 #[derive(Debug, Deserialize)]

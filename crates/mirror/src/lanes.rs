@@ -9,8 +9,8 @@ pub(crate) const LARGE_BYTES: u64 = 2 * MAX_CHUNK_BYTES as u64;
 /// With the parts of large objects, these nearly fill a connection's 128 slots.
 const SMALL_PER_CONNECTION: usize = 104;
 const MEDIUM_PER_CONNECTION: usize = 18;
-/// One flows while the other begins or ends.
-const LARGE: usize = 2;
+/// A large object counts for its parts, up to half of these. So one flows while another begins or ends.
+const LARGE_PARTS: u64 = 24;
 
 /// An object counts once more for each so many bytes. That bounds the memory of small ones, which are
 /// held whole, and lets medium ones end in turn.
@@ -28,7 +28,7 @@ impl Lanes {
         Self {
             small: Semaphore::new(SMALL_PER_CONNECTION * connections),
             medium: Semaphore::new(MEDIUM_PER_CONNECTION * connections),
-            large: Semaphore::new(LARGE),
+            large: Semaphore::new(LARGE_PARTS as usize),
         }
     }
 
@@ -39,7 +39,7 @@ impl Lanes {
         } else if size <= LARGE_BYTES {
             (&self.medium, size / MEDIUM_UNIT_BYTES)
         } else {
-            (&self.large, 0)
+            (&self.large, (size / MAX_CHUNK_BYTES as u64).min(LARGE_PARTS / 2 - 1))
         };
         lane.acquire_many(1 + extra as u32).await.ok()
     }

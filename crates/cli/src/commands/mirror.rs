@@ -31,7 +31,7 @@ pub(crate) struct Args {
     /// Copy only one of N equal shares of the names, from 1/N to N/N
     #[arg(long, value_name = "I/N", requires = "source")]
     part: Option<Part>,
-    /// Connections to each cluster. Each copies about 120 objects at a time [default: 12]
+    /// Connections to each cluster. Each copies about 120 objects at a time [default: 24]
     #[arg(long, value_name = "N", requires = "source")]
     connections: Option<usize>,
     /// Where to serve /metrics, /healthz and /readyz
