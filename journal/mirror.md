@@ -34,6 +34,25 @@ An object in the bucket would make the two sites differ, and would show in lists
 A document costs the right `manage`, and a commit in the root shard every 2.5 s. It also gives the status its lag with no channel from mirrors to keepers, and tells
 what was lost when the source and the mirror are both gone.
 
+## How much at once
+
+Each is one run of [the benchmark](../docs/benchmarks/mirror.md), for the whole command, on five shared cores.
+
+| Change | Scene | Before | After |
+|---|---|---|---|
+| 24 connections in place of 12 | thumbnails, at the source | 2,912 a second | 3,688 |
+| | thumbnails, at the destination | 3,873 | 4,094 |
+| | mixed, at the destination | 708 Mbit/s | 749 |
+| Large objects count by their parts, in place of two at a time | mixed, at the destination | 749 | 785 |
+| Both | mixed, at the source | 718 | 704 |
+
+The lag's p99 varied from 0.96 to 3.35 s between runs. More connections were suspected, but 12 gave 2.21 s where 24 had given 2.38.
+
+## What the tests notice
+
+With `Absent` and no fence, three of the four tests of a late copy fail. With no condition on puts either, the fourth does too, and the fault test's
+checker finds a deleted version that came back.
+
 ## Wrong guesses
 
 - **That an expired cursor always calls for a comparison.** A recovery of the source expires cursors too. A comparison would then copy old bytes over

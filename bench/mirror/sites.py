@@ -172,7 +172,9 @@ def main(scene: str, at: str, keelhaul: str, tools: str, *options: str) -> None:
     source, dest = (there, here) if at == "dest" else (here, there)
     mirror: Words = [keelhaul, "mirror", BUCKET, BUCKET, "--delete", *options]
     mirror += [f"--config={source.folder}/client.toml", f"--dest-config={dest.folder}/client.toml"]
-    figures = lag(source, dest, mirror) if scene == "lag" else first_copy(scene, source, dest, mirror)
+    figures = (
+        lag(source, dest, mirror) if scene == "lag" else first_copy(scene, source, dest, mirror)
+    )
     print(json.dumps({"scene": scene, "at": at, **{k: round(v, 2) for k, v in figures.items()}}))
     if source.contents() != dest.contents():
         sys.exit("the buckets differ")
