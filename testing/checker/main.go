@@ -31,6 +31,7 @@ func run(arguments []string, out io.Writer) int {
 	flags.Float64Var(&options.MinSuccess, "min-success", 0.999, "the share of calls that must be answered")
 	flags.IntVar(&options.ReadBacks, "read-backs", 1, "how often each written key must be read at the end")
 	flags.DurationVar(&options.Timeout, "timeout", 2*time.Minute, "when to give up the search for an order")
+	flags.Var(&options.Expiry, "expire", "an expiry rule of the bucket, as `prefix=age`; may be repeated")
 	drawings := flags.String("draw", "", "draw the findings into this `folder`")
 	asJSON := flags.Bool("json", false, "print the report as JSON")
 

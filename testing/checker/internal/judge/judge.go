@@ -28,6 +28,8 @@ type Options struct {
 	ReadBacks int
 	// Timeout limits the search for linearizations.
 	Timeout time.Duration
+	// Expiry has the rules by which the cluster may delete objects unasked.
+	Expiry ExpiryRules
 }
 
 // The verdicts.

@@ -45,6 +45,7 @@ func (j *judge) checkKey(k *key, deadline time.Time) {
 	k.checkWriters(find)
 	k.checkSizes(find, j.history.NewBucket)
 	k.checkRemovals(find)
+	k.allowExpiry(j.options.Expiry)
 	if witnesses := k.checkWitnesses(find, j.history); witnesses > 0 {
 		j.mutex.Lock()
 		j.report.Witnesses += witnesses
