@@ -38,6 +38,10 @@ impl Lottery {
         Self { all: groups, open, chances: chances.flatten() }
     }
 
+    pub(crate) fn open(&self) -> &[GroupId] {
+        &self.open
+    }
+
     /// `None` if all are closed.
     pub fn draw_open(&self, rng: &mut impl rand::Rng) -> Option<GroupId> {
         match &self.chances {

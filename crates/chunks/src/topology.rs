@@ -151,11 +151,17 @@ impl Topology {
     /// Why a chunk of this group has failed, given the `error` of the copy that ended its hopes.
     ///
     /// `StorageFull` makes a client give up. That is right only if too few members have room, and
-    /// not if one is full while another is away.
+    /// not if one is full while another is away, or if another group could take the chunk.
     pub(crate) fn explain(&self, group: GroupId, error: Error) -> Error {
         let members = self.group(group).map_or(&[][..], |group| &group.members);
         let with_room = || self.nodes(members).filter(|node| !node.is_full()).count();
-        if error.kind == ErrorKind::StorageFull && with_room() >= self.quorum() {
+        let is_room_elsewhere = || {
+            let mut open = self.copied.open().iter().map(|id| &self.map.groups[id.index()]);
+            open.any(|group| !self.nodes(&group.members).any(|node| node.is_full()))
+        };
+        if error.kind == ErrorKind::StorageFull
+            && (with_room() >= self.quorum() || is_room_elsewhere())
+        {
             return Error { kind: ErrorKind::Unavailable, ..error };
         }
         error

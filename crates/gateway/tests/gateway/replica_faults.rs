@@ -172,6 +172,17 @@ async fn p1_e_one_full_disk_is_not_a_full_cluster() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p1_e_one_full_group_is_not_a_full_cluster() {
+    let plan = Plan { storage_nodes: 6, capacities: vec![Size::mib(1); 3], ..Plan::default() };
+    let (_cluster, peer) = Cluster::start(plan).await;
+    let body = random_bytes(2 * MIB);
+    let puts = (0..16).map(async |name: u32| peer.put(&name.to_string(), &body).await);
+    let results = futures::future::join_all(puts).await;
+    assert!(!results.contains(&Err(ErrorKind::StorageFull)), "{results:?}");
+    eventually("it is saved", async || peer.put("a", &body).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn uploads_outlast_a_change_of_their_group() {
     let (cluster, peer) = Cluster::start(Plan::default()).await;
     let body = random_bytes(2 * MIB);
