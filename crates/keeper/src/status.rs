@@ -165,6 +165,8 @@ pub enum WarningKind {
     DiskKeptFailing,
     /// A storage node has lately had no room for chunks, or could not reach the nodes that have them.
     CannotCopy,
+    /// A storage node is down, broken or draining, and no other has room for some of its groups.
+    NoRoomToMove,
     /// A catalog member's disk or quota is nearly used up.
     MemberFull,
     /// A tenant or a bucket has reached its quota, so its uploads are refused.

@@ -43,6 +43,21 @@ fn a_small_disk_gets_a_small_share_and_does_not_fill() {
 }
 
 #[test]
+fn the_status_says_when_a_dead_node_s_groups_find_no_room_and_they_move_once_there_is_some() {
+    let builder = Cluster::builder().storage(4).set("keeper.dead_after=1s");
+    let cluster = Harness::start(builder.set("storage.capacity=64MiB"));
+    cluster.fill("kept", 800);
+    assert_eq!(wait_settled(&cluster)["warnings"], json!([]));
+    cluster.kill("storage-0");
+    cluster.wait_status("it says why they wait", |status| {
+        let warning = &status["warnings"][0];
+        warning["kind"] == "no_room_to_move" && warning["node"] == "storage-0"
+    });
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "storage", "--no-wait"]);
+    cluster.wait_status("they have moved", is_whole);
+}
+
+#[test]
 fn a_node_that_returns_is_sent_only_what_it_missed_whether_or_not_its_moves_have_ended() {
     let cluster = Harness::start(Cluster::builder().storage(7).set("keeper.dead_after=3s"));
     cluster.fill("before", 800);

@@ -15,6 +15,9 @@ use crate::survey::{Survey, digest_of};
 const FOR_WRITES: f64 = 0.97;
 /// The share of a disk that repair may plan to fill.
 const FOR_REPAIR: f64 = 0.99;
+/// How far bulk may fill a solid-state disk that is kept for small objects. One dead spinning disk holds
+/// more than several of those.
+const FOR_STRAY_BULK: f64 = 0.5;
 /// What a column takes on disk for each of its bytes, with its records and its last blocks.
 const OVERHEAD: f64 = 1.04;
 /// Capacities this close to the median count as the median. Those of nodes that share their file
@@ -142,6 +145,11 @@ impl<'a> Disks<'a> {
     /// Whether they would fit at all.
     pub(super) fn has_room_for_repair(&self, node: NodeId, bytes: u64) -> bool {
         self.share_taken(node, bytes) <= FOR_REPAIR
+    }
+
+    /// Whether so many bytes of bulk would leave small objects their room.
+    pub(super) fn has_room_for_stray_bulk(&self, node: NodeId, bytes: u64) -> bool {
+        self.share_taken(node, bytes) <= FOR_STRAY_BULK
     }
 
     fn share_taken(&self, node: NodeId, more: u64) -> f64 {

@@ -17,6 +17,6 @@ mod tests;
 pub(crate) use disks::Disks;
 pub(crate) use groups::{CODED, choose_scheme, narrowing, regroup, scheme_for};
 pub use groups::{first_map, recovered_map};
-pub(crate) use moves::{Stall, begin_moves};
+pub(crate) use moves::{Stall, Stranded, begin_moves, stranded};
 pub(crate) use node_state::NodeState;
 pub(crate) use pools::bulk_domains;

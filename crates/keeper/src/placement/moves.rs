@@ -75,6 +75,38 @@ pub(crate) fn begin_moves(
     is_rebuilding
 }
 
+/// The groups that are left on a node only because no other has room for them.
+pub(crate) struct Stranded {
+    pub(crate) node: NodeId,
+    pub(crate) groups: usize,
+    pub(crate) bytes: u64,
+}
+
+/// What cannot be moved off the nodes that are down, broken or draining.
+pub(crate) fn stranded(
+    map: &ClusterMap,
+    disks: &Disks<'_>,
+    state_of: impl Fn(NodeId) -> NodeState,
+) -> Vec<Stranded> {
+    let (going, staying): (Vec<_>, Vec<_>) =
+        map.storage_nodes.iter().partition(|it| it.down || it.broken || it.draining);
+    if going.is_empty() {
+        return Vec::new();
+    }
+    let mut draft = map.clone();
+    let planner = Planner::new(&mut draft, disks.clone(), state_of);
+    let left_on = |node| {
+        let lacks_room = |&number: &GroupId| {
+            planner.successor(number, node).is_none()
+                && staying.iter().any(|it| planner.may_succeed(planner.group(number), node, it.id))
+        };
+        let groups = Vec::from_iter(planner.groups_of(node).filter(lacks_room));
+        let bytes = groups.iter().map(|&number| disks.column_bytes(number)).sum();
+        (bytes > 0).then_some(Stranded { node, groups: groups.len(), bytes })
+    };
+    going.iter().filter_map(|node| left_on(node.id)).collect()
+}
+
 struct Planner<'a, 'b> {
     map: &'a mut ClusterMap,
     disks: Disks<'b>,
@@ -394,8 +426,9 @@ impl<'a, 'b> Planner<'a, 'b> {
             let Some(health) = SUCCESSORS.iter().position(|&it| it == self.state(node)) else {
                 continue;
             };
+            let suits = self.tiers.suits(pool, self.spinning[node]);
             let rank = (
-                (health, !self.tiers.suits(pool, self.spinning[node])),
+                (health, !suits),
                 loads.count_level(node, incoming[node]),
                 self.sources[node] > 0,
                 self.domains.get(node).map(|domain| incoming_by_domain[domain]),
@@ -404,6 +437,7 @@ impl<'a, 'b> Planner<'a, 'b> {
             if best.is_none_or(|(best, _)| rank < best)
                 && self.may_succeed(group, member, node)
                 && self.disks.has_room_for_repair(node, bytes)
+                && (suits || pool.is_small || self.disks.has_room_for_stray_bulk(node, bytes))
             {
                 best = Some((rank, node));
             }

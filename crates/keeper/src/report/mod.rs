@@ -7,19 +7,20 @@
 
 mod agreement;
 mod capacity;
+mod moves;
 mod obstacles;
 mod short;
 mod standing;
 mod usage;
 mod warnings;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use keelhaul_catalog::transport::{self, MemberStatus};
-use keelhaul_model::chunk::{Health, NodeStatus, Status};
+use keelhaul_model::chunk::{Health, Status};
 use keelhaul_model::cluster::{self, ClusterMap, Gateway, StorageNode, Unreached, unreached};
 use keelhaul_model::{Epoch, GroupId, ShardId};
 use keelhaul_node::Role;
@@ -28,7 +29,6 @@ use tokio::time::{Instant, sleep, timeout};
 use self::standing::Standings;
 use crate::domains::Domains;
 use crate::own_status::OwnStatus;
-use crate::placement::{self, NodeState};
 use crate::status::{Disk, LostObject, MirrorReport, NodeReport, Report, ShardReport, Work};
 use crate::survey::Survey;
 use crate::timers::ROUND;
@@ -72,17 +72,11 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         problems.push("the cluster map cannot be read".to_owned());
     }
     let (map, digests) = (keeper.map(), Status { digests: true, ..Status::default() });
-    let probe_shards = async {
-        let members = keeper.catalog.probe_members().await;
-        let mut shards = shard_reports(&members);
-        let unserved = agreement::probe_ranges(keeper, &mut shards).await;
-        (members, shards, unserved)
-    };
     let (survey, reaches, (keepers, work), (members, shards, unserved), standings) = tokio::join!(
         Survey::take(&keeper.storage, map.clone(), &digests),
         gateways::ask_all(keeper, &map),
         probe_keepers(keeper, &map),
-        probe_shards,
+        probe_shards(keeper),
         keeper.catalog.standings(2 * ROUND).map(Standings),
     );
     problems.extend(standings.problems().chain(unserved));
@@ -96,7 +90,10 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
     problems.extend(audit_problems(&survey));
     let short = check_chunks(keeper, &survey, &mut problems).await;
-    let mut changes = roster::changes_under_way(&map, groups_are_due(keeper, &survey));
+    let moves = moves::Outlook::of(&survey, &keeper.config);
+    let mut changes = roster::changes_under_way(&map, moves.are_due);
+    changes.extend(moves.drains_held_up);
+    warnings.extend(moves.warnings);
     changes.extend(agreement::refused_move(keeper, &shards).await);
     changes.extend(standings.changes(&map));
     let fullest = survey.fullest();
@@ -135,6 +132,16 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         nodes,
     };
     (report, awaited_audit(&survey))
+}
+
+/// Gives the members, the shards, and a problem for each key range that is not served.
+async fn probe_shards(
+    keeper: &Keeper,
+) -> (Vec<(ShardId, MemberStatus)>, Vec<ShardReport>, Vec<String>) {
+    let members = keeper.catalog.probe_members().await;
+    let mut shards = shard_reports(&members);
+    let unserved = agreement::probe_ranges(keeper, &mut shards).await;
+    (members, shards, unserved)
 }
 
 /// Adds the members and the storage nodes to `nodes`, and to `problems` what is wrong with any node.
@@ -241,24 +248,6 @@ fn awaited_audit(survey: &Survey) -> Option<String> {
         survey.unsteady(&survey.map).next().filter(|_| !quorums::are_broken(&survey.map))?;
     let StorageNode { name, .. } = survey.map.storage_nodes.iter().find(|node| node.id == first)?;
     Some(format!("{name} has started, and the audit of its groups has yet to end"))
-}
-
-/// Whether the leader is about to move or add groups.
-fn groups_are_due(keeper: &Keeper, survey: &Survey) -> bool {
-    let state_of = |node: &StorageNode| match survey.status(node.id) {
-        // A node that is only starting is about to be given groups.
-        Some(status) => NodeState::of(node, &NodeStatus { map_epoch: Epoch(1), ..status.clone() }),
-        None if node.draining || node.broken => NodeState::Draining,
-        None => NodeState::Unfit,
-    };
-    let nodes = &survey.map.storage_nodes;
-    let states: HashMap<_, _> = nodes.iter().map(|node| (node.id, state_of(node))).collect();
-    let mut next = ClusterMap::clone(&survey.map);
-    let state_of = |id| *states.get(&id).unwrap_or(&NodeState::Unfit);
-    let disks = placement::Disks::of(survey, &next, keeper.config.dead_after.0);
-    placement::choose_scheme(&mut next, keeper.config.erasure_coding, &disks, state_of);
-    let is_put_off = placement::begin_moves(&mut next, disks, &[], state_of);
-    is_put_off || (&next.groups, next.scheme) != (&survey.map.groups, survey.map.scheme)
 }
 
 impl NodeReport {

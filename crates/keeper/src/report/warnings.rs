@@ -76,7 +76,7 @@ fn of_times(config: &Config) -> impl Iterator<Item = Warning> {
     })
 }
 
-fn about(node: &str, kind: WarningKind, message: &str) -> Warning {
+pub(super) fn about(node: &str, kind: WarningKind, message: &str) -> Warning {
     Warning { kind, node: Some(node.to_owned()), message: message.to_owned() }
 }
 

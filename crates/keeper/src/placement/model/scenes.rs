@@ -182,3 +182,14 @@ fn bulk_moves_to_spinning_disks_only_once_they_can_hold_its_widest_groups() {
     }
     assert_eq!((classes(&model), model.map.scheme()), (APART, Scheme::Rs6Plus3));
 }
+
+#[test]
+fn repair_leaves_half_of_each_solid_state_disk_to_small_objects() {
+    let mut model = mixed(0.95);
+    (0..12).for_each(|machine| model.add(&machine.to_string(), &[(Ssd, 4 * TB)]));
+    model.settle();
+    model.set(1..=5, Dead);
+    model.settle();
+    let most = (61..=72).map(|node| model.disk(NodeId(node)).used()).max().unwrap();
+    assert!((1..=2 * TB).contains(&most), "{most}");
+}
