@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::{BucketName, MultipartState};
 use keelhaul_model::BucketId;
 
-use super::{Job, Scan, rest_for};
+use super::{Job, Scan, rest_for, time_to_read};
 use crate::{Config, Error, Keeper};
 
 /// More frees parts sooner, and clients' commands wait behind more of them.
@@ -21,7 +21,7 @@ impl Job for Multiparts {
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let (catalog, config, mut scan) = (&keeper.catalog, &keeper.config, Scan::start());
-        let mut generations = HashMap::new();
+        let (mut generations, mut waiting) = (HashMap::new(), 0);
         while let Some(mut page) =
             scan.next(|at| async move { catalog.scanner().multiparts(&at).await }).await?
         {
@@ -33,7 +33,9 @@ impl Job for Multiparts {
             }
             let is_left_over =
                 |it: &MultipartState| generations.get(&it.owner.bucket_id) > Some(&it.generation);
+            let read = page.len();
             page.retain(|it| it.has_ended || is_abandoned(config, it) || is_left_over(it));
+            waiting += (read - page.len()) as u64;
             let clears = futures::stream::iter(page).map(|upload| async move {
                 if catalog.collector().clear_multipart(&upload).await? && !upload.has_ended {
                     keeper.metrics.expired_uploads.inc();
@@ -42,7 +44,9 @@ impl Job for Multiparts {
             });
             clears.buffer_unordered(PARALLEL_CLEARS).try_collect::<()>().await?;
         }
-        Ok(rest_for(config.abandon_after.0.min(config.multipart_expiry.0).min(config.grace.0)))
+        let soonest = config.abandon_after.0.min(config.multipart_expiry.0).min(config.grace.0);
+        // Uploads may lie open for a week, and so be millions.
+        Ok(rest_for(soonest).max(time_to_read(waiting)))
     }
 }
 
