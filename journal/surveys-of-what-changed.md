@@ -26,6 +26,9 @@ The node still goes through its index for those hashes.
 ## What still grows with the cluster
 
 Each second the keeper asks every node whether it is up, and makes a few plain passes over all digests in its memory. It holds about three copies of them, of 34 MB each.
+Repair and the report of progress share the pass that finds unsettled groups. We did not make that pass incremental: the farm seals and deletes
+7,000 chunks a second in 30,000 groups, so a fifth of them change between two surveys anyway.
+The job that ends multipart uploads reads all open ones in each pass, and rests so that this comes to 20,000 a second at most.
 The routine audit and the sweep go through everything on purpose, at a bounded pace.
 A standby keeps no digests, so each of its reports fetches them all.
 

@@ -272,11 +272,7 @@ mod tests {
         let status = |id| answers(id).then(answer).ok_or(ErrorKind::Unavailable.into());
         let statuses = ids().map(|id| (id, status(id))).collect();
         let silences = ids().filter(|id| !answers(*id)).map(|id| (id, Duration::MAX)).collect();
-        let seen = Observation {
-            survey: Survey { map: map.clone().into(), statuses },
-            silences,
-            edition: 0,
-        };
+        let seen = Observation::new(Survey { map: map.clone().into(), statuses }, silences, 0);
         update(map, &seen);
     }
 
@@ -304,7 +300,7 @@ mod tests {
         let status = || Ok(NodeStatus { map_epoch: Epoch(1), ..NodeStatus::default() });
         let statuses = (1..=4).map(|id| (NodeId(id), status())).collect();
         let survey = Survey { map: surveyed.into(), statuses };
-        update(&mut map, &Observation { survey, silences: HashMap::new(), edition: 0 });
+        update(&mut map, &Observation::new(survey, HashMap::new(), 0));
         assert!(map.groups.iter().all(|it| !it.members.contains(&NodeId(4))), "it has a group");
     }
 
@@ -345,7 +341,7 @@ mod tests {
             survey
                 .statuses
                 .extend(silence.map(|_| (NodeId(1), Err(ErrorKind::Unavailable.into()))));
-            Basis::of(&Observation { survey, silences, edition: 0 }, Duration::from_secs(60))
+            Basis::of(&Observation::new(survey, silences, 0), Duration::from_secs(60))
         };
         let old = basis(&model, Some(10));
         tokio::time::sleep(Duration::from_secs(3600)).await;
@@ -378,8 +374,7 @@ mod tests {
                 let (mut survey, nodes) = (model.survey(), || (1..=dead).map(NodeId));
                 survey.statuses.extend(nodes().map(|it| (it, Err(ErrorKind::Unavailable.into()))));
                 let silences = nodes().map(|node| (node, Duration::MAX)).collect();
-                let (seen, started) =
-                    (Observation { survey, silences, edition: 0 }, Instant::now());
+                let (seen, started) = (Observation::new(survey, silences, 0), Instant::now());
                 let basis = Basis::of(&seen, config.dead_after.0);
                 assert!(basis.still_serves(&basis));
                 let (looking, started) = (started.elapsed(), Instant::now());

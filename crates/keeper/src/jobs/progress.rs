@@ -12,7 +12,7 @@ use keelhaul_model::column::Holder;
 use tokio::time::Instant;
 
 use super::Job;
-use super::watch::Observations;
+use super::watch::{Observation, Observations};
 use crate::own_status::PassProgress;
 use crate::status::{Work, WorkKind, percent};
 use crate::survey::{GroupSurvey, Survey};
@@ -73,7 +73,7 @@ impl Job for Progress {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let seen = self.observations.next().await;
         let step = std::mem::replace(&mut self.last_round, Instant::now()).elapsed();
-        let mut work = self.copying.follow(&seen.survey, step);
+        let mut work = self.copying.follow(&seen, step);
         let pass = *keeper.pass_progress.lock();
         work.extend(pass.map(|pass| self.follow_audit(pass, step)));
         *keeper.work.lock() = work;
@@ -83,7 +83,8 @@ impl Job for Progress {
 
 impl Copying {
     /// Takes in a survey that is one `step` later than the last.
-    fn follow(&mut self, survey: &Survey, step: Duration) -> Vec<Work> {
+    fn follow(&mut self, seen: &Observation, step: Duration) -> Vec<Work> {
+        let survey = &seen.survey;
         let mut amounts = BTreeMap::<Subject, (u64, u64)>::new();
         let mut add = |subject: Subject, done, left| {
             for subject in [subject, (subject.0, None)] {
@@ -92,7 +93,7 @@ impl Copying {
             }
         };
         let before = std::mem::take(&mut self.lacks);
-        for (member, subject, bytes) in survey.unsettled_groups().iter().flat_map(lacks) {
+        for (member, subject, bytes) in seen.unsettled_groups().iter().flat_map(lacks) {
             // Writes and deletes that are under way make differences too, but only for a moment.
             let lasts = before.contains_key(&member) || self.meters.contains_key(&subject);
             self.lacks.insert(member, (subject, bytes, lasts));
@@ -214,10 +215,9 @@ mod tests {
                 if leaver_is_up { holding(1000) } else { Err(ErrorKind::Unavailable.into()) };
             let statuses =
                 (1..).map(NodeId).zip([holding(1000), holding(1000), holding(copied), leaver]);
-            work = copying.follow(
-                &Survey { map: map.clone(), statuses: statuses.collect() },
-                Duration::from_secs(1),
-            );
+            let survey = Survey { map: map.clone(), statuses: statuses.collect() };
+            work = copying
+                .follow(&Observation::new(survey, HashMap::new(), 0), Duration::from_secs(1));
         }
         let work = work.into_iter().find(|it| it.node.as_deref() == Some("s0003"))?;
         Some((work.kind, work.percent_done, work.seconds_left))

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Job;
 use super::group_repair::GroupRepair;
 use super::watch::{Observation, Observations};
+use crate::per_node::PerNode;
 use crate::survey::{GroupSurvey, agree};
 use crate::timers::RETRY_AFTER;
 use crate::walk::distinct;
@@ -33,14 +34,16 @@ pub(super) struct Repair {
     running: HashMap<task::Id, (GroupId, Epoch, AbortHandle)>,
     /// Groups to leave alone, and until when.
     resting: HashMap<GroupId, Instant>,
+    /// The groups that needed work by the last observation.
+    sighted: HashSet<GroupId>,
     /// The edition of the last observation, if no group needed work.
     settled: Option<u64>,
 }
 
 impl Repair {
     pub(super) fn new(observations: Observations) -> Self {
-        let (waiting, returning, tasks, running, resting) = Default::default();
-        Self { observations, waiting, returning, tasks, running, resting, settled: None }
+        let (waiting, returning, tasks, running, resting, sighted) = Default::default();
+        Self { observations, waiting, returning, tasks, running, resting, sighted, settled: None }
     }
 
     /// Each observation replaces the queue, so a group that has just lost a second copy goes to
@@ -58,11 +61,17 @@ impl Repair {
         if self.settled == Some(seen.edition) {
             return;
         }
-        self.waiting = seen.survey.unsettled_groups().into_iter().filter(needs_work).collect();
+        self.waiting =
+            seen.unsettled_groups().iter().filter(|it| needs_work(it)).cloned().collect();
         let returning = seen.survey.map.storage_nodes.iter().filter(|node| node.taken_for_dead);
         self.returning = Arc::new(returning.map(|node| node.id).collect());
         self.settled = self.waiting.is_empty().then_some(seen.edition);
         keeper.metrics.groups_to_repair.set(self.waiting.len() as i64);
+        let sighted = self.waiting.iter().map(|it| it.number).collect();
+        let earlier = std::mem::replace(&mut self.sighted, sighted);
+        let spinning =
+            seen.survey.map.storage_nodes.iter().map(|it| (it.id, it.spinning)).collect();
+        self.waiting.retain(|it| earlier.contains(&it.number) || !may_be_sealing(it, &spinning));
         self.resting.retain(|_, until| *until > Instant::now());
         let running = self.running.values().map(|(group, ..)| group);
         let busy: HashSet<_> = self.resting.keys().chain(running).collect();
@@ -106,6 +115,12 @@ impl Job for Repair {
 fn needs_work(group_survey: &GroupSurvey) -> bool {
     let holders: Vec<_> = group_survey.holders().copied().collect();
     !agree(&holders) || group_survey.is_moving() && group_survey.can_finish_move()
+}
+
+/// Spinning disks end the seals of one chunk up to half a second apart, so every survey of a busy cluster
+/// finds many of their groups unequal. Few of those are in the next.
+fn may_be_sealing(group_survey: &GroupSurvey, spinning: &PerNode<bool>) -> bool {
+    !group_survey.is_moving() && group_survey.group.members.iter().any(|&it| spinning[it])
 }
 
 /// How many more copies or pieces the group seems to have than it needs to be read. Only nodes that

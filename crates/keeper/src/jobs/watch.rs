@@ -1,7 +1,7 @@
 //! Failure detection: asks every storage node for its status, once a second.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keelhaul_model::chunk::Status;
@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::Job;
-use crate::survey::Survey;
+use crate::survey::{GroupSurvey, Survey};
 use crate::timers::ROUND;
 use crate::{Error, Keeper};
 
@@ -24,6 +24,18 @@ pub(super) struct Observation {
     pub(super) silences: HashMap<NodeId, Duration>,
     /// Stays the same while surveys only repeat each other. What needed no work then needs none.
     pub(super) edition: u64,
+    unsettled: OnceLock<Vec<GroupSurvey>>,
+}
+
+impl Observation {
+    pub(super) fn new(survey: Survey, silences: HashMap<NodeId, Duration>, edition: u64) -> Self {
+        Self { survey, silences, edition, unsettled: OnceLock::new() }
+    }
+
+    /// To find these takes a pass over every digest, which the jobs share.
+    pub(super) fn unsettled_groups(&self) -> &[GroupSurvey] {
+        self.unsettled.get_or_init(|| self.survey.unsettled_groups())
+    }
 }
 
 #[derive(Clone)]
@@ -83,7 +95,7 @@ impl Job for Watch {
         let last = self.latest.borrow().clone();
         let edition =
             last.map_or(0, |last| last.edition + u64::from(!survey.repeats(&last.survey)));
-        self.latest.send_replace(Some(Arc::new(Observation { survey, silences, edition })));
+        self.latest.send_replace(Some(Arc::new(Observation::new(survey, silences, edition))));
         Ok(ROUND.saturating_sub(started.elapsed()))
     }
 }
