@@ -56,9 +56,9 @@ pub struct Config {
     /// The most that repairs and moves write to any one storage node. Clients' traffic on that
     /// node counts against it, down to a quarter, unless a chunk has no copy or piece to spare.
     /// A piece that is computed counts as all that is read for it.
-    /// Default: 100 MB/s.
-    #[serde(default = "repair_rate")]
-    pub repair_rate: Rate,
+    /// Default: 100 MB/s, or 200 MB/s for a spinning disk.
+    #[serde(default)]
+    pub repair_rate: Option<Rate>,
     /// How many chunks a second the audit holds against the disks, when nothing suggests a loss.
     /// After a storage node has started, and while chunks are lost, it may go 100 times as fast.
     /// Default: 2,000.
@@ -70,16 +70,19 @@ pub struct Config {
     pub sweep_memory: Option<Size>,
 }
 
+impl Config {
+    /// Spinning sources are bound by their seeks, to about 130 MB/s for one group.
+    pub(crate) fn repair_rate_for(&self, is_spinning: bool) -> Rate {
+        self.repair_rate.unwrap_or(Rate(if is_spinning { 200_000_000 } else { 100_000_000 }))
+    }
+}
+
 fn seconds<const COUNT: u64>() -> Time {
     Time::secs(COUNT)
 }
 
 fn yes() -> bool {
     true
-}
-
-fn repair_rate() -> Rate {
-    Rate(100_000_000)
 }
 
 fn audit_rate() -> NonZeroU32 {

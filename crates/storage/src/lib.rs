@@ -37,6 +37,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 pub use crate::config::Config;
+pub use crate::disk::Throttle;
 use crate::disk::{BallastedDisk, Disk, FolderLock, LocalDisk, ThrottledDisk, TimedDisk};
 use crate::recovery::Retirement;
 use crate::service::StorageService;

@@ -209,13 +209,15 @@ impl GroupRepair {
         let first = self.group_survey.number.index() % sources.len().max(1);
         sources.rotate_left(first);
         let position = |holder: &Holder| holder.column.position.map(u32::from);
+        let is_spinning =
+            self.keeper.map().storage_nodes.iter().any(|it| it.id == member.node && it.spinning);
         let fetch = Fetch {
             holdings: batch.holdings,
             sources: sources.iter().map(|source| source.node).collect(),
             source_positions: sources.iter().filter_map(position).collect(),
             position: position(&member).unwrap_or(0),
             epoch: self.group_survey.group.epoch,
-            bytes_a_second: config.repair_rate.0.max(1),
+            bytes_a_second: config.repair_rate_for(is_spinning).0.max(1),
             urgent: batch.lacks_spare,
         };
         let group = self.group_survey.number;

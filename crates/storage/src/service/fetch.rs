@@ -3,7 +3,9 @@
 //! A fetched chunk is written and sealed like any other, against the id, size and checksum that the
 //! keeper names. So repair cannot copy damage, and cannot seal at an old epoch.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -19,7 +21,7 @@ use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open};
 use keelhaul_queue::RequestContext;
 use prost::Message;
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::rate_limiter::FetchLimits;
 use super::{StorageService, from_peer};
@@ -36,6 +38,8 @@ const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
 /// What a step costs a disk however small it is, as far as the rate limit goes.
 pub(super) const STEP_OVERHEAD_BYTES: u64 = 4096;
+
+const SEAL_POLL: Duration = Duration::from_millis(20);
 
 /// A node to copy from. It is dialled at most once for a request.
 pub(super) struct Source {
@@ -70,9 +74,12 @@ impl StorageService {
         let fetch_one = async |holding: Holding| {
             let chunk = holding.chunk;
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
-            let permit = self.fetches.acquire(CONTEXT, step).await;
+            // A piece waits for the slowest of its sources, so twice as many keep spinning ones busy.
+            let coded = chunk.and_then(CodedChunk::new);
+            let weight = step.div_ceil(1 + u32::from(coded.is_some() && self.store.is_spinning()));
+            let permit = self.fetches.acquire(CONTEXT, weight).await;
             let copying = async {
-                match chunk.and_then(CodedChunk::new) {
+                match coded {
                     Some(coded) => {
                         self.rebuild(coded, holding, &fetch, &sources, limits, permit).await
                     }
@@ -98,9 +105,8 @@ impl StorageService {
         let (label, chunk) = (Label::new(chunk, owner, None)?, chunk.unwrap_or_default());
         let draft = Draft::by_repair(label.key);
         let _unfinished = Unfinished(&self.store, draft);
-        if self.store.holds(&label)? {
-            // The epoch must still be checked.
-            return Ok(self.store.check_epoch(&label, epoch)?);
+        if self.has_already(&label, epoch).await? {
+            return Ok(());
         }
         let account = self.dialer.budget.account("repair");
         let mut staged = self.store.stage(label.size, CONTEXT);
@@ -122,6 +128,20 @@ impl StorageService {
         }
         self.metrics.fetched_bytes.inc_by(label.size.into());
         Ok(())
+    }
+
+    /// Whether the chunk need not be fetched. A spinning disk may be half a second behind the others with
+    /// the writer's own seal, so that is waited for.
+    pub(super) async fn has_already(&self, label: &Label, epoch: Epoch) -> Result<bool, Error> {
+        let began = Instant::now();
+        while self.store.is_sealing(label) && began.elapsed() < HUNG_AFTER / 5 {
+            sleep(SEAL_POLL).await;
+        }
+        let holds = self.store.holds(label)?;
+        if holds {
+            self.store.check_epoch(label, epoch)?;
+        }
+        Ok(holds)
     }
 
     /// Waits until a step that reads so many bytes is within the limits, and this disk has time for it.
@@ -158,6 +178,11 @@ impl StorageService {
         Err(failure)
     }
 
+    /// How many of this node's reads are waiting for `source`.
+    pub(super) fn backlog_at(&self, source: &Source) -> usize {
+        self.reads_at.lock().get(&source.node).map_or(0, |count| Arc::strong_count(count) - 1)
+    }
+
     /// Verified blocks of a copy or a piece: at least one, and at most one for each page of `lease`.
     pub(super) async fn read_rows(
         &self,
@@ -166,6 +191,7 @@ impl StorageService {
         first_block: u32,
         lease: Lease,
     ) -> Result<Rows, Error> {
+        let _counted = self.reads_at.lock().entry(source.node).or_default().clone();
         if !source.is_hung.load(Ordering::Relaxed)
             && let Ok(read) =
                 timeout(HUNG_AFTER, self.read_from(source, chunk, first_block, lease)).await

@@ -10,7 +10,7 @@ mod rate_limiter;
 mod rebuild;
 mod transfer;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,6 +86,8 @@ pub(crate) struct StorageService {
     dialer: Dialer,
     /// The nodes that did not answer when they were last fetched from.
     silent_sources: Mutex<HashSet<NodeId>>,
+    /// Each read that is waiting for a node holds a clone of that node's entry.
+    reads_at: Mutex<HashMap<NodeId, Arc<()>>>,
     fetches: FairQueue,
     rate_limiter: RateLimiter,
     idle_time: IdleTime,
@@ -114,6 +116,7 @@ impl StorageService {
             catalog,
             dialer: node.dialer(link_config()),
             silent_sources: Mutex::default(),
+            reads_at: Mutex::default(),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
             rate_limiter: RateLimiter::default(),
             idle_time: IdleTime::default(),

@@ -25,7 +25,7 @@ struct Rebuild<'a> {
     index: usize,
     /// Those that have the same piece: leavers, strays, or this node if its own is damaged.
     originals: Vec<&'a Source>,
-    /// The rest, with their indexes. Data comes first, since it needs no decoding.
+    /// The rest, with their indexes. Among equals data comes first, since it needs no decoding.
     others: Vec<(usize, &'a Source)>,
     account: Account,
 }
@@ -48,9 +48,8 @@ impl StorageService {
         let unsummed = label(0, vec![0; geometry.row_sums(index) as usize])?;
         let draft = Draft::by_repair(unsummed.key);
         let _unfinished = Unfinished(&self.store, draft);
-        if self.store.holds(&unsummed)? {
-            // The epoch must still be checked.
-            return Ok(self.store.check_epoch(&unsummed, fetch.epoch)?);
+        if self.has_already(&unsummed, fetch.epoch).await? {
+            return Ok(());
         }
 
         let positions = fetch.source_positions.iter().map(|&position| index_at(&coded, position));
@@ -125,7 +124,7 @@ impl<'a> Rebuild<'a> {
         }
         let mut is_damaged = false;
         while !is_damaged && let Some(&original) = self.originals.last() {
-            self.service.pace(cost, limits).await;
+            self.pace(cost, limits).await;
             let lease = self.account.lease(rows.len() as u32).await;
             match self.read(self.index, original, rows.start, lease).await {
                 Ok(rows) => return Ok(rows),
@@ -134,7 +133,9 @@ impl<'a> Rebuild<'a> {
                 Err(_) => _ = self.originals.pop(),
             }
         }
-        self.service.pace(cost * self.coded.geometry().scheme.data() as u64, limits).await;
+        self.pace(cost * self.coded.geometry().scheme.data() as u64, limits).await;
+        // A step waits for its slowest source, and decoding costs far less than a seek.
+        self.others.sort_by_cached_key(|&(index, it)| (self.service.backlog_at(it), index));
         match self.recover(rows.clone()).await {
             // Many pieces may be damaged within a cell, and yet each row have enough that are good.
             Err(error)
@@ -145,6 +146,14 @@ impl<'a> Rebuild<'a> {
             recovered => recovered.inspect(|rows| {
                 self.service.metrics.rebuilt_blocks.inc_by(rows.blocks.len() as u64);
             }),
+        }
+    }
+
+    /// A spinning disk writes all the pieces of a round at once, so a step costs it no seek.
+    async fn pace(&self, bytes: u64, limits: FetchLimits) {
+        match self.service.store.is_spinning() {
+            true => self.service.rate_limiter.admit(bytes, limits).await,
+            false => self.service.pace(bytes, limits).await,
         }
     }
 

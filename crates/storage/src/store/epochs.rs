@@ -62,6 +62,10 @@ impl Epochs {
         self.state.lock().check(group, epoch)
     }
 
+    pub(super) fn is_claimed(&self, key: ChunkKey) -> bool {
+        self.state.lock().claims.contains_key(&key)
+    }
+
     pub(super) fn claim(
         self: &Arc<Self>,
         key: ChunkKey,

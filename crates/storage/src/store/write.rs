@@ -182,6 +182,11 @@ impl Store {
         }
     }
 
+    /// Whether a seal of the chunk has begun, and waits for the disk.
+    pub(crate) fn is_sealing(&self, label: &Label) -> bool {
+        self.core.epochs.is_claimed(label.key)
+    }
+
     /// Fails if a seal of this chunk at `epoch` would be refused for that.
     pub(crate) fn check_epoch(&self, label: &Label, epoch: Epoch) -> Result<(), Error> {
         self.claim(label, epoch).map(drop)

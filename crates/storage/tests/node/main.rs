@@ -17,11 +17,11 @@ use keelhaul_model::chunk::{
     Abandon, Append, Chunk, DropGroup, Fetch, Fetched, GroupEpoch, Health, Holding, Inventory,
     InventoryPage, NodeStatus, RaiseMinEpoch, Remove, Request, Seal, Status,
 };
-use keelhaul_model::units::{Size, Time};
+use keelhaul_model::units::{Rate, Size, Time};
 use keelhaul_model::{BLOCK_SIZE, ColumnId, Epoch, ErrorKind, GroupId, NodeId};
 use keelhaul_mux::Open;
 use keelhaul_node::{Role, Shutdown};
-use keelhaul_storage::{Config, Error, OpenError, Storage};
+use keelhaul_storage::{Config, Error, OpenError, Storage, Throttle};
 use prost::Message;
 
 use crate::harness::{Caller, Running, Sample, Site, kind};
@@ -265,6 +265,23 @@ async fn p4_f_repair_makes_a_good_copy_out_of_damaged_ones() {
     let [mended, new] = [keepers[0].status().await, keepers[2].status().await];
     assert_eq!((mended.digests[0].digest, mended.damaged_chunks), (new.digests[0].digest, 1));
     assert_eq!(new.open_chunks, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_does_not_fetch_a_chunk_whose_seal_is_waiting_for_the_disk() {
+    let site = Site::new();
+    let operations = 60.try_into().unwrap();
+    let throttle = Some(Throttle { operations, rate: Rate(0), cache: Size::mib(64) });
+    let node = site.start(Config { throttle, ..site.config("a") }).await;
+    let (keeper, sample) = (site.call(Role::Keeper, &node).await, Sample::new(1, 300 * KIB));
+    let end = sample.blocks();
+    keeper.append(&sample, 0..end, None).await.unwrap();
+    let fetch_from_nowhere = async {
+        while keeper.status().await.open_chunks > 0 {}
+        fetch(&keeper, &[&sample], &[], Epoch(1)).await
+    };
+    let seal = keeper.append(&sample, end..end, Some(Epoch(1)));
+    assert_eq!(tokio::join!(seal, fetch_from_nowhere), (Ok(()), vec![]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

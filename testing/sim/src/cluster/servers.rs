@@ -160,7 +160,7 @@ fn keeper(
         retry_window: Time(settings.retry_window),
         retention: Time(RETENTION),
         feed_retention: Time(settings.retry_window),
-        repair_rate: Rate(100_000_000),
+        repair_rate: Some(Rate(100_000_000)),
         audit_rate: settings.audit_rate.try_into().expect("it is not zero"),
         sweep_memory: None,
     }
