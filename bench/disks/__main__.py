@@ -6,7 +6,6 @@ rebuild  throttled disks die or are emptied, beside small operations and uploads
 """
 
 import argparse
-import os
 import shutil
 import signal
 import sys
@@ -14,8 +13,9 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from statistics import mean
 
-from .site import Json, Site, metric, start
+from .site import Json, is_whole, metric, start
 
 MIXED = [1, 1, 2, 3, 3]
 
@@ -42,6 +42,8 @@ streams = 8
 rate = {rate:.3f}
 """
 MEAN_UPLOAD_BYTES = 1.24e6
+# A piece has 13 blocks, of which the last is half empty.
+MEAN_BLOCK_BYTES = 16384 * 12.5 / 13
 
 SMALL = """
 [[keys]]
@@ -49,21 +51,21 @@ name = "thumbs"
 count = 10000
 prefill = true
 popularity = "uniform"
-size = { fixed = "10KiB" }
+size = {{ fixed = "10KiB" }}
 
 [[class]]
 name = "small-get"
 keys = "thumbs"
 op = "get"
 streams = 16
-rate = 5.0
+rate = {gets:.2f}
 
 [[class]]
 name = "small-put"
 keys = "thumbs"
 op = "put"
 streams = 16
-rate = 1.25
+rate = {puts:.2f}
 """
 
 
@@ -102,16 +104,6 @@ def total(status: Json, field: str, names: list[str] | None = None) -> int:
 
 def fullness(status: Json) -> float:
     return total(status, "used_bytes") / total(status, "capacity_bytes")
-
-
-def is_whole(status: Json) -> bool:
-    return not (status["under_replicated_chunks"] or status["moving_groups"])
-
-
-def kill(site: Site, names: list[str]) -> None:
-    processes = site.processes()
-    for name in names:
-        os.kill(processes[name]["pid"], signal.SIGKILL)
 
 
 def mixed_machine(unit_mib: int) -> list[str]:
@@ -153,7 +145,7 @@ def fill(options: argparse.Namespace) -> None:
 
         fill_to(0.85)
         if "lose" in options.then:
-            kill(site, site.machines["m5"])
+            site.kill(site.machines["m5"])
             while not is_whole(status := write(0.2)) and not seen["failed"]:
                 pass
             show("a machine lost", status)
@@ -178,7 +170,7 @@ def absence(options: argparse.Namespace) -> None:
         site.bench(uploads(150e6), 20)
         held = total(site.await_settled(), "live_bytes", names)
         before = metric(keeper, "keeper_repaired_bytes")
-        kill(site, names)
+        site.kill(names)
         failed = site.bench(uploads(1e6), 2 * dead_after_s, "--seed=2")["put"]["errors"]
         at_return = metric(keeper, "keeper_repaired_bytes")
         site.control("up", "--detach")
@@ -201,8 +193,10 @@ def rebuild(options: argparse.Namespace) -> None:
     machines[0].append(disk.format(220))
     for machine in machines[: 4 * options.ssd]:
         machine.append('settings = { throttle = { operations = 1000000, rate = "0B/s" } }')
+    # Solid-state disks can take enough of them for a p99 that is not just the slowest.
+    small = SMALL.format(gets=100, puts=50) if options.ssd else SMALL.format(gets=5, puts=1.25)
     with start(options.keelhaul, machines, ["keeper.dead_after=5s", *options.set]) as site:
-        site.bench(uploads(1e6) + downloads(10_000, 1e6) + SMALL, 1)
+        site.bench(uploads(1e6) + downloads(10_000, 1e6) + small, 1)
         site.control("down")
         throttle = ["--set=storage.throttle.operations=120", "--set=storage.throttle.cache=64MiB"]
         site.control("up", "--detach", *throttle)
@@ -211,29 +205,33 @@ def rebuild(options: argparse.Namespace) -> None:
         # Each stage draws from another number of keys, or it would find the last one's in the caches.
         counts = iter(range(9000, 0, -700))
 
+        def large_disks() -> list[Json]:
+            nodes = site.processes().items()
+            return [it for name, it in nodes if it["pid"] and name.endswith("disk-0")]
+
         def observe(stage: str) -> None:
             # The farm reads 11 bytes of a disk for each 8 that it writes.
             written = options.written_mb * 1e6 * 12
-            workload = uploads(written / 1.5) + downloads(next(counts), written * 11 / 8) + SMALL
-            live = {name: it for name, it in site.processes().items() if it["pid"]}
-            large = [it for name, it in live.items() if name.endswith("disk-0")]
-            samples = []
+            workload = uploads(written / 1.5) + downloads(next(counts), written * 11 / 8) + small
+            large, times, busy, rebuilt = large_disks(), [], [], []
             with ThreadPoolExecutor() as pool:
                 running = pool.submit(site.bench, workload, 20, "--no-prefill")
                 while not running.done():
-                    fetched = [metric(it, "storage_fetched_bytes") for it in large]
-                    busy = sum(metric(it, "storage_disk_busy_seconds") for it in large)
-                    samples.append((time.monotonic(), sum(fetched), busy / len(large)))
+                    times.append(time.monotonic())
+                    busy.append(mean(metric(it, "storage_disk_busy_seconds") for it in large))
+                    rebuilt.append([metric(it, "storage_rebuilt_blocks") for it in large])
                     time.sleep(0.25)
-            rising = [n for n in range(1, len(samples)) if samples[n][1] - samples[n - 1][1] > 5e5]
+            blocks = [sum(it) for it in rebuilt]
+            if stage == "one column":
+                blocks = list(max(zip(*rebuilt, strict=True), key=lambda it: it[-1] - it[0]))
+            rising = [n for n in range(1, len(blocks)) if blocks[n] - blocks[n - 1] > 64]
             first, last = (rising[0] - 1, rising[-1]) if rising else (0, -1)
-            seconds, fetched_bytes, busy = (
-                b - a for a, b in zip(samples[first], samples[last], strict=True)
-            )
+            seconds = times[last] - times[first]
+            speed = (blocks[last] - blocks[first]) * MEAN_BLOCK_BYTES / seconds / 1e6
             waits = {name: (it["p99_ms"], it["errors"]) for name, it in running.result().items()}
             print(
-                f"{stage}: {fetched_bytes / seconds / 1e6:.1f} MB/s rebuilt for {seconds:.1f} s, "
-                f"{len(large)} disks {busy / seconds:.0%} busy, p99 in ms and errors {waits}",
+                f"{stage}: {speed:.1f} MB/s rebuilt for {seconds:.1f} s, {len(large)} disks "
+                f"{(busy[last] - busy[first]) / seconds:.0%} busy, p99 in ms and errors {waits}",
                 flush=True,
             )
 
@@ -242,13 +240,13 @@ def rebuild(options: argparse.Namespace) -> None:
             ("one column", "m0-disk-1"),
             ("dead", "m5-disk-0"),
             ("emptied", "m6-disk-0"),
-        ):
-            kill(site, [name])
+        )[: options.stages]:
+            site.kill([name])
             if stage == "emptied":
                 shutil.rmtree(site.processes()[name]["data_dir"])
                 site.control("start", name)
-            while not metric(site.processes()["keeper-0"], "keeper_groups_moving"):
-                time.sleep(0.1)
+            else:
+                time.sleep(4)
             observe(stage)
             if stage != "emptied":
                 site.control("start", name)
@@ -268,6 +266,7 @@ def main() -> None:
     parser.add_argument("--then", nargs="*", default=[], choices=["lose", "add"], help="at 85%%")
     parser.add_argument("--ssd", action="store_true", help="rebuild: add four solid-state disks")
     parser.add_argument("--written-mb", type=float, default=1, help="rebuild: to a disk, a second")
+    parser.add_argument("--stages", type=int, default=3, help="rebuild: only the first so many")
     parser.add_argument("--set", action="append", default=[], metavar="ROLE.FIELD=VALUE")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))

@@ -1,9 +1,12 @@
 """A local cluster whose storage nodes are grouped into machines, and the load on it."""
 
 import contextlib
+import itertools
 import json
+import os
 import random
 import re
+import signal
 import subprocess
 import tempfile
 import time
@@ -18,29 +21,34 @@ Json = dict[str, Any]
 
 PATIENCE_S = 300
 
-OTHER_NODES = """
-{ name = "gateway-0", role = "gateway", machine = "host", port = 7400 },
-{ name = "keeper-0", role = "keeper", machine = "host", port = 7402 },
-"""
-
 
 class Site:
-    def __init__(self, keelhaul: Path, folder: Path, settings: list[str]) -> None:
+    def __init__(self, keelhaul: Path, folder: Path, settings: list[str], gateways: int) -> None:
+        """The first three machines have the catalog, and so many of them a gateway and a keeper."""
         self.settings = "".join('{} = "{}"\n'.format(*it.split("=")) for it in settings)
-        self.keelhaul, self.folder = keelhaul, folder
+        self.keelhaul, self.folder, self.gateways = keelhaul, folder, gateways
         self.config = f"--config={folder}/client.toml"
         # A loopback address of its own, so that its ports are free.
         self.host = f"127.{random.randrange(1, 255)}.{random.randrange(255)}.1"
-        self.nodes: list[str] = []
+        self.ports = itertools.count(7400, 2)
+        self.nodes: dict[str, str] = {}
+        self.domains: dict[str, str] = {}
         self.machines: dict[str, list[str]] = {}
         for n in range(3):
-            self.list_node(f"catalog-0-{n}", f"m{n}", 'role = "catalog", shard = 0')
+            self.list_servers(n, f"m{n}")
+
+    def list_servers(self, number: int, machine: str) -> None:
+        self.list_node(f"catalog-0-{number}", machine, 'role = "catalog", shard = 0')
+        if number < self.gateways:
+            self.list_node(f"gateway-{number}", machine, 'role = "gateway"')
+            self.list_node(f"keeper-{number}", machine, 'role = "keeper"')
 
     def list_node(self, name: str, domain: str, fields: str) -> None:
-        place = f'machine = "host", domain = "{domain}", port = {7404 + 2 * len(self.nodes)}'
-        self.nodes.append(f'{{ name = "{name}", {place}, {fields} }},\n')
+        place = f'machine = "host", domain = "{domain}", port = {next(self.ports)}'
+        self.nodes[name] = f'{{ name = "{name}", {place}, {fields} }},\n'
+        self.domains[name] = domain
         machine = f'host = {{ host = "{self.host}", cores = 6, memory = "64GiB" }}'
-        text = f"nodes = [{OTHER_NODES}{''.join(self.nodes)}]\n[machines]\n{machine}\n"
+        text = f"nodes = [{''.join(self.nodes.values())}]\n[machines]\n{machine}\n"
         (self.folder / "topology.toml").write_text(f"{text}[settings]\n{self.settings}")
 
     def list_machine(self, disks: list[str]) -> None:
@@ -55,6 +63,14 @@ class Site:
 
     def processes(self) -> dict[str, Json]:
         return {it["name"]: it for it in json.loads(self.control("status", "--json"))["nodes"]}
+
+    def kill(self, names: list[str], how: signal.Signals = signal.SIGKILL) -> None:
+        """Returns once they have ended."""
+        processes = self.processes()
+        for name in names:
+            os.kill(processes[name]["pid"], how)
+        while any(it["pid"] for name, it in self.processes().items() if name in names):
+            time.sleep(0.1)
 
     def status(self) -> Json:
         command = [str(self.keelhaul), "admin", "status", "--json", self.config]
@@ -84,6 +100,10 @@ class Site:
         return dict(json.loads(report.read_text())["classes"])
 
 
+def is_whole(status: Json) -> bool:
+    return not (status["under_replicated_chunks"] or status["moving_groups"])
+
+
 def metric(process: Json, name: str) -> float:
     with urllib.request.urlopen(process["metrics"], timeout=10) as page:
         pattern = rf"^keelhaul_{name}(?:_total)?(?:{{.*}})? (\S+)"
@@ -91,9 +111,11 @@ def metric(process: Json, name: str) -> float:
 
 
 @contextlib.contextmanager
-def start(keelhaul: Path, machines: list[list[str]], settings: list[str]) -> Iterator[Site]:
+def start(
+    keelhaul: Path, machines: list[list[str]], settings: list[str], gateways: int = 1
+) -> Iterator[Site]:
     with tempfile.TemporaryDirectory(prefix="keelhaul-disks-") as folder:
-        site = Site(keelhaul, Path(folder), settings)
+        site = Site(keelhaul, Path(folder), settings, gateways)
         for disks in machines:
             site.list_machine(disks)
         # It has `cluster up` format the catalog, as it does for a topology of its own.

@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
-"""Times expiry and collection on a local cluster, and prints the figures as JSON.
+"""Times expiry, collection and recovery on a local cluster, and prints the figures as JSON.
 
 beside   Objects that are due, spread evenly among young ones. They are empty.
 churn    Objects of one chunk, from when they fall due until storage has none.
 upgrade  The census of a catalog with no counts, and then the fill of a new rule's index.
+recover  `keelhaul recover`, by its steps, and the audit that follows.
 """
 
 import argparse
 import json
 import os
 import re
+import resource
 import shutil
 import subprocess
 import tempfile
@@ -135,8 +137,27 @@ def upgrade(cluster: Cluster) -> None:
     cluster.time(indexed_and_expired_s=lambda: expired() >= cluster.args.objects)
 
 
+def recover(cluster: Cluster) -> None:
+    cluster.fill("--bucket=filled")
+    began, cpu_before = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    command = [cluster.args.binary, "recover", cluster.folder, "--yes"]
+    figures = {}
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as recovery:
+        for line in recovery.stderr or ():
+            if step := re.match("retiring|salvaged|waiting|loaded", line):
+                figures[f"{step[0]}_at_s"] = time.monotonic() - began
+    assert recovery.returncode == 0
+    figures["own_cpu_s"] = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - cpu_before
+    figures["file_mb"] = sum(it.stat().st_size for it in cluster.folder.glob("salvage-*")) / 1e6
+    print(json.dumps({name: round(it, 1) for name, it in figures.items()}), flush=True)
+    status = [cluster.args.binary, "admin", "status", f"--config={cluster.folder}/client.toml"]
+    cluster.time(
+        healthy_s=lambda: not subprocess.run(status, capture_output=True, check=False).returncode
+    )
+
+
 def main() -> None:
-    scenes = {scene.__name__: scene for scene in (beside, churn, upgrade)}
+    scenes = {scene.__name__: scene for scene in (beside, churn, upgrade, recover)}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
