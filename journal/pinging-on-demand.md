@@ -28,9 +28,8 @@ That a pool always has another gateway. With a pause every 3 s, connections that
 return, and some Rust clients had all four on the next. Their operations waited 800 ms, until those were replaced.
 
 Such a client now dials another gateway, and a test with one connection shows that it leaves within 240 ms. But the
-worst of 20 such trials was still 864 ms, with a median of 201 (a debug build, at 30% of the load). That has not been
-traced. The extra connection lasts 10 to 20 s, so it may lead to the next gateway that is paused, and the other
-gateways may still be ejected for their own pauses.
+worst of 20 such trials was still 864 ms, with a median of 201 (a debug build, at 30% of the load). That had
+[three causes](bugs/one-pause-spoils-the-next.md).
 
 The Go client used to pause for up to 20 ms before its first retry after a loss. It now goes at once, as Rust's does.
 

@@ -37,20 +37,22 @@ func (p *pool) checkForStalls() (anyOutstanding bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	busy := func(c *connection) bool { return c.load.Outstanding() > 0 }
-	anyLate := slices.ContainsFunc(p.open, func(c *connection) bool {
-		quiet := c.Quiet()
-		return busy(c) && quiet.Silence > quiet.Slack
-	})
+	leastSlack := time.Hour
+	for _, c := range p.open {
+		leastSlack = min(leastSlack, c.Quiet().Slack)
+	}
+	slackOf := func(c *connection) time.Duration { return min(c.Quiet().Slack, leastSlack+4*c.State().BestRoundTrip) }
+	anyLate := slices.ContainsFunc(p.open, func(c *connection) bool { return busy(c) && c.Quiet().Silence > slackOf(c) })
 	for _, c := range p.open {
 		quiet := c.Quiet()
 		// The others are pinged to show that the trouble is not at this end.
-		if (anyLate || busy(c)) && quiet.Unheard >= stallCheckEvery+quiet.Slack {
+		if (anyLate || busy(c)) && quiet.Unheard >= stallCheckEvery+slackOf(c) {
 			c.Ping()
 		}
 		answers := func(other *connection) bool {
 			return other.gateway != c.gateway && other.status == good && other.State().Usable && other.Quiet().Unheard < quiet.Silence/2
 		}
-		if slack := timesTheSlack * quiet.Slack; quiet.Silence > slack && slices.ContainsFunc(p.open, answers) {
+		if slack := timesTheSlack * slackOf(c); quiet.Silence > slack && slices.ContainsFunc(p.open, answers) {
 			c.load.Record(quiet.Silence, time.Now())
 			if quiet.Silence >= pollPeriod+slack {
 				c.GiveUp(false)

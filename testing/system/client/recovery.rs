@@ -165,6 +165,34 @@ async fn p6_a_a_small_operation_leaves_a_paused_gateway_before_that_is_ejected()
     eventually("one has left its only connection", async || leaves_early(1).await).await;
 }
 
+/// By then the first is ejected, and the client's detour leads to the second too.
+#[tokio::test(flavor = "multi_thread")]
+async fn p6_a_a_small_operation_leaves_as_soon_when_the_gateway_that_it_fled_to_pauses() {
+    let farm = Farm::replicated(|_| {}).await;
+    farm.put("thumb", &"x".into()).await;
+    let leaves_early = async || {
+        let (client, log) = connect(&farm.cluster, |it| {
+            (it.discover, it.connections) = (false, 1);
+            it.gateways.truncate(2);
+        });
+        client.ready().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let first = log.gateway_at(0);
+        farm.cluster.pause(&first);
+        client.head(BUCKET, "thumb", None).await.unwrap();
+        eventually("its connection has moved", async || log.connections_made() > 1).await;
+        farm.cluster.resume(&first);
+
+        let second = log.gateway_at(0);
+        farm.cluster.pause(&second);
+        let head = client.head(BUCKET, "thumb", None);
+        let head = tokio::time::timeout(Duration::from_millis(400), head).await;
+        farm.cluster.resume(&second);
+        head.is_ok_and(|it| it.is_ok())
+    };
+    eventually("an operation has left before its gateway counted as silent", leaves_early).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn p2_b_e_only_a_write_whose_end_mark_left_is_unknown() {
     let farm = Farm::single().await;

@@ -95,7 +95,12 @@ pub(super) fn run(pool: Arc<Pool>) -> impl Future<Output = ()> {
                 Ok(Ok(link)) if !link.was_cut_off => {
                     *pool.detour.link.lock() = Some(link.clone());
                     pool.changed.notify_waiters();
-                    _ = timeout(at_least(5 * SETTLE_TIME), link.connection.unusable()).await;
+                    wanted.mark_unchanged();
+                    tokio::select! {
+                        _ = timeout(at_least(5 * SETTLE_TIME), link.connection.unusable()) => {}
+                        // The other connections have followed it, and now its own gateway is in trouble.
+                        _ = wanted.changed() => wanted.mark_changed(),
+                    }
                     *pool.detour.link.lock() = None;
                     // The monitor watches over the streams that it still has.
                     pool.subchannels[subchannel].retiring.lock().push(link);

@@ -21,6 +21,8 @@ pub(super) enum Status {
     Good,
     Ejected,
     Slow,
+    /// It has [stopped answering](super::stalls), though not yet for long enough to be left.
+    Stalled,
     CutOff,
     Silent,
 }
@@ -60,6 +62,10 @@ impl Link {
     /// Whether a ping has gone unanswered, with nothing else heard, for longer than the link explains.
     pub(super) fn is_silent(&self) -> bool {
         self.connection.silence() >= SILENT_AFTER + self.connection.slack()
+    }
+
+    pub(super) fn has_stopped(&self) -> bool {
+        matches!(self.status(), Status::Stalled | Status::Silent)
     }
 
     pub(super) fn is_good(&self) -> bool {

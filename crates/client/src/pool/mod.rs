@@ -32,6 +32,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::detour::Detour;
 use self::dial::Directory;
 pub(crate) use self::link::Link;
+use self::link::Status;
 pub(crate) use self::load::Outstanding;
 use self::pacing::Turns;
 use self::route::Candidate;
@@ -148,6 +149,13 @@ impl Pool {
         self.links().chain(retiring).chain(self.detour.link()).collect()
     }
 
+    fn set_status(&self, link: &Link, status: Status) {
+        if link.status.send_if_modified(|old| std::mem::replace(old, status) != status) {
+            tracing::debug!(gateway = %link.gateway, ?status, "a connection's status changed");
+            self.changed.notify_waiters();
+        }
+    }
+
     /// Counts a small operation in the load of its connection.
     pub(crate) fn begin_small(&self, link: &Link) -> Outstanding {
         self.small_began.notify_one();
@@ -249,7 +257,7 @@ impl Pool {
         };
         let detour = self.detour.link().filter(|_| {
             route.avoid.or(route.lacking).is_some()
-                || route.is_small && self.links().any(|it| stalls::may_have_stalled(&it))
+                || route.is_small && self.links().any(|it| it.has_stopped())
         });
         let (links, candidates): (Vec<_>, Vec<_>) =
             self.links().chain(detour).map(describe).unzip();

@@ -62,6 +62,8 @@ pub(super) async fn run(pool: Arc<Pool>) {
                 Status::Silent
             } else if link.connection.is_cut_off() {
                 Status::CutOff
+            } else if link.status() == Status::Stalled && link.connection.silence() >= POLL_PERIOD {
+                Status::Stalled
             } else if slow_since.get(&link.address).is_some_and(|since| now >= *since + SETTLE_TIME)
             {
                 Status::Slow
@@ -70,10 +72,7 @@ pub(super) async fn run(pool: Arc<Pool>) {
             } else {
                 Status::Good
             };
-            if link.status.send_if_modified(|old| std::mem::replace(old, status) != status) {
-                tracing::debug!(gateway = %link.gateway, ?status, "a connection's status changed");
-                pool.changed.notify_waiters();
-            }
+            pool.set_status(link, status);
         }
         if let Some(link) = pool.link(0).filter(|link| may_be_slow(link, now))
             && compared.is_none_or(|(of, at)| of != link.welcomed_at || now >= at + COMPARE_EVERY)
