@@ -22,6 +22,10 @@ At ef32bf44 a small operation waited up to 680 ms when a leader was killed, and 
 A warm leader used to give a paused witness 100 ms, which alone was the whole target for a kill. It now gives it
 three times what the others took. It still hears every domain but one, and a cold leader waits as before.
 
+Three times was still too long. In a traced kill beside a paused storage node, there was a leader after 12 ms, and calls waited for 51.
+The others' time is mostly the leader's own, for their handshakes. With a quarter more than that, the median trial's longest wait fell
+to 30 ms (a debug build, at a third of the load; five trials before and four after).
+
 ## What the simulator found
 
 Of 234 dead leaders, five were not replaced in time. In the one that we traced to the end, the leader's last

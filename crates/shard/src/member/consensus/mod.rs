@@ -92,6 +92,9 @@ impl<L: LogReader> Consensus<L> {
     /// This member has been woken so much later than it asked. One that is catching up always is.
     pub(super) fn was_held_up(&mut self, by: Duration) {
         if self.rejoin.is_none() {
+            if by >= self.settings.election_timeout / 5 {
+                tracing::info!(?by, "this member was held up");
+            }
             self.suspicion.was_late(by);
         }
     }
@@ -104,6 +107,8 @@ impl<L: LogReader> Consensus<L> {
 
     fn suspect(&mut self) {
         if self.rejoin.is_none() {
+            let (ticks, lateness) = (self.raft.silent_ticks(), self.suspicion.lateness());
+            tracing::info!(silent_ticks = ticks, ?lateness, "suspecting the leader");
             let best = (self.raft.last(), Reverse(self.settings.rank(self.settings.id)));
             self.contest = Some(Contest { best, ticks_left: ELECTION_TICKS / 2 });
             self.raft.campaign();

@@ -197,7 +197,9 @@ impl Prover {
         wall_ms: u64,
     ) -> Result<Option<Payload>, DiskError> {
         let mut payload = match self.phase {
-            Phase::Asking(_) if self.may_begin(is_warm, now) => self.begin(is_warm, wall_ms)?,
+            Phase::Asking(_) if self.may_begin(is_warm, now) => {
+                self.begin(is_warm, (now, wall_ms))?
+            }
             Phase::Open { .. } | Phase::Stopped if self.needs_entry() => Payload::default(),
             _ => return Ok(None),
         };

@@ -19,8 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// one that is paused adds this much to each cold opening.
 const STRAGGLERS: Duration = Duration::from_millis(100);
 /// A warm leader has Raft's proof too. It gives them so many times as long as the others have taken,
-/// and at least a tenth of the above.
-const TIMES_THE_OTHERS: u32 = 3;
+/// and at least a tenth of the above. Most of that time is its own, spent on all the handshakes at once.
+const TIMES_THE_OTHERS: f32 = 1.25;
 /// Calls wait for an opening for this long. After that they are told why it has not ended.
 const USUAL_OPENING: Duration = Duration::from_millis(500);
 const MAX_DOUBTS: usize = 8;
@@ -50,7 +50,7 @@ impl Inquiry {
 
     /// Until when the last witnesses are waited for.
     fn stragglers_until(&self, is_warm: bool) -> Instant {
-        let measured = TIMES_THE_OTHERS * (self.answered - self.began);
+        let measured = (self.answered - self.began).mul_f32(TIMES_THE_OTHERS);
         self.began + if is_warm { measured.clamp(STRAGGLERS / 10, STRAGGLERS) } else { STRAGGLERS }
     }
 
@@ -183,13 +183,18 @@ impl Prover {
     }
 
     /// The entry that replays the longest tail, and begins a reign.
-    pub(super) fn begin(&mut self, is_warm: bool, wall_ms: u64) -> Result<Payload, DiskError> {
+    pub(super) fn begin(
+        &mut self,
+        is_warm: bool,
+        (now, wall_ms): (Instant, u64),
+    ) -> Result<Payload, DiskError> {
         self.links.anchor();
         let has_anchors = self.links.is_anchored();
         let inquiry = std::mem::replace(&mut self.phase, Phase::Beginning { has_anchors });
-        let Phase::Asking(Inquiry { is_repeat, tails, .. }) = inquiry else {
+        let Phase::Asking(Inquiry { began, is_repeat, tails, .. }) = inquiry else {
             unreachable!("only a leader that is asking may begin")
         };
+        tracing::info!(is_warm, waited = ?(now - began), "has heard its witnesses");
         let (mut payload, mut last) = (Payload::default(), self.applied.last_write);
         for write in tail::following(&tails, last) {
             for effect in Payload::parse(write.entry.clone().into())?.into_effects() {
