@@ -4,7 +4,7 @@ We built an executor in which the thread that the kernel wakes for a message doe
 message calls for, even its sync. It halves a put's context switches, but saves only 13 to 18% of the
 CPU, and we had asked for 30%. It was not kept. Its code is in [patches/](patches/executor.patch).
 
-**Status:** decided in the third version, and still in force.
+**Status:** decided in the third version, and still in force. What it left untried [was tried later](small-path-that-lost.md).
 
 **About the figures.** *The small machine* is six cores of a busy VM, on which one run's CPU moves by a
 third, though its counts of switches hardly move. *The large machine* is a VM of 32 EPYC cores with
