@@ -9,7 +9,7 @@ use protox::prost_reflect::prost_types::{
 const TYPED_FIELDS: &[(&str, &[&str])] = &[
     ("NodeId", &["StorageNode.id", "Topology.last_storage_id", "FormerMember.node"]),
     ("NodeIds", &["Group.members", "Group.leavers", "Fetch.sources"]),
-    ("GroupId", &["Chunk.group", "GroupEpoch.group", "FormerMember.group"]),
+    ("GroupId", &["Chunk.group", "GroupEpoch.group", "FormerMember.group", "ReadLatest.group"]),
     (
         "ColumnId",
         &[

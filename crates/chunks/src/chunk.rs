@@ -18,7 +18,7 @@ use keelhaul_model::chunk::{
 use keelhaul_model::cluster::Group;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
-use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, GroupId, NodeId, Priority};
+use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, GroupId, NameHash, NodeId, Priority};
 use keelhaul_mux::{Block, Lease};
 use keelhaul_queue::overloaded;
 use parking_lot::Mutex;
@@ -32,6 +32,7 @@ use crate::patience::Patience;
 use crate::quorum::SealRule;
 use crate::scope::RequestScope;
 use crate::timers::{DEAD_AFTER, POLL, STALL};
+use crate::topology::Topology;
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
@@ -97,8 +98,8 @@ impl Destination {
         let (mut tries, StorageClient { shared, scope }) = (0, &self.storage);
         loop {
             let topology = self.storage.topology();
-            let mut chunk =
-                self.new_chunk(topology.choose_group(priority.is_small())?, Scheme::Copies, origin);
+            let group = self.choose_group(&topology, priority, is_new_work && tries == 0)?;
+            let mut chunk = self.new_chunk(group, Scheme::Copies, origin);
             grow(&mut chunk, &blocks);
             let group = topology.group(chunk.group)?;
             let nodes = topology.writers(group);
@@ -155,6 +156,21 @@ impl Destination {
         });
     }
 
+    /// A small object's `is_first` chunk prefers its name's home, where a [guess](crate::guess) looks.
+    fn choose_group(
+        &self,
+        topology: &Topology,
+        priority: Priority,
+        is_first: bool,
+    ) -> Result<GroupId, Error> {
+        if !(priority.is_small() && is_first) {
+            return topology.choose_group(priority.is_small());
+        }
+        let name = NameHash::from(&self.upload.owner);
+        self.storage.shared.guessing.set_cached(name, false);
+        topology.choose_group_for(name)
+    }
+
     fn seal_request(&self, chunk: &Chunk, epoch: Epoch, piece: Option<Piece>) -> Seal {
         Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch, piece }
     }
@@ -191,7 +207,8 @@ pub(crate) struct OpenChunk {
 impl OpenChunk {
     pub(crate) fn new(destination: Arc<Destination>, origin: BlockPosition) -> Result<Self, Error> {
         let topology = destination.storage.topology();
-        let group = topology.choose_group(destination.storage.scope.context.priority.is_small())?;
+        let priority = destination.storage.scope.context.priority;
+        let group = destination.choose_group(&topology, priority, origin.offset == 0)?;
         let chunk = destination.new_chunk(group, Scheme::Copies, origin);
         let nodes = topology.writers(topology.group(chunk.group)?);
         Ok(Self::on(destination, chunk, nodes, topology.quorum()))

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::cache::Cache;
 use crate::coded::StripePool;
+use crate::guess::Guessing;
 use crate::hedge::Hedging;
 use crate::link::{Linker, mux_config};
 use crate::link_limit::{LinkLimit, most_links};
@@ -99,6 +100,7 @@ pub(crate) struct Shared {
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,
     topology: RwLock<Arc<Topology>>,
     pub(crate) map_doubted: Notify,
+    pub(crate) guessing: Guessing,
     small_hedging: Hedging,
     bulk_hedging: Hedging,
     /// For writing a chunk again, to another group.
@@ -129,6 +131,7 @@ impl StorageClient {
             maps,
             topology: RwLock::new(Arc::new(topology)),
             map_doubted: Notify::new(),
+            guessing: Guessing::new(),
             small_hedging: Hedging::new(MIN_HEDGE_DELAY),
             bulk_hedging: Hedging::new(BULK_HEDGE_FACTOR * MIN_HEDGE_DELAY),
             rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),

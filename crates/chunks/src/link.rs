@@ -86,16 +86,22 @@ impl Link {
 
     /// The open connection, or the result of the next dial.
     pub(crate) async fn connection(self: &Arc<Self>) -> Result<Connection, Error> {
+        match self.open_connection() {
+            Some(connection) => Ok(connection),
+            None => Box::pin(self.await_dial()).await,
+        }
+    }
+
+    /// The same, for a request that is not worth a dial.
+    pub(crate) fn open_connection(&self) -> Option<Connection> {
         self.used.store(true, Relaxed);
         if self.dozing.load(Relaxed) {
             self.needed.notify_one();
         }
-        if let State::Open(connection) = &*self.state.borrow()
-            && connection.is_usable()
-        {
-            return Ok(connection.clone());
+        match &*self.state.borrow() {
+            State::Open(connection) if connection.is_usable() => Some(connection.clone()),
+            _ => None,
         }
-        Box::pin(self.await_dial()).await
     }
 
     async fn await_dial(self: &Arc<Self>) -> Result<Connection, Error> {

@@ -197,6 +197,10 @@ impl Node {
         connection.open(open).await.map_err(|error| self.error(error))
     }
 
+    pub(crate) fn open_small_link(&self) -> Option<keelhaul_mux::Connection> {
+        self.small_link.open_connection()
+    }
+
     /// Sends a request with its whole body, and waits for the answer. Each block is let go as
     /// soon as the socket has taken it.
     pub(crate) async fn call(

@@ -19,6 +19,7 @@ use keelhaul_queue::{FairQueue, Permit, overloaded};
 
 use crate::cache::Source;
 use crate::client::StorageClient;
+use crate::guess::{EarlyRead, Guess};
 use crate::layout::{MAX_EXTENTS, Seeker};
 use crate::node::Node;
 use crate::wanted::Wanted;
@@ -143,12 +144,12 @@ impl Reader {
             None => None,
         };
         match self.account.lease(blocks).now_or_never() {
-            Some(lease) => self.start_read(start, chunk, lease, permit),
+            Some(lease) => self.start_read(start, chunk, lease, permit, None),
             None => {
                 // Memory may be waiting on our client, for whom other streams must not (P5.e).
                 drop(permit);
                 let lease = self.account.lease(blocks).await;
-                self.start_read(start, chunk, lease, None);
+                self.start_read(start, chunk, lease, None, None);
             }
         }
         Ok(())
@@ -156,6 +157,11 @@ impl Reader {
 
     /// Starts to read up to `max_blocks` more, if there is memory to spare. Returns whether it did.
     pub fn fetch_ahead(&mut self, max_blocks: u32) -> bool {
+        self.start(max_blocks, None)
+    }
+
+    /// The same, for a first read that `guess` may have made already.
+    pub fn start(&mut self, max_blocks: u32, guess: Option<Guess>) -> bool {
         let context = &self.storage.scope.context;
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
@@ -166,7 +172,7 @@ impl Reader {
             && let Some(lease) =
                 self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
         {
-            self.start_read(start, chunk, lease, permit);
+            self.start_read(start, chunk, lease, permit, guess);
             return true;
         }
         false
@@ -242,6 +248,7 @@ impl Reader {
         chunk: Chunk,
         mut lease: Lease,
         mut permit: Option<Permit>,
+        guess: Option<Guess>,
     ) {
         let wanted @ Wanted { first_block, .. } = self.wanted(start, &chunk);
         let source = self.storage.shared.config.cache.as_ref().map(|cache| {
@@ -249,6 +256,11 @@ impl Reader {
             drop(lease.split(lease.pages() - count));
             permit.take_if(|_| !matches!(source, Source::Storage(_)));
             source
+        });
+        let early = guess.and_then(|Guess { name, read }| {
+            let is_cached = matches!(source, Some(Source::Kept(_) | Source::Shared(..)));
+            self.storage.shared.guessing.set_cached(name, is_cached);
+            read
         });
         let (count, within) = (lease.pages(), self.asked_to - start);
         self.promised += count;
@@ -261,7 +273,7 @@ impl Reader {
         self.reads.push_back(maybe_done(Box::pin(async move {
             let _permit = permit;
             let wanted = Wanted { chunk: &chunk, first_block, scope: &storage.scope };
-            let from_storage = |lease| Box::pin(storage.read_any(wanted, lease, &account));
+            let from_storage = |lease| Box::pin(read(&storage, wanted, early, lease, &account));
             let blocks = match storage.shared.config.cache.as_ref().zip(source) {
                 Some((cache, source)) => {
                     let is_shared = matches!(source, Source::Shared(..));
@@ -274,6 +286,21 @@ impl Reader {
             Ok(Fetched { blocks, count, stored_at })
         })));
     }
+}
+
+async fn read(
+    storage: &StorageClient,
+    wanted: Wanted<'_>,
+    early: Option<Box<EarlyRead>>,
+    mut lease: Lease,
+    account: &Account,
+) -> Result<Vec<Block>, Error> {
+    if let Some(early) = early
+        && let Some(blocks) = early.take(storage, wanted, &mut lease).await
+    {
+        return Ok(blocks);
+    }
+    storage.read_any(wanted, lease, account).await
 }
 
 /// The node that would be asked first.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use keelhaul_model::chunk::{Chunk, Scheme};
 use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Column;
-use keelhaul_model::{Error, ErrorKind, GroupId, NodeId};
+use keelhaul_model::{Error, ErrorKind, GroupId, NameHash, NodeId};
 use keelhaul_mux::Health;
 use keelhaul_queue::RequestContext;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -21,6 +21,10 @@ use crate::node::{Node, Preference};
 const MAX_DRAWS: usize = 32;
 /// One node in ten that is down leaves one coded group in ten healthy.
 const MAX_CODED_DRAWS: usize = 128;
+
+/// A small object leaves its home if a member has twice the writes under way of another group's, and so many
+/// more. Fewer steers writes from a busy node sooner, and makes more guesses wrong.
+const HOME_SLACK: u32 = 4;
 
 pub(crate) struct Topology {
     pub(crate) map: Arc<ClusterMap>,
@@ -93,6 +97,19 @@ impl Topology {
         let lotteries = [&self.small, &self.copied];
         let best = self.choose_among(&lotteries[usize::from(!is_small)..], MAX_DRAWS);
         Ok(best.ok_or_else(|| not_in_map("a placement group".to_owned()))?.1)
+    }
+
+    /// The group that a name's small objects prefer, so that they can be [guessed](crate::guess).
+    pub(crate) fn home(&self, name: NameHash) -> Option<GroupId> {
+        if self.small.is_empty() { &self.copied } else { &self.small }.draw_for(name)
+    }
+
+    /// Picks the group for a small object: its home, unless that is unhealthy or busy.
+    pub(crate) fn choose_group_for(&self, name: NameHash) -> Result<GroupId, Error> {
+        let (drawn, now) = (self.choose_group(true)?, Instant::now());
+        let cost = |id: GroupId| Cost::of(self.nodes(&self.map.groups[id.index()].members), now);
+        let suits = |own: Cost| own.is_healthy() && own.load <= 2 * cost(drawn).load + HOME_SLACK;
+        Ok(self.home(name).filter(|home| suits(cost(*home))).unwrap_or(drawn))
     }
 
     /// Picks the group for a new coded chunk, if there is one with no member down. A chunk that

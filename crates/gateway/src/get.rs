@@ -5,11 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::FutureExt;
 use keelhaul_catalog::{Object, holds};
-use keelhaul_chunks::Reader;
+use keelhaul_chunks::{Guess, Reader};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::{Condition, Get, GetStart};
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority, Version};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NameHash, Priority, Version};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_queue::RequestContext;
@@ -30,16 +30,30 @@ const READS_PAID_AT_ONCE: u32 = 8;
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
-    let find =
-        || find(call, (&get.bucket, &get.name), (get.version, get.version_id), get.condition);
+    let find = || async {
+        let guess = guess(call, &get);
+        let (name, version) = ((&*get.bucket, &*get.name), (get.version, get.version_id));
+        find(call, name, version, get.condition).await.map(|object| (object, guess))
+    };
     let start = Box::pin(Download::start(call, call.work(find).await?, &get));
     let (mut download, reading) = start.await?;
     download.run_on(&reading).await
 }
 
+/// Asks storage for the name's bytes already, if the get is for all of whatever the name has now.
+fn guess(call: Call<'_>, get: &Get) -> Option<Guess> {
+    let is_whole = get.range.is_none_or(|range| range.kind.is_none());
+    if !is_whole || get.version.or(get.version_id).is_some() || get.condition.is_some() {
+        return None;
+    }
+    let bucket = call.session.object(Verb::Read, &get.bucket, &get.name).ok()?;
+    let name = NameHash::new(call.gateway.catalog.buckets().last_known_id(bucket)?, &get.name);
+    Some(call.storage(*call.context).guess(name, call.stream.account()))
+}
+
 /// Sends an object that has been found already.
 pub(crate) async fn send(call: Call<'_>, object: Object, get: &Get) -> Answer {
-    let (mut download, reading) = Box::pin(Download::start(call, object, get)).await?;
+    let (mut download, reading) = Box::pin(Download::start(call, (object, None), get)).await?;
     download.run_on(&reading).await
 }
 
@@ -105,7 +119,7 @@ struct Download<'a> {
 impl<'a> Download<'a> {
     async fn start(
         call: Call<'a>,
-        object: Object,
+        (object, guess): (Object, Option<Guess>),
         get: &'a Get,
     ) -> Result<(Self, Reading<'a>), Error> {
         let Object { info, layout } = object;
@@ -122,7 +136,13 @@ impl<'a> Download<'a> {
         let storage = &call.storage(RequestContext { priority, deadline, ..*call.context });
         let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
         call.activity.located(account);
-        let reader = Reader::new(storage, layout, start..end, account).await?;
+        let guess = guess.filter(|_| is_small);
+        let mut reader = Reader::new(storage, layout, start..end, account).await?;
+        if guess.is_some()
+            && let Some(Ok(room @ 1..)) = call.stream.room(0).now_or_never()
+        {
+            reader.start(room, guess);
+        }
         let bucket = call.0.session.object(Verb::Read, &get.bucket, &get.name)?;
         let mut reading = Reading::of(bucket, &get.name, &info);
         reading.may_be_old = get.version.or(get.version_id).is_some();

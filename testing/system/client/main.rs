@@ -9,6 +9,7 @@ mod doubt;
 mod exec;
 mod feeds;
 mod following;
+mod guesses;
 mod guides;
 mod links;
 mod live_commands;

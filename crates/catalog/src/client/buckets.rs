@@ -225,6 +225,11 @@ impl Buckets<'_> {
         Ok(former.unwrap_or_default().generation)
     }
 
+    /// The id that the bucket had when this process last looked, if it remembers. It may be stale.
+    pub fn last_known_id(self, bucket: BucketName<'_>) -> Option<BucketId> {
+        Some(self.cache.get(&bucket.tuple())?.id)
+    }
+
     pub(super) async fn resolve(self, bucket: BucketName<'_>, retry: &mut Retry) -> Result<Known> {
         Some(self.resolve_ever(bucket, Proof::Usual, retry).await?)
             .filter(|it| !it.is_gone)

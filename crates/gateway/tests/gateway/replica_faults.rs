@@ -256,3 +256,17 @@ async fn p4_f_a_block_is_served_while_any_copy_of_it_is_good() {
     (0..3).for_each(|node| cluster.damage(node, in_block(10)));
     assert_eq!(peer.get("a").await, Err(ErrorKind::Unavailable));
 }
+
+/// With one salt and one size, only their ids tell the two chunks apart.
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_h_the_chunk_of_a_refused_put_is_not_served_though_storage_knows_it_as_the_latest() {
+    use keelhaul_model::object::{Condition, condition};
+
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let condition = Some(Condition { test: Some(condition::Test::Absent(true)) });
+    let if_absent = || Put { salt: 7, size: Some(1000), condition, ..put("a") };
+    peer.put_as(if_absent(), &[1; 1000]).await.unwrap();
+    assert_eq!(peer.put_as(if_absent(), &[2; 1000]).await, Err(ErrorKind::ConditionFailed));
+    peer.expect("a", &[1; 1000]).await;
+    assert_eq!(cluster.metric("guesses_total").await, 1.0);
+}

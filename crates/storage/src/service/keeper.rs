@@ -70,6 +70,7 @@ impl StorageService {
             | Operation::AwaitGrowth(_)
             | Operation::ReadOpen(_)
             | Operation::Read(_)
+            | Operation::ReadLatest(_)
             | Operation::Abandon(_)
             | Operation::Echo(_) => Err(ErrorKind::Unsupported.into()),
         }

@@ -3,6 +3,7 @@
 mod fetch;
 mod idle_time;
 mod keeper;
+mod latest;
 mod live;
 mod metrics;
 mod notes;
@@ -31,6 +32,7 @@ use tokio::time::Instant;
 use tracing::{Instrument, Span};
 
 use self::idle_time::{IdleTime, Load, Turn};
+use self::latest::Latest;
 use self::live::Watchers;
 use self::metrics::Metrics;
 use self::rate_limiter::RateLimiter;
@@ -77,6 +79,7 @@ pub(crate) struct StorageService {
     /// encrypting and copying.
     bulk_threads: LinkThreads,
     store: Arc<Store>,
+    latest: Mutex<Latest>,
     incarnation: u64,
     /// The leading keeper has these too, under the same number.
     kept_digests: Mutex<(u64, Vec<keelhaul_model::chunk::GroupDigest>)>,
@@ -110,6 +113,7 @@ impl StorageService {
             bulk_threads: LinkThreads::for_bulk("bulk", stop.clone()),
             metrics: node.register(|registry| Metrics::register(registry, &store)),
             store,
+            latest: Mutex::new(Latest::new(node.budget())),
             incarnation: rand::random(),
             kept_digests: Mutex::default(),
             map: Mutex::default(),
@@ -159,13 +163,16 @@ impl StorageService {
         let done = match operation {
             Operation::Append(append) => {
                 let key = append.id.try_into()?;
+                let name = latest::name_of(&append).filter(|_| context.priority.is_small());
                 self.append(append, context, stream).await?;
+                name.inspect(|name| self.latest.lock().insert(*name, key));
                 self.watchers.wake(key);
                 return Ok(self.appended());
             }
             Operation::Preview(preview) => Box::pin(self.preview(preview, context, stream)).await,
             Operation::AwaitGrowth(wait) => return Box::pin(self.await_growth(wait, stream)).await,
             Operation::ReadOpen(read) => Box::pin(self.read_open(read, context, stream)).await,
+            Operation::ReadLatest(read) => return self.read_latest(read, context, stream).await,
             Operation::Read(read) if caller.role == Role::Storage => {
                 let _turn = self.idle_turn(read.urgent).await;
                 Box::pin(self.read(read, context, stream)).await

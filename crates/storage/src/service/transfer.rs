@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::checksum::BlockPosition;
-use keelhaul_model::chunk::{Append, Appended, Read, RowSums};
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{Append, Appended, ChunkId, Read, ReadLatest, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
+use keelhaul_model::{BLOCK_SIZE, ColumnId, Error, ErrorKind, NameHash, Priority};
 use keelhaul_mux::{Account, Block, Page, ServerStream};
 use keelhaul_queue::RequestContext;
 use prost::Message;
@@ -115,6 +116,23 @@ impl StorageService {
         self.metrics.received_bytes.inc_by(bytes);
         self.rate_limiter.note_served(bytes);
         Ok(blocks)
+    }
+
+    pub(super) async fn read_latest(
+        &self,
+        ReadLatest { name, group }: ReadLatest,
+        context: &RequestContext,
+        stream: &ServerStream,
+    ) -> Result<Bytes, Error> {
+        let (key, column) = (self.latest.lock().get(NameHash(name)), ColumnId(group.0));
+        let Some(key) = key.filter(|key| self.store.size_of(column, *key).is_ok()) else {
+            return Ok(Bytes::new());
+        };
+        let id = ChunkId::from(key);
+        let read = Read { id: Some(id), column, blocks: MAX_TRANSFER_BLOCKS, ..Read::default() };
+        let _counted = self.metrics.begin(&Operation::Read(read));
+        self.read(read, context, stream).await?;
+        Ok(id.encode_to_vec().into())
     }
 
     pub(super) async fn read(
