@@ -18,6 +18,12 @@ The second row is a hazard of real clusters too: gateways that are short of CPU 
 
 The rehearsals found [two](bugs/full-disks-and-repair.md) [kinds](bugs/repair-races-slow-seals.md) of bug.
 
+## The step in space
+
+After the lost machine, the spinning disks stayed over three points fuller with the same contents. We feared blocks that repair had leaked, and
+measured each kind of file in another run. The heap was as before, and `.small` files had gone from 0.7% to 5.0%. Each such segment is twice the last, up to a
+32nd of the disk, and two are kept ready. That is 64 MiB of a real disk, so we left it. We did not widen the rig's limits, which had been set before the first run.
+
 ## Judging expiry
 
 To leave the expiring keys out of the history was simplest, but they are nearly all the bytes. The checker instead adds a delete in doubt for
