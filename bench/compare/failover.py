@@ -35,7 +35,7 @@ def rust_load(place: Site, seconds: int, *flags: str) -> Iterator[dict[str, Any]
     with running([[*place.bench, "--no-prefill", *timing, *flags, f"--json={file}"]]) as [client]:
         time.sleep(WARMUP_S + 1)
         yield report
-        wait_for(client, place.folder)
+        wait_for(client, place.folder, seconds)
     if not file.exists():
         raise Failed("the load generator wrote no report")
     report |= json.loads(file.read_text())

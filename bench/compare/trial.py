@@ -110,13 +110,13 @@ def load(rig: Rig, cluster: Cluster, flags: list, folder: Path, show: bool) -> d
     }
 
 
-def wait_for(client: subprocess.Popen, folder: Path) -> None:
-    deadline = time.monotonic() + MAX_SECONDS
+def wait_for(client: subprocess.Popen, folder: Path, planned_s: int = 0) -> None:
+    deadline = time.monotonic() + planned_s + MAX_SECONDS
     while client.poll() is None:
         if shutil.disk_usage(folder).free < MIN_FREE_BYTES:
             raise Failed("stopped before it filled the disk")
         if time.monotonic() > deadline:
-            raise Failed(f"stopped after {MAX_SECONDS} s")
+            raise Failed(f"stopped after {planned_s + MAX_SECONDS} s")
         time.sleep(0.1)
 
 
