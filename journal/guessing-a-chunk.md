@@ -1,6 +1,6 @@
 # A small get asks storage by name while it asks the catalog
 
-That makes four crossings of the network in turn, where there were six. It takes up to a third off the wait for an
+That makes four crossings of the network in turn, where there were six. It takes about a quarter off the wait for an
 object that was written lately, and does nothing for others.
 
 **Status:** in force. [The chapter](../docs/design/guesses.md) has the rules.
@@ -26,18 +26,20 @@ floor for six such hops is about 310 us. So only fewer hops in turn can gain muc
 | Waits in ms | Without | With |
 |---|---|---|
 | The prototype in that patch, which always writes to the home: `lone-get`, median, one run on five cores | 0.67 | 0.45 |
+| 480 gets a second of what 180 puts a second have written, with no cache (a debug build on five cores): median | 1.86, 1.44, 1.31 | 1.46, 1.10, 0.98 |
+| ... p99 | 5.98, 3.42, 3.20 | 5.09, 3.09, 2.72 |
 | `farm-mix` for 7 s on 32 cores: get, median | 1.53, 1.47, 1.55 | 1.50, 1.42, 1.22 |
 | ... p99 | 4.32, 4.13, 4.45 | 4.19, 3.89, 3.54 |
 | ... put, p99 | 5.66, 5.95, 6.62 | 6.08, 6.01, 5.76 |
 | ... CPU seconds a GB | 6.77, 6.50, 6.66 | 7.20, 7.09, 6.34 |
 | `lone-get` on 32 cores, median | 0.78, 1.33, 0.97 | 0.74, 1.26, 0.99 |
 
-The rows for 32 cores are of one `make build`, with a switch, in random order, with the gateway's cache on. That VM's host was
+In the second workload, half of the gets asked for a range that covers the object, and so made no guess. The rows for 32 cores are of one `make build`, with a switch, in random order, with the gateway's cache on. That VM's host was
 busy: its cores waited for 44 to 110 s in each round of 170, and a run's waits follow its CPU. So the p99's ratio of 0.90 is
 no more than likely.
 
 **`lone-get` gains nothing.** It writes its objects as fast as it can, and then only 40% of the few guesses that are made are right. With 180
-puts a second, 82 to 100% were. We think that saturated nodes are ejected for late seals, so that most objects are written away from
+puts a second, all were, and 82% or more beside other heavy work. We think that saturated nodes are ejected for late seals, so that most objects are written away from
 home, but did not confirm it. Writing to an ejected node would make puts wait for a slow disk, and so was not tried.
 
 ## The choices

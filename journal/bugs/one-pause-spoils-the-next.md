@@ -9,4 +9,6 @@ With a pause every 3 s, the Rust client's longest wait was 800 to 860 ms, where 
   ping raising a connection's slack from 1 ms to 296, and the wait is four times that. For stalls, both clients now bound it by the
   least slack in the pool, plus four of the connection's best round trips.
 
+The worst of 20 trials was then 185 ms in Rust and 250 in Go, with medians of 165 and 173 (a debug build, at a third of the load).
+
 **Topic:** In the clients and commands. A detour, an ejection and a mean round trip each remembered too much.

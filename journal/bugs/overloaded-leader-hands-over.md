@@ -11,6 +11,7 @@ were enough for a hand-over. No member was held up for 100 ms, and no follower s
 occasions. And it now takes six rounds, unless the leader is stuck. A slow leader thus stays for half a second longer.
 
 The run had three cores for a debug build's servers, on a shared disk, with thumbnails of 1 KiB and hardly any bulk puts. The
-standard `overload` filled 7 GB in two minutes.
+standard `overload` filled 7 GB in two minutes. That build had the first change and not the second, and no election in those 19 minutes.
+The last eleven are unknown: the harness gave any load 1,800 s, warm-up included, and deleted the logs. It now adds the planned time.
 
 **Topic:** In the catalog. Four noisy comparisons in a row are not rare enough.
