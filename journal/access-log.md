@@ -16,6 +16,9 @@ After puts, reads and an `rm -r`, no log named an object. A studio's contract as
 | Number the batches of each process | A crash loses the tail, and no number is then missing. It also needs marks for a start and a clean stop, and a search that begins in the middle cannot tell what came before. |
 | **Each name has its batch's start and end** | Chosen. A crash, a restart, a deleted batch and a process that never saved anything are all the same case. An empty batch each minute makes silence mean loss. |
 
+At first the reader only looked for uncovered time. The check of the promises restarted a crashed gateway with its clock a few seconds behind: its new batches covered the time of the lost
+records, and no gap showed. The reader now follows each chain, and reports any that breaks off.
+
 A full buffer is the one loss that the gateway knows of, so it counts those records in a line of the next batch.
 
 ## Where S3's requests are logged
