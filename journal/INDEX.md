@@ -11,18 +11,22 @@
 ### Clients and the S3 front
 
 - [A front caches a bucket's settings for 500 ms, and a change waits that long](bucket-settings.md). So no front has to be told of a change.
+- [A front says that it is stopping before it stops](draining-a-front.md). A restart of a front ended live encoders.
 - [The S3 front escapes the ETags that other clients have stored](escaping-etags.md). One odd ETag had spoiled the listing of a whole bucket.
 - [The S3 front sends an ETag at the end of the body, and the catalog tests it](etags-at-the-commit.md). The front then keeps no state.
 - [The S3 front allows for ffmpeg, which never waits for an answer](ffmpeg-puts.md). It had reported success for streams that were incomplete.
 - [Finishing an upload takes a count, and refuses any other set of parts](finishing-an-upload.md). Joining whatever is there would cut a film short unnoticed.
+- [Over HTTP, a follow is a chunked answer, and a failed one is a reset](following-over-http.md). ffmpeg took a follow that was cut for a whole one.
 - [The S3 front is a role of the cluster, but has only a client's rights](front-as-a-role.md). It is the one process that anybody can reach.
 - [The Go client is written from the specification, in pure Go](go-client.md). It is about as fast as the Rust command line.
 - [`cp` dies at once on Ctrl-C, unless it has files to remove](interrupting-cp.md). A signal handler could save half of a piped upload.
 - [A lifecycle rule is in force only while both its bucket and the cluster map have it](lifecycle-rules.md). In the map alone, they could outlive their bucket.
+- [Large S3 bodies are hashed together, beside their sending](md5-in-lanes.md). MD5 was 30% of a put.
 - [`object_store`'s ETag is the version](object-store-etags.md). A version never comes back, as a hash of the bytes can.
 - [A URL for a prefix carries an HMAC in its path](prefix-urls.md). A presigned URL covers only one name.
 - [Python's own thread drives each operation of the Python client](python.md). No thread of the library then needs the interpreter's lock.
 - [The S3 front refuses a write that has a parameter which it does not know](refusing-unknown-parameters.md). Ignoring one had turned the delete of a part into that of the object.
+- [A gateway can serve S3 itself](s3-in-a-gateway.md). One hop of TLS fewer for each byte.
 - [S3's versions are the cluster's own, and only a signed request may name one](s3-version-ids.md). A public bucket would otherwise serve what had been withdrawn.
 - [The specification was tested by writing a client from it alone](specification-gaps.md). That found thirteen gaps, none in the rules for credit.
 - [A stalled HTTP client costs the S3 front little, and holds back no other](stalled-http-clients.md). 520 stalled puts had blocked an access key.
@@ -33,6 +37,7 @@
 
 - [Each connection is assigned a gateway, and returns to it](assigning-gateways.md). Random choice left the fullest gateway at 1.3 times the mean.
 - [The keeper keeps checking that the disks have every chunk that the catalog names](audit-of-the-disks.md). 200 of 300 objects were unreadable while the cluster called itself healthy.
+- [A rebuild reads from its least busy sources](busy-sources.md). Each step waited for the slowest of six fixed sources.
 - [Small operations go to the connections that answer quickly](choosing-a-connection.md). Ejection missed noisy machines, and let slow downloads fill the other connections.
 - [A client leaves a silent gateway only when another answers](client-recovery.md). Leaving for silence alone dropped every connection at each short pause.
 - [A replaced version is collected with no fence](collecting-old-versions.md). Its upload has committed, and cannot do so again.
@@ -76,11 +81,14 @@
 
 ### Operations on objects and buckets
 
+- [An access log whose names show what is missing](access-log.md). No log had said who read an object.
 - [A generation number keeps a deleted bucket's uploads out of its successor](bucket-generations.md). Keeping the id had kept the old uploads too.
 - [A bucket that is made again keeps its id](bucket-ids.md). A write that is resent after the delete is still recognised.
 - [Any writer finishes the delete of a bucket](deleting-a-bucket.md). It then needs no lock and no timeout.
 - [A bucket's feed is one log in each range of the catalog](feed.md). A write commits its entry on its own shard, and a split copies the log whole.
 - [Versions of one name share a layout, which one record counts](kept-versions.md). A delete or an overwrite can be undone, and no bytes move.
+- [Followers meet their writer in the storage nodes](live-uploads.md). Gateways then need no links to one another, and a flush costs no commit.
+- [A mirror writes on condition, and an absent name has a number](mirror.md). A conditional write orders any number of mirrors, and a fence stops a write that is still on its way.
 - [A part is an ordinary write, and completing an upload moves no bytes](multipart.md). A transaction cannot check 10,000 parts.
 - [A copy of an object onto itself commits only over the version that it read](self-copies.md). It could undo a write that came in between.
 - [A waiting request is told only that a key may have changed](waiting-for-a-write.md). Polling costs too much, and a pushed value could be stale.
@@ -122,15 +130,24 @@
 
 - [Benchmarks compare Keelhaul with a bare relay](bare-relay.md). Keelhaul could go below the "limit" that they used before.
 - [Work is batched, but never waits for a batch](batch-without-waiting.md). The wait matters more than the CPU.
+- [Five small changes did not lower the CPU of bulk](bulk-cpu.md). What is above the floor is spread thinly.
 - [A storage node serves bulk on threads of its own](bulk-threads.md). Small requests had waited while bulk was encrypted.
 - [A read that the page cache can serve stays on its thread](cached-reads.md). Handing it to another thread cost over three times as much.
 - [A gateway keeps its shard busy, and sends it fewer batches of commands](catalog-round-trips.md). Small gets had slowed down by waiting for the catalog. About a third of the loss is back.
 - [We did not halve the cost of a small operation, and kept its hops](cost-of-small-operations.md). Every aim was missed, and this says why.
+- [A cell's first read goes past the page cache](direct-reads.md). Bringing a cell into the page cache cost three times as much as reading it.
+- [A large download is a few long ranges, and the disk writes behind them](downloads-in-ranges.md). Short ranges would lose a version that is replaced meanwhile.
+- [Python's `bytes` are allocated once, and filled without the GIL](filling-python-bytes-in-place.md). Every download had taken turns at three copies.
 - [The gateway has one work-stealing runtime, with threads to spare](gateway-threads.md). Fewer threads are cheaper, but make small requests wait.
+- [The Go client dials all its connections, and counts streams that are about to open](go-spreads-a-burst.md). Eight downloads had shared one connection.
+- [A small get asks storage by name while it asks the catalog](guessing-a-chunk.md). It saves a round trip for recent objects, and the tail is spread over every hop.
 - [Small work first in the kernel](kernel-priorities.md). Servers ask for short turns on a core, and bulk threads interrupt nobody.
+- [A lone download starts with a wide window, and a copy reads ahead](lone-transfers.md). Both waited for round trips.
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.
+- [A gateway reads a popular chunk once, in memory that it only borrows](popular-chunks.md). A hit costs the servers under half as much as a miss.
 - [The thread that has synced writes the replies](replies-after-a-sync.md). It saves waking another thread.
 - [A catalog member gives Raft one thread, clients a pool, and its log's syncs another](shard-threads.md). It had the highest peak, and keeps heartbeats away from the disk.
+- [Polling, gathered requests and a commit beside the bytes were not kept](small-path-that-lost.md). Three ways to shorten a small operation, and why none is in the product.
 - [A task runs on the thread that woke it](tasks-run-where-woken.md). Waking threads is most of a small operation's cost.
 - [A storage node serves each connection on one thread, to keep bytes in one core's cache](threads-and-caches.md). A second runtime for bulk made the gateway worse.
 - [A gateway's threads grow with its memory](threads-for-a-full-gateway.md). Eight were too few for all of the farm's streams.
@@ -183,6 +200,7 @@
 - [The tests run side by side, apart from the fault suite](test-time.md). Most of them wait, and the fault suite computes.
 - [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md). Three audits that only broke machines had missed twelve faults.
 - [The farm was run once, at the load that its network could carry](the-large-run.md). It stayed correct through twelve faults, and our short runs had counted bytes that never left the clients.
+- [A month is run as ten turnovers of very small disks](the-month.md). No run had kept full disks turning over through faults.
 - [Three limits were judged against the promises, and stay](three-limits-that-stay.md). A cursor counts, a deleted bucket leaves rows, and a damaged record keeps its blocks.
 - [Each place where the documents promised less was judged](where-the-documents-promise-less.md). Of 29, two are closed, eleven are narrower, and sixteen break no promise or cannot be otherwise.
 
@@ -230,6 +248,10 @@
 - [A put that asked to be private was served to strangers](bugs/private-put-is-public.md).
 - [One slow storage node set the speed of large uploads](bugs/slow-storage-node-paces-uploads.md).
 
+### Clients and the S3 front
+
+- [An S3 request of two commits was refused after the first](bugs/refused-after-the-first-commit.md). A key without `manage` saved an unlocked object, and got a `500`.
+
 ### In gateways and the S3 front
 
 - [A stranger at a metrics port could take all of a node's memory](bugs/abandoned-scrapes-fill-memory.md).
@@ -261,6 +283,7 @@
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
 - [After a restore, clocks decided which writes were refused](bugs/slow-gateway-refuses-writes-after-a-restore.md).
+- [A small body that arrived in parts went to the spinning disks](bugs/small-body-in-parts-goes-to-spinning-disks.md). An open chunk's class of disk follows the declared size.
 - [A nearly full gateway answered small downloads too early, and they ended as busy](bugs/small-download-is-answered-too-early.md).
 - [Small downloads kept their pages with no credit](bugs/small-downloads-keep-pages-without-credit.md).
 - [Puts that stalled inside a block stopped every other request](bugs/stalled-puts-stop-the-front.md).
@@ -312,6 +335,7 @@
 - [One failed lookup made a member delete its store](bugs/one-failed-stat-deletes-the-store.md).
 - [One thread that could not start could end a node](bugs/one-failed-thread-ends-a-node.md).
 - [One machine with two members of five came back from a snapshot, and a saved write was lost](bugs/one-restored-machine-loses-a-saved-write.md).
+- [Under overload, a healthy leader handed over](bugs/overloaded-leader-hands-over.md). Four noisy comparisons in a row are not rare enough.
 - [A move's destination waited for `resume-collection`, and the status did not ask for it](bugs/overridden-destination-waits-unasked.md).
 - [An override could go without a new era, and the status did not name the root's wait](bugs/override-begins-no-new-era.md).
 - [After the override two cluster maps had one epoch](bugs/override-forks-the-cluster-map.md).
@@ -385,6 +409,7 @@
 - [`object_store`'s `BufReader` mixes two versions](bugs/object-store-buffered-reader-mixes-two-versions.md).
 - [`object_store` reported two writes that had taken effect as definite failures](bugs/object-store-denies-a-write.md).
 - [One failed call on its data folder stopped `keelhaul serve`](bugs/one-failed-mkdir-stops-serve.md).
+- [After one gateway's pause, clients were slow to leave the next](bugs/one-pause-spoils-the-next.md). A detour, an ejection and a mean round trip each remembered too much.
 - [Only the pinned fsspec worked](bugs/only-one-fsspec-worked.md).
 - [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).
 - [A Python writer that another thread closed saved half a job](bugs/python-close-from-another-job.md).
@@ -432,6 +457,7 @@
 - [A cluster that filled up after a node's death could not be grown](bugs/full-cluster-cannot-grow-after-a-death.md).
 - [A full disk forgot damage that it had found](bugs/full-disk-forgets-known-damage.md).
 - [A full disk of small objects stayed full after deletions](bugs/full-disk-keeps-deleted-space.md).
+- [Nearly full disks failed puts, took the room of small objects, and stopped repair in silence](bugs/full-disks-and-repair.md).
 - [A node with no free block could not delete the groups that had left it](bugs/full-node-cannot-drop-groups.md).
 - [Uploads failed with `StorageFull` while a tenth of each disk was garbage](bugs/full-while-a-tenth-is-garbage.md).
 - [`--give-up` accepted any loss](bugs/give-up-accepts-any-loss.md).
@@ -454,6 +480,7 @@
 - [A disk that had turned read-only could not be read, and stopped repair](bugs/read-only-disk-blocks-repair.md).
 - [A disk that had recovered was not used to make up a lost copy](bugs/recovered-disk-is-not-used-for-repair.md).
 - [Repair deleted the last readable copy before it had written the new one](bugs/repair-deletes-the-last-copy.md).
+- [Repair rebuilt pieces that were still being sealed](bugs/repair-races-slow-seals.md).
 - [A dead node's groups went to a node that could not copy them, and stayed there](bugs/repair-waits-for-a-cut-off-node.md).
 - [A restart turned a known loss into healthy](bugs/restart-forgets-known-loss.md).
 - [Under fast writes the scrubber never left its first group](bugs/scrubber-chases-new-chunks.md).
