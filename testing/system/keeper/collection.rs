@@ -379,7 +379,11 @@ fn p2_f_what_an_old_disk_brings_back_is_deleted_and_not_copied() {
     std::fs::rename(backup, disk).unwrap();
     cluster.start_node("storage-0");
     cluster.wait_healthy();
-    assert_eq!(held_bytes(&cluster.admin_status()), held);
+    // Health promises that the newer chunks are back, but garbage is no ill health.
+    assert!(held_bytes(&cluster.admin_status()) >= held);
+    let healthy_at = Instant::now();
+    wait_until("the garbage has gone", || held_bytes(&cluster.admin_status()) == held);
+    assert!(healthy_at.elapsed() < Duration::from_secs(5));
     wait_until("only the newer chunks were copied", || {
         cluster.keeper_metric("repaired_chunks_total") == copies_due
     });

@@ -45,6 +45,7 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
             "#threads",
             "#capacity",
             "#throttle",
+            "#repair_rate",
             "#quota",
             "#token_file",
             "#tls_certificate",
