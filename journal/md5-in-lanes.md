@@ -10,6 +10,17 @@ the lanes of its vectors. Up to four bodies get a thread each.
 An S3 ETag is an MD5, and clients check it. That was 30% of the CPU of a put, and the task that sent a
 body also hashed it, so one large put ran at 0.77 of MinIO's.
 
+## What it gains
+
+MB/s, in three rounds, with the servers on six cores of an idle EPYC VM:
+
+| | Hashed in its own task | In lanes | Gain |
+|---|---|---|---|
+| 32 puts of 4 MiB, a gateway's own front | 775, 702, 836 | 930, 870, 949 | 1.20 |
+| ... a separate front | 733, 583, 690 | 797, 777, 809 | 1.16 |
+| One put of 256 MiB, a gateway's own front | 281, 265, 290 | 516, 517, 558 | 1.84 |
+| ... a separate front | 288, 269, 296 | 453, 492, 472 | 1.64 |
+
 ## The library
 
 MB/s on one core of a busy Zen 5, with 16 KiB for each body at a time:
@@ -46,6 +57,7 @@ An upload sends whole stripes, and a queue that is shorter than one runs dry whi
 
 Lanes fill only when hashing falls behind. With 32 puts on three cores, the thread mostly found one or two
 queues, and spent three times as long in ordinary code as in vectors. So the design caps MD5 at a core for
-each 32 bodies, and saves little below about 700 MB/s.
+each 32 bodies, and saves little below about 700 MB/s. Having an idle thread wait 1 ms for more bodies made the
+first row worse: 868, 779 and 848.
 
 **Topic:** Clients and the S3 front. MD5 was 30% of a put.

@@ -11,6 +11,26 @@ strangers' HTTP beside a node's key.
 Each process that a byte crosses costs about a second a GB: two passes of AES, and five copies. Through a
 front, gets of 4 MiB ran at 0.62 of SeaweedFS's, and no size of buffer changed that.
 
+## What it gains
+
+MB/s over HTTPS, in three alternating rounds, with the servers on six cores of an idle EPYC VM. The figures
+beside the peers are in [the benchmarks](../docs/benchmarks.md#s3-over-https).
+
+| | `ef32bf44` | A separate front | In the gateway | Its own gain |
+|---|---|---|---|---|
+| Popular gets of 4 MiB | | 1,892, 1,512, 1,833 | 3,059, 2,428, 3,017 | 1.65 |
+| Other gets | 1,176, 1,066, 1,004 | 1,104, 1,142, 1,199 | 1,448, 1,468, 1,550 | 1.29 |
+| Puts | 691, 629, 681 | 797, 777, 809 | 930, 870, 949 | 1.17 |
+| One put of 256 MiB | 255, 255, 259 | 453, 492, 472 | 516, 517, 558 | 1.10 |
+| Gets of 4 KiB, thousands a second | 21.7, 19.4, 20.2 | 16.6, 15.8, 18.0 | 19.2, 21.2, 19.3 | 1.16 |
+| A small get's p99 beside the puts, ms | 43, 57, 51 | | 24, 31, 25 | |
+
+Small gets through a separate front, with no cache, are 18% slower than at `ef32bf44`. Much else has changed
+between the two, and the cause has not been looked for.
+
+Single runs on three cores of a busy machine had promised more: 2.2 times SeaweedFS for popular gets, and
+1.7 and 1.2 to 1.55 times MinIO for other gets and for puts.
+
 ## Where to join the two
 
 | Option | |
