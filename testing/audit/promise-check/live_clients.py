@@ -250,8 +250,12 @@ class Interfaces:
         reader, writer = await asyncio.open_connection(*host.split(":"))
         head = f"{method} {self.paths[method]}{name} HTTP/1.1\r\nhost: {host}\r\n{header}\r\n"
         writer.write(head.encode())
-        with contextlib.closing(writer):
+        try:
             yield reader, writer
+        except (ConnectionError, EOFError) as error:
+            raise Error("Lost", repr(error)[:80]) from None
+        finally:
+            writer.close()
 
     @staticmethod
     async def headers_of(reader: asyncio.StreamReader) -> dict[str, str]:

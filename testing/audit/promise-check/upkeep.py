@@ -76,7 +76,7 @@ async def read_and_delete_on_full_disks(nemesis: Any) -> None:
         codes += [await code_of(link.call("delete", place(name) | {3: new_key()}))]
         nemesis.claim([102], codes == ["OK"] * 2, f"a get and a delete got {codes}")
         await filling
-        await asyncio.to_thread(nemesis.heal)
+        nemesis.heal()
         for _ in range(20):
             if (code := await code_of(put(link, name))) == "OK":
                 break
