@@ -211,6 +211,9 @@ pub struct LostObject {
     pub tenant: String,
     pub bucket: String,
     pub name: String,
+    /// The loss was found only in kept versions or unfinished uploads of that name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub spares_current: bool,
 }
 
 /// One process of the cluster.

@@ -66,6 +66,27 @@ fn p1_h_objects_lost_to_a_wiped_disk_and_an_old_one_are_named() {
 }
 
 #[test]
+fn p1_h_a_lost_kept_version_is_not_blamed_on_the_current_one() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    cluster.run(&["bucket", "set", &format!("kh://{BUCKET}"), "--keep-old=30d"]);
+    cluster.wait_healthy();
+    let old = copy_disk(&cluster, "storage-1");
+    cluster.kill("storage-0");
+    let file = cluster.dir().join("film");
+    fs::write(&file, "a take").unwrap();
+    let put = || cluster.run(&["cp", file.to_str().unwrap(), &format!("kh://{BUCKET}/film")]);
+    put();
+    cluster.wipe("storage-2");
+    put_back(&cluster, "storage-1", old);
+    cluster.start_all();
+    let status = cluster.wait_status("it is lost", |it| it["lost_objects"][0]["name"] == "film");
+    assert_eq!(status["lost_objects"][0]["spares_current"], Value::Null);
+    put();
+    cluster
+        .wait_status("only the old one is", |it| it["lost_objects"][0]["spares_current"] == true);
+}
+
+#[test]
 fn p1_h_objects_lost_to_a_wiped_disk_and_a_removed_node_are_named() {
     let cluster = healthy_cluster(Cluster::builder().set("keeper.dead_after=3s"));
     let dir = cluster.dir().to_str().unwrap();

@@ -192,8 +192,12 @@ async fn check_chunks(keeper: &Keeper, survey: &Survey, problems: &mut Vec<Strin
 }
 
 fn listed(objects: &[cluster::LostObject]) -> Vec<LostObject> {
-    let convert =
-        |cluster::LostObject { tenant, bucket, name }| LostObject { tenant, bucket, name };
+    let convert = |cluster::LostObject { tenant, bucket, name, spares_current }| LostObject {
+        tenant,
+        bucket,
+        name,
+        spares_current,
+    };
     objects.iter().cloned().map(convert).collect()
 }
 
@@ -220,7 +224,8 @@ fn audit_problems(survey: &Survey) -> Vec<String> {
     if let lost @ 1.. = survey.map.keeper.lost_chunks {
         problems.push(format!(
             "{lost} chunks have no undamaged copy left, or too few pieces; bring back their disks, or write again or \
-             delete the objects in lost_objects"
+             delete the objects in lost_objects; but where it says spares_current, leave the object, and \
+             remove the old version or abort the upload that cannot be read"
         ));
     }
     if let unreachable @ 1.. = survey.map.keeper.unreachable_chunks {

@@ -1,6 +1,6 @@
 //! The chunks that one pass could not find, and how they get into the cluster map.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use keelhaul_model::BucketId;
 use keelhaul_model::chunk::Owner;
@@ -79,14 +79,15 @@ struct Counted {
     chunks: u64,
     /// By bucket id and name. Keeping the first in that order, and not the first that were found,
     /// gives each pass the same list, so that the map does not change for nothing.
-    objects: BTreeSet<(BucketId, String)>,
+    /// Each says whether its current version is affected.
+    objects: BTreeMap<(BucketId, String), bool>,
 }
 
 impl Tally {
-    pub(super) fn add_chunk_of(&self, owner: &Owner) {
+    pub(super) fn add_chunk_of(&self, owner: &Owner, is_current: bool) {
         let mut counted = self.0.lock();
         counted.chunks += 1;
-        counted.objects.insert((owner.bucket_id, owner.name.clone()));
+        *counted.objects.entry((owner.bucket_id, owner.name.clone())).or_default() |= is_current;
         if counted.objects.len() > MAX_LISTED {
             counted.objects.pop_last();
         }
@@ -102,11 +103,11 @@ impl Tally {
         if objects.is_empty() {
             return Ok((chunks, Vec::new()));
         }
-        let ids: HashSet<_> = objects.iter().map(|(id, _)| *id).collect();
+        let ids: HashSet<_> = objects.keys().map(|(id, _)| *id).collect();
         let buckets = keeper.catalog.buckets().names(|id| ids.contains(&id)).await?;
-        let named = objects.into_iter().map(|(id, name)| {
+        let named = objects.into_iter().map(|((id, name), is_current)| {
             let (tenant, bucket) = buckets.get(&id).cloned().unwrap_or_default();
-            LostObject { tenant, bucket, name }
+            LostObject { tenant, bucket, name, spares_current: !is_current }
         });
         let mut bytes = 0;
         let fits = |object: &LostObject| {

@@ -60,6 +60,8 @@ struct Place {
 /// A chunk that a record names, directly or through manifests.
 struct Reference {
     owner: Arc<Owner>,
+    /// The record is its name's current version.
+    is_current: bool,
     /// The chunk in the record itself that leads to this one.
     root: ChunkKey,
     extent: Extent,
@@ -249,10 +251,11 @@ impl<'a> Pass<'a> {
 
     /// The chunks that a manifest lists; none if it is lost or unreachable, or has been collected.
     async fn listed_by(&self, manifest: &Reference) -> Result<Vec<Reference>, Error> {
-        let Reference { owner, root, extent } = manifest;
+        let &Reference { ref owner, is_current, root, ref extent } = manifest;
         match self.keeper.storage.manifest(extent).await {
             Ok(extents) => {
-                let reference = |extent| Reference { owner: owner.clone(), root: *root, extent };
+                let reference =
+                    |extent| Reference { owner: owner.clone(), is_current, root, extent };
                 Ok(extents.into_iter().map(reference).collect())
             }
             Err(error) => match self.record_losses(std::slice::from_ref(manifest)).await? {
@@ -276,9 +279,9 @@ impl<'a> Pass<'a> {
         }
         let verdicts: Vec<_> = unfound.values().map(|of_name| self.still_named(of_name)).collect();
         let named = stream::iter(verdicts).buffer_unordered(PARALLEL_PROOFS).try_concat().await?;
-        for (Reference { owner, .. }, presence) in named {
+        for (Reference { owner, is_current, .. }, presence) in named {
             if presence == Presence::Unreachable {
-                self.findings.unreachable.add_chunk_of(owner);
+                self.findings.unreachable.add_chunk_of(owner, *is_current);
                 continue;
             }
             // Passes that only look at known losses again would fill the log.
@@ -286,10 +289,11 @@ impl<'a> Pass<'a> {
                 tracing::error!(
                     %owner.bucket_id,
                     owner.name,
+                    is_current,
                     "no copy is left of part of an object"
                 );
             }
-            self.findings.lost.add_chunk_of(owner);
+            self.findings.lost.add_chunk_of(owner, *is_current);
         }
         Ok(unfound.values().map(Vec::len).sum())
     }
@@ -341,10 +345,10 @@ impl Records {
                 if layout.extents.is_empty() {
                     let _ = sender.feed(Scanned::Record(None)).await;
                 }
-                let owner = Arc::new(owner);
+                let (owner, is_current) = (Arc::new(owner), self.0 == Referrer::Object);
                 for extent in layout.extents {
                     let root = ChunkKey::of(&extent.chunk.unwrap_or_default());
-                    let reference = Reference { owner: owner.clone(), root, extent };
+                    let reference = Reference { owner: owner.clone(), is_current, root, extent };
                     let _ = sender.feed(Scanned::Record(Some(reference))).await;
                 }
             }
