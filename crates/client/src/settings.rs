@@ -1,5 +1,8 @@
 //! A bucket's settings. When a change returns, every S3 front acts on it.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use keelhaul_model::object::ConfigureBucket;
 use keelhaul_model::object::configure_bucket::{Change, Document, Lifecycle};
 use keelhaul_model::object::request::Operation as Request;
@@ -18,6 +21,18 @@ impl Client {
     /// Stores a document of up to 7 KiB with a bucket, or with no content, removes it.
     pub async fn set_document(&self, bucket: &str, name: &str, content: Vec<u8>) -> Result<()> {
         self.change(bucket, Change::Document(Document { name: name.to_owned(), content })).await
+    }
+
+    /// The same, but only if the bucket has a document of that name. It says whether it had.
+    pub async fn replace_document(&self, bucket: &str, name: &str, content: &[u8]) -> Result<bool> {
+        let exists = AtomicBool::new(false);
+        let change = |settings: BucketSettings| {
+            exists.store(settings.documents.contains_key(name), Relaxed);
+            let content = if exists.load(Relaxed) { content.to_vec() } else { Vec::new() };
+            Change::Document(Document { name: name.to_owned(), content })
+        };
+        self.change_by(bucket, change).await?;
+        Ok(exists.load(Relaxed))
     }
 
     /// Has every S3 front refuse a URL for a prefix of this bucket.

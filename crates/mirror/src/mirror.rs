@@ -77,7 +77,7 @@ impl Mirror {
                 tracing::warn!(error = error.in_full(), "the mirror is held up");
                 sleep(RESTART_AFTER).await;
             }
-            self.save().await
+            Ok(())
         };
         tokio::select! {
             result = work => result,
@@ -113,32 +113,32 @@ impl Mirror {
             let session = Session::new(Arc::new(copier), &place, max_failures);
             let dest_origin = place.dest_origin;
             self.place.send_replace(place);
-            let is_intact =
-                async || Ok(self.dest.origin().await.map_err(Error::Dest)? == dest_origin);
-            let keep_saving = async {
-                while is_intact().await? {
-                    sleep(SAVE_EVERY).await;
-                    self.save().await?;
-                }
-                Ok(())
+            let save_if_intact = async || -> Result<bool> {
+                Ok(self.save().await?
+                    && self.dest.origin().await.map_err(Error::Dest)? == dest_origin)
             };
-            tokio::select! {
-                result = session.run(&self.place, goal) => result?,
-                result = keep_saving => result?,
-            }
-            if is_intact().await? {
+            let keep_saving = async {
+                loop {
+                    sleep(SAVE_EVERY).await;
+                    if !save_if_intact().await? {
+                        return Ok::<(), Error>(());
+                    }
+                }
+            };
+            let has_caught_up = tokio::select! {
+                result = session.run(&self.place, goal) => result.map(|()| true)?,
+                result = keep_saving => result.map(|()| false)?,
+            };
+            if has_caught_up && save_if_intact().await? {
                 return Ok(());
             }
         }
     }
 
-    async fn save(&self) -> Result<()> {
+    /// Says whether it did.
+    async fn save(&self) -> Result<bool> {
         let place = self.place.borrow().clone();
-        if place.cursor.is_empty() {
-            Ok(())
-        } else {
-            place::save(&self.dest, &self.route, place).await
-        }
+        Ok(!place.cursor.is_empty() && place::advance(&self.dest, &self.route, place).await?)
     }
 
     /// The saved place if that is still good, and otherwise the start of a full comparison.

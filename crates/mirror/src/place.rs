@@ -18,11 +18,21 @@ pub(crate) async fn load(dest: &Client, route: &Route) -> Result<Option<Place>> 
 }
 
 /// Each place is true by itself, so it does no harm to replace a later one of another mirror's.
-pub(crate) async fn save(dest: &Client, route: &Route, mut place: Place) -> Result<()> {
+pub(crate) async fn save(dest: &Client, route: &Route, place: Place) -> Result<()> {
+    store(dest, route, encode(place)).await
+}
+
+/// Saves it, unless the last one has gone: so may the objects have, with their bucket. It says which.
+pub(crate) async fn advance(dest: &Client, route: &Route, place: Place) -> Result<bool> {
+    let (name, content) = (document(route), encode(place));
+    dest.replace_document(&route.dest.bucket, &name, &content).await.map_err(Error::Dest)
+}
+
+fn encode(mut place: Place) -> Vec<u8> {
     if let Some(name) = &mut place.compared_to {
         name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
     }
-    store(dest, route, place.encode_to_vec()).await
+    place.encode_to_vec()
 }
 
 pub(crate) async fn remove(dest: &Client, route: &Route) -> Result<()> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keelhaul_client::{ErrorKind, SetOptions, Tag, WatchFrom};
 use keelhaul_lab::{Cluster, KIB, MIB, eventually};
+use rustix::process::Signal;
 
 use crate::sites::{BUCKET, Running, Site, body, mirror, single, small};
 
@@ -132,4 +133,19 @@ async fn a_new_or_empty_source_does_not_empty_the_destination() {
     west.mirror_fails(&east, "", 3, "at the destination");
     east.run("mb kh://masters");
     east.mirror_fails(&west, "", 1, "bucket set URL --feed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bucket_that_is_made_again_behind_a_mirrors_back_is_filled_again() {
+    let [east, west] = Site::pair();
+    east.put("master", 1).await;
+    let running = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
+    east.await_equal(&west).await;
+
+    running.signal(Signal::STOP);
+    west.delete("master").await;
+    west.run("rb kh://masters");
+    west.run("mb kh://masters");
+    running.signal(Signal::CONT);
+    east.await_equal(&west).await;
 }
