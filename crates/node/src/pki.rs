@@ -66,6 +66,17 @@ impl Pem {
     }
 }
 
+/// Whether two files have a certificate in common. During a rotation, one cluster's `ca.pem` has several forms.
+pub fn share_a_certificate(a: &Path, b: &Path) -> Result<bool, Error> {
+    let read = |path: &Path| {
+        files::read(path).map(|text| {
+            Vec::from_iter(CertificateDer::pem_slice_iter(text.as_bytes()).map_while(Result::ok))
+        })
+    };
+    let (a, b) = (read(a)?, read(b)?);
+    Ok(a.iter().any(|it| b.contains(it)))
+}
+
 /// Keeps the key out of logs.
 impl fmt::Debug for Pem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

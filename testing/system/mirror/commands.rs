@@ -1,12 +1,14 @@
 //! `--dest-config`, and `bucket set --feed`.
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use keelhaul_client::{ErrorKind, WatchFrom};
 use keelhaul_lab::{Cluster, MIB};
 
 use crate::copying::label;
-use crate::sites::{BUCKET, Site, body};
+use crate::sites::{BUCKET, Site, body, small};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn o_107_an_added_feed_has_every_later_write_of_every_gateway_and_shard() {
@@ -65,4 +67,35 @@ async fn cp_sync_and_mv_reach_a_second_cluster_with_the_metadata() {
     across("mv kh://masters/show kh://masters/show");
     assert_eq!(east.names().await, ["show/1.ts"]);
     assert_eq!(west.names().await, ["show", "show/1.ts"]);
+}
+
+fn refusal(site: &Site, line: &str, dest_config: &Path) -> String {
+    let mut command = site.cluster.command();
+    command.args(line.split(' ')).arg("--dest-config").arg(dest_config);
+    String::from_utf8(command.output().unwrap().stderr).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_config_from_before_a_rotation_is_not_taken_for_another_cluster() {
+    let [site] = Site::several([small]);
+    site.put("show/1.ts", 1).await;
+    let (dir, old) = (site.cluster.dir(), site.cluster.dir().join("old.toml"));
+    fs::copy(dir.join("ca.pem"), dir.join("old.pem")).unwrap();
+    fs::write(&old, fs::read_to_string(site.config()).unwrap().replace("ca.pem", "old.pem"))
+        .unwrap();
+    site.run(&format!("rotate authority {} begin", dir.display()));
+
+    let said = refusal(&site, "sync kh://masters/show kh://masters --delete", &old);
+    assert_eq!(site.names().await, ["show/1.ts"]);
+    assert!(said.contains("overlap"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_fails_says_in_which_cluster() {
+    let [east, west] = Site::pair();
+    let copy = || refusal(&east, "cp kh://masters/a kh://masters/a", &west.config());
+    assert!(copy().contains("at the source"), "{}", copy());
+    east.put("a", 1).await;
+    west.run("rb kh://masters");
+    assert!(copy().contains("to the destination"), "{}", copy());
 }

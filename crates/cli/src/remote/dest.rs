@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use keelhaul_client::{Client, Config};
+use keelhaul_node::pki::share_a_certificate;
 use keelhaul_node::token::Claims;
 
 use super::Cluster;
@@ -63,6 +64,5 @@ impl DestCluster {
 /// Whether two configs are of one tenant in one cluster.
 pub(crate) fn have_same_buckets(a: &Config, b: &Config) -> anyhow::Result<bool> {
     let tenant = |it: &Config| Claims::unverified(&it.token).map(|claims| claims.tenant);
-    let authority = |it: &Config| keelhaul_node::files::read(&it.ca);
-    Ok(tenant(a) == tenant(b) && authority(a)?.trim() == authority(b)?.trim())
+    Ok(tenant(a) == tenant(b) && share_a_certificate(&a.ca, &b.ca)?)
 }

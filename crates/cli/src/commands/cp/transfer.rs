@@ -106,8 +106,8 @@ impl Copier {
         if let Some(other) = &self.other {
             let source =
                 ObjectSource::open(&self.client, &from.bucket, &from.name, self.extras.version);
-            let source =
-                source.await.map_err(|it| unless_resent(it.into(), self.extras.key.is_some()))?;
+            let source = source.await.context("at the source");
+            let source = source.map_err(|it| unless_resent(it, self.extras.key.is_some()))?;
             let kept = source.info().metadata.clone().filter(|_| !self.replaces_metadata);
             let stored = match &self.metadata {
                 Some(changes) => metadata::merged(kept, changes, to),
@@ -115,7 +115,7 @@ impl Copier {
             };
             let (source, options) = self.prepare(source, stored);
             let put = Box::pin(other.put_parallel(&to.bucket, &to.name, source, options));
-            return Ok(output::written(put.await?));
+            return Ok(output::written(put.await.context("on the way to the destination")?));
         }
         let mut options = CopyOptions {
             key: self.extras.key.clone(),
