@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use keelhaul_client::{Config, GetOptions};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::one_minute::{eventually, eventually_some};
-use keelhaul_lab::{Cluster, MIB};
+use keelhaul_lab::{Builder, Cluster, MIB};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Get, List, Put};
@@ -62,12 +62,11 @@ impl Scene {
 
     /// Only the first gateway is filled.
     async fn with_gateways(gateways: usize, storage_nodes: usize) -> Self {
-        let cluster = Cluster::builder()
-            .caching()
-            .gateways(gateways)
-            .storage(storage_nodes)
-            .catalog_shards(1);
-        let cluster = cluster.set("gateway.node.threads=2").busy();
+        Self::of(Cluster::builder().caching().gateways(gateways).storage(storage_nodes)).await
+    }
+
+    async fn of(cluster: Builder) -> Self {
+        let cluster = cluster.catalog_shards(1).set("gateway.node.threads=2").busy();
         let cluster = cluster.gateway_memory(&format!("{BUDGET}B")).start();
         let farm = Farm::on(cluster, |config| config.connections = 1).await;
         let token = Config::load(farm.cluster.client_config()).unwrap().token;
@@ -384,7 +383,16 @@ async fn s_7_a_keeper_is_asked_though_unread_connections_hold_every_page() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_g_p5_i_sockets_that_are_not_read_leave_their_own_tenant_its_pages() {
-    let scene = Scene::new(3).await;
+    download_beside_unread_sockets(Scene::of(Cluster::builder().gateways(1).storage(3)).await)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_p5_i_sockets_that_are_not_read_hold_up_no_download_that_shares_their_reads() {
+    download_beside_unread_sockets(Scene::new(3).await).await;
+}
+
+async fn download_beside_unread_sockets(scene: Scene) {
     for name in [LARGE, SMALL] {
         let connection = scene.restart().await;
         let unread = join_all((0..16).map(|_| scene.leave_unread(name, false))).await;

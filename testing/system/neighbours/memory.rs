@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_lab::one_minute::eventually;
-use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
+use keelhaul_lab::{Builder, Cluster, KIB, MIB, random_bytes};
 
 use crate::rude::{OBJECTS, Rude, Stalled, TENANT, UPLOADS};
 
@@ -57,7 +57,11 @@ pub(crate) const ALLOCATOR_DECAY: Duration = Duration::from_millis(1200);
 const STORAGE_BUDGET: usize = 64 * MIB;
 
 async fn farm(gateway_budget: usize) -> Farm {
-    let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(1).busy();
+    farm_of(Cluster::builder().caching(), gateway_budget).await
+}
+
+async fn farm_of(cluster: Builder, gateway_budget: usize) -> Farm {
+    let cluster = cluster.gateways(1).storage(3).catalog_shards(1).busy();
     let cluster = cluster.set(&format!("storage.node.memory={STORAGE_BUDGET}B"));
     Farm::on(cluster.gateway_memory(&format!("{gateway_budget}B")).start(), |_| {}).await
 }
@@ -134,6 +138,12 @@ async fn stall_each(farm: &Farm, verbs: &[&str], connections: usize, gateway_all
 async fn p5_l_requests_that_their_client_stalls_stay_within_the_budgets() {
     let budget = 128 * MIB;
     stall_each(&farm(budget).await, STALLED_BY_THE_CLIENT, 64, budget).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_stalled_gets_that_all_reach_storage_stay_within_the_budgets() {
+    let budget = 128 * MIB;
+    stall_each(&farm_of(Cluster::builder(), budget).await, &["get"], 64, budget).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

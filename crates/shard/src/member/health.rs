@@ -248,12 +248,16 @@ mod tests {
     fn p1_f_a_stuck_leader_hands_over_though_it_has_just_done_so() {
         let (now, other) = (Instant::now(), MemberId(2));
         let mut health = health(now);
-        let mut successor = |own, term| {
+        let mut successor = |own, term, rounds| {
             let fastest = Some((Duration::from_millis(1), other));
-            (0..SLOW_ROUNDS).find_map(|_| health.successor(Some(own), fastest, Term(term), now))
+            (0..rounds).find_map(|_| health.successor(Some(own), fastest, Term(term), now))
         };
         let slow = Duration::from_millis(100);
-        assert_eq!((successor(slow, 1), successor(slow, 3)), (Some(other), None));
-        assert_eq!(successor(STUCK_AFTER, 3), Some(other), "it keeps the lead");
+        assert_eq!(
+            (successor(slow, 1, SLOW_ROUNDS), successor(slow, 3, SLOW_ROUNDS)),
+            (Some(other), None)
+        );
+        assert_eq!(successor(STUCK_AFTER, 3, 4), Some(other), "it keeps the lead");
+        assert_eq!(successor(STUCK_AFTER, 5, 4), Some(other), "it waits as long as a slow one");
     }
 }
