@@ -433,6 +433,7 @@
 - [`cluster start` succeeded for a node that then refused its data folder](bugs/start-succeeds-for-a-node-that-refuses-its-folder.md).
 - [`cluster start` took another program's answer for the node's](bugs/start-takes-a-stranger-for-the-node.md).
 - [`sync --delete --include` deleted a folder that it could not list](bugs/sync-delete-empties-a-folder-it-cannot-read.md).
+- [A mirror, a sync and a log each trusted something that had changed](bugs/the-same-name-for-something-else.md).
 - [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
 - [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [An undo destroyed the version that it replaced](bugs/undo-destroys-what-is-not-kept.md).

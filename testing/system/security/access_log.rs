@@ -240,3 +240,25 @@ async fn o_182_an_s3_request_is_logged_with_its_sender_even_if_the_front_refuses
         assert!(!json!(records).to_string().contains(secret));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_184_a_time_for_which_the_log_was_off_shows_as_a_gap() {
+    let farm = Farm::single().await;
+    let (cluster, url) = (&farm.cluster, format!("kh://{BUCKET}"));
+    turn_on(cluster, BUCKET);
+    cluster.run(&["bucket", "set", &url, "--log-to", "off"]);
+    wait_until("it has ended", || cluster.run(&["ls", "-r", "kh://audit"]).contains("ms-last"));
+    cluster.run(&["bucket", "set", &url, "--log-to", "kh://audit/logs"]);
+    farm.put("a", &random_bytes(1, 10)).await;
+    let records = await_log(cluster, "a", |log| log.iter().any(|it| it["result"] == "ok"));
+    assert_eq!(pick(&records[..1], &["operation", "result"]), json!([["gap", "stopped"]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_place_that_has_no_log_does_not_pass_for_an_empty_one() {
+    let farm = Farm::single().await;
+    turn_on(&farm.cluster, BUCKET);
+    let search = ["log", &format!("kh://{BUCKET}"), "--from=kh://audit"];
+    let output = farm.cluster.command().args(search).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has no log of"), "{output:?}");
+}

@@ -11,7 +11,10 @@ pub(super) const OVERDUE_MS: u64 = 2 * HEARTBEAT.as_millis() as u64;
 /// It is to be given the batches in the order of their names.
 ///
 /// Each process of a gateway leaves a chain of batches. Two chains overlap if its clock has been set back.
+#[derive(Default)]
 pub(super) struct Gaps {
+    /// Those that ended by then are not wanted.
+    pub(super) since_ms: u64,
     /// From when every gateway should have batches, if that is known.
     pub(super) expected_from_ms: Option<u64>,
     /// For each gateway, the latest batch of each chain that no other has followed, oldest first.
@@ -33,7 +36,7 @@ impl Gaps {
         };
         ends.push(batch.clone());
         let (covered_ms, was_stopped) = begins?;
-        let is_wanted = batch.from_ms > covered_ms.max(self.expected_from_ms.unwrap_or(0));
+        let is_wanted = batch.from_ms > covered_ms.max(self.since_ms);
         is_wanted.then(|| gap(&batch.gateway, covered_ms, Some(batch.from_ms), was_stopped))
     }
 
@@ -70,7 +73,7 @@ mod tests {
 
     #[test]
     fn o_184_a_gateway_that_falls_silent_leaves_a_gap_and_so_does_a_log_with_no_batch() {
-        let mut gaps = Gaps { expected_from_ms: Some(1000), latest: BTreeMap::new() };
+        let mut gaps = Gaps { expected_from_ms: Some(1000), ..Gaps::default() };
         assert_eq!(gaps.at_end(1000 + OVERDUE_MS, true).count(), 0);
         assert_eq!(gaps.at_end(1001 + OVERDUE_MS, true).count(), 1);
         let batch = LogBatch { gateway: "a".into(), from_ms: 1000, until_ms: 2000, is_last: false };
@@ -82,7 +85,7 @@ mod tests {
 
     #[test]
     fn o_184_a_crash_shows_though_the_gateway_returns_with_its_clock_behind() {
-        let mut gaps = Gaps { expected_from_ms: Some(0), latest: BTreeMap::new() };
+        let mut gaps = Gaps { expected_from_ms: Some(0), ..Gaps::default() };
         for (from_ms, until_ms) in [(0, 10), (500, 501), (10, 4000), (501, 4500)] {
             gaps.before(&LogBatch { gateway: "a".into(), from_ms, until_ms, is_last: false });
         }

@@ -2,7 +2,6 @@
 
 mod gaps;
 
-use std::collections::BTreeMap;
 use std::future::ready;
 use std::pin::pin;
 
@@ -84,8 +83,15 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     let (is_on, place) = (args.from.is_none(), format!("the log in kh://{}", to.bucket));
-    let expected_from_ms = is_on.then(|| to.since_ms.max(args.since.unwrap_or(0)));
-    let mut gaps = Gaps { expected_from_ms, latest: BTreeMap::new() };
+    if let Some(from) = &args.from {
+        // A mistyped place must not pass for the log of a bucket that nobody has read.
+        let first = pin!(list(&client, &to, &url.bucket, None)).try_next().await;
+        let exists = first.context(place.clone())?.is_some();
+        anyhow::ensure!(exists, "{from} has no log of kh://{}", url.bucket);
+    }
+    let since_ms = args.since.unwrap_or(0);
+    let expected_from_ms = is_on.then(|| to.since_ms.max(since_ms));
+    let mut gaps = Gaps { since_ms, expected_from_ms, ..Gaps::default() };
     let (client, to, args) = (&client, &to, &args);
     let read = move |(name, batch, object): (String, LogBatch, ObjectInfo)| async move {
         if object.size == 0 || args.since.is_some_and(|since| batch.until_ms < since) {
@@ -170,7 +176,7 @@ fn describe(record: &Record) -> String {
         let until = record.until.as_deref().unwrap_or("now");
         let what = match record.records {
             Some(count) => format!("it had no room for {count} records"),
-            None if result == "stopped" => "it had stopped".to_owned(),
+            None if result == "stopped" => "it had stopped, or the log was off".to_owned(),
             None => "its records are missing".to_owned(),
         };
         return format!("{time}  GAP until {until} at {gateway}: {what}");
