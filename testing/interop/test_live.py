@@ -79,6 +79,20 @@ class Following(PrefixCase):
                     self.assertRaises(ConnectionResetError, follower.read)
         self.assertEqual(self.names(), ["saved"])
 
+    def test_a_revoked_url_neither_feeds_followers_nor_follows(self):
+        for name in ["writing", "reading"]:
+            with self.subTest(name):
+                self.writing = self.prefix_url("", "PUT", "--live")
+                self.begin_put(name, b"first")
+                connection = self.start(self.reading + name, "GET", "")
+                follower = self.enterContext(http.client.HTTPResponse(connection))
+                follower.begin()
+                self.assertEqual(follower.read(5), b"first")
+                self.tool("keelhaul", "presign", "--revoke", getattr(self, name))
+                # Less than the front waits for a silent writer.
+                connection.settimeout(15)
+                self.assertRaises(ConnectionResetError, follower.read)
+
     def test_a_playlist_is_never_seen_in_part(self):
         self.put("a.mpd", b"old")
         self.begin_put("a.mpd", b"half")

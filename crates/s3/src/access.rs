@@ -2,7 +2,11 @@
 //! prefix, or those that a bucket gives to anyone. The cluster then checks that account's token.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt};
 use http::header::{AUTHORIZATION, HOST};
 use http::{Extensions, Method, Request, StatusCode, Uri, Version};
 use keelhaul_mux::Permit;
@@ -11,6 +15,8 @@ use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::{ListObjectsInput, ListObjectsV2Input, PostObjectInput};
 use s3s::path::S3Path;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::accounts::{Account, Accounts};
 use crate::delivery::Delivery;
@@ -26,6 +32,9 @@ use crate::{body, signed, unsupported, xml_body};
 
 /// All that a URL for a prefix can do. Its methods narrow that.
 const BY_PREFIX_URL: &[&str] = &["GetObject", "HeadObject", "PutObject", "DeleteObject"];
+
+/// How often the URL of a live upload or a follow is checked again. Longer lets a revoked one last longer.
+const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Marks a request whose URL for a prefix has been verified.
 #[derive(Clone)]
@@ -57,6 +66,35 @@ impl ByPrefixUrl {
             return Err(s3_error!(AccessDenied, "The URL has been revoked."));
         }
         Ok(())
+    }
+
+    /// Makes a live body fail once the URL is revoked. It could otherwise go on for ever, with bytes
+    /// that are newer than the revocation.
+    pub(crate) fn until_revoked<E: 'static>(
+        &self,
+        pieces: BoxStream<'static, Result<Bytes, E>>,
+        convert: fn(S3Error) -> E,
+    ) -> BoxStream<'static, Result<Bytes, E>> {
+        // In a task, or a body that stalled could leave others waiting for its read of the settings.
+        let revocation = AbortOnDropHandle::new(tokio::spawn(self.clone().revocation()));
+        let mut pieces = pieces.take_until(revocation.unwrap_or_else(S3Error::internal_error));
+        stream::poll_fn(move |cx| {
+            let next = pieces.poll_next_unpin(cx);
+            next.map(|piece| piece.or_else(|| pieces.take_result().map(convert).map(Err)))
+        })
+        .boxed()
+    }
+
+    /// Settings that cannot be read end no stream.
+    async fn revocation(self) -> S3Error {
+        loop {
+            sleep(RECHECK_PERIOD).await;
+            if let Err(error) = Box::pin(self.check_in_force()).await
+                && error.status_code() == Some(StatusCode::FORBIDDEN)
+            {
+                return error;
+            }
+        }
     }
 }
 

@@ -254,6 +254,14 @@ impl Body {
         }
     }
 
+    /// Notes the URL for a prefix by which it is put as `name`, if any.
+    pub(crate) fn by_url(mut self, url: Option<ByPrefixUrl>, name: &str) -> Self {
+        if let Some(url) = url.as_ref().filter(|it| it.delivery().is_live(name)) {
+            self.pieces = url.until_revoked(self.pieces.into_inner(), |error| error).fuse();
+        }
+        Self { url: url.map(Box::new), ..self }
+    }
+
     /// Notes the version that a part is copied from, if that is of the object which it is for.
     pub(crate) fn based_on(self, based_on: Option<u64>) -> Self {
         Self { based_on, ..self }

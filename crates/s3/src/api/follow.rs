@@ -3,10 +3,11 @@
 //! Its answer has no length, and so is chunked. The last chunk is sent only after the upload's commit:
 //! on any failure the connection is reset without one, and no cache keeps what came.
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, future};
+use futures::{Stream, StreamExt, TryStreamExt, future};
 use http::header::{ETAG, IF_MATCH, IF_RANGE, IF_UNMODIFIED_SINCE, LAST_MODIFIED};
 use keelhaul_client::{Follow, FollowOptions, ObjectInfo};
 use s3s::dto::{self, GetObjectInput, GetObjectOutput, StreamingBlob};
@@ -71,9 +72,12 @@ impl Followed {
         S3Response::with_headers(GetObjectOutput { content_range, ..output }, headers)
     }
 
-    pub(super) fn into_body(self, caller: &Caller) -> StreamingBlob {
+    pub(super) fn into_body(self, caller: &Caller, url: &ByPrefixUrl) -> StreamingBlob {
         let lease = Arc::clone(&caller.client);
-        StreamingBlob::wrap(SyncStream::new(self.into_pieces().inspect_ok(move |_| _ = &lease)))
+        let is_live = self.saved().is_none();
+        let pieces = self.into_pieces().map_err(io::Error::from).boxed();
+        let pieces = if is_live { url.until_revoked(pieces, io::Error::other) } else { pieces };
+        StreamingBlob::wrap(SyncStream::new(pieces.inspect_ok(move |_| _ = &lease)))
     }
 
     /// What comes after a range is read too, since only the commit ends a follow well.

@@ -58,7 +58,7 @@ pub(super) async fn get_object(
             Some(object) => reading.answer(target, object)?,
             None => found.live_answer(),
         };
-        answer.output.body = Some(found.into_body(caller));
+        answer.output.body = Some(found.into_body(caller, url));
         return Ok(answer);
     }
     let wait = url.map(|it| it.delivery().wait()).unwrap_or_default();

@@ -40,10 +40,10 @@ pub(super) async fn put_object(
     }
     let claims = Claims::new(&request, checksum_in!(request.input)?)?;
     let content = (request.input.body.take(), request.input.content_length);
-    let mut body = Body::received(&request, content, claims)?;
+    let mut body =
+        Body::received(&request, content, claims)?.by_url(by_prefix_url, &request.input.key);
     let PutObjectInput { bucket, key, .. } = request.input;
     let condition = conditions::for_write(&request.headers)?;
-    body.url = by_prefix_url.map(Box::new);
     // A condition must be tested, and a key must get its receipt, so such a put is never skipped.
     if let Some(overwrite) = body.url.as_mut().and_then(|it| it.overwrite.take())
         && condition.is_none()
