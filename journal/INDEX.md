@@ -281,6 +281,7 @@
 - [After a large put was damaged, its retry with the same key was refused](bugs/retry-after-bad-digest-refused.md).
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
+- [A revoked URL went on feeding followers, and following](bugs/revoked-url-stays-live.md).
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
 - [After a restore, clocks decided which writes were refused](bugs/slow-gateway-refuses-writes-after-a-restore.md).
 - [A small body that arrived in parts went to the spinning disks](bugs/small-body-in-parts-goes-to-spinning-disks.md). An open chunk's class of disk follows the declared size.
@@ -472,6 +473,7 @@
 - [A large cluster would have been unhealthy whenever groups moved](bugs/large-cluster-is-unhealthy-while-groups-move.md).
 - [An upload that committed after the audit hid the loss of its chunks](bugs/late-commit-escapes-the-audit.md).
 - [Nodes that the keeper could not reach were given up, and `apply` succeeded](bugs/live-nodes-are-given-up.md).
+- [A lost kept version was reported as its sound object](bugs/lost-kept-version-blames-its-object.md).
 - [A new cluster was unhealthy for its first second](bugs/new-cluster-is-unhealthy-for-a-second.md).
 - [A new leader gave groups to a disk that kept failing](bugs/new-leader-forgets-a-broken-disk.md).
 - [A storage node did not start on a read-only disk](bugs/no-start-on-a-read-only-disk.md).
