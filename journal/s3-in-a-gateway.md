@@ -69,7 +69,7 @@ One runtime was about 8% faster for popular gets, and no faster for puts. Batch 
 storage nodes, helped nothing here: beside bulk puts, a small S3 get's p99 was 69 ms with them and 54
 without.
 
-## What gained nothing
+## Copies and buffers
 
 On the same three cores, in three rounds. The servers' CPU in s/GB, for objects of 4 MiB:
 
@@ -81,9 +81,20 @@ On the same three cores, in three rounds. The servers' CPU in s/GB, for objects 
 | ... with buffers of 128 KiB, not 64 | 0.89 | 5.36 |
 | ... with 64 KiB unsent in the kernel, not 16 | 0.91 | |
 
-The guess had been that copies were the cost. But a quarter of a popular get's time is the first read of
-its bytes from memory, which falls to the checksum, and every copy after that is from the cache. The first
-row's two changes were committed and removed again. The rounds differed by up to 25%, so a gain of a few
-percent would not have shown.
+On those figures, the first row's two changes were committed and removed again. **That was a wrong
+conclusion.** The rounds differed by up to 25%, and the two were never taken away together. On six cores of the
+idle VM, in MB/s:
+
+| | Popular gets | Puts |
+|---|---|---|
+| rustls's records, and blocks copied | 2,887, 2,930, 3,313 | 849, 954, 987 |
+| ... with batch threads | 3,084, 3,085, 3,295 | 1,008, 889, 1,022 |
+| ... in the gateway's runtime | 3,078, 3,371, 3,435 | 957, 938, 953 |
+| ... with cubic, and 256 KiB unsent | 3,013, 3,128, 3,019 | |
+| **Our own records, and no copy** | 4,306, 3,975, 4,288 | 978, 992, 1,022 |
+| ... with 256 KiB in buffers and unsent | 4,007, 4,701, 3,748 | |
+
+Together the two make popular gets 1.46 times as fast, which would pass their target. Their shares of that
+were not measured. The price is that strangers' HTTPS meets our record layer, and not a library's.
 
 **Topic:** Clients and the S3 front. One hop of TLS fewer for each byte.
