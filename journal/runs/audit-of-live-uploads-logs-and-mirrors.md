@@ -28,5 +28,3 @@ The random load, which took most of the work, found nothing.
 so `saboteur` stands in for the program. It broke 157, 158, 160, 161, 166, 175, 180, 184, 186 and 191. For 91, 102, 156 and 167, a copy of
 the rig was edited: one more member was killed, an object was left unwritten, a version unlocked, and a leader alive.
 The checks of 43, 174, 177, 178, 181, 185, 192 and 193 have not been seen to fail.
-
-promises, and `override-of-another-shard` found 56 saved puts denied (seed 415667). The scenes of `rollbacks.py` have not been run against a planted defect.

@@ -5,6 +5,7 @@ import collections
 import contextlib
 import datetime
 import json
+import math
 import random
 import time
 from typing import Any
@@ -72,8 +73,8 @@ async def ask_a_front(load: Any) -> None:
 
 
 async def read_back(load: Any) -> None:
-    def seconds(text: str) -> float:
-        return datetime.datetime.fromisoformat(text).timestamp()
+    def seconds(text: str | None) -> float:
+        return datetime.datetime.fromisoformat(text).timestamp() if text else math.inf
 
     start = time.monotonic()
     await asyncio.sleep(4)
