@@ -340,6 +340,7 @@
 - [A move's destination waited for `resume-collection`, and the status did not ask for it](bugs/overridden-destination-waits-unasked.md).
 - [An override could go without a new era, and the status did not name the root's wait](bugs/override-begins-no-new-era.md).
 - [After the override two cluster maps had one epoch](bugs/override-forks-the-cluster-map.md).
+- [A recovery's plan called the root whole though it had forgotten a shard](bugs/plan-keeps-a-root-that-forgot-a-shard.md). The plan went only by notes that were equally old.
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bugs/queued-write-crosses-an-era.md).
 - [A range move took a catalog member past its budget](bugs/range-move-outgrows-a-members-budget.md).
 - [A recovery's plan said that a new shard may lack confirmed writes](bugs/recover-doubts-a-shard-that-is-new.md).

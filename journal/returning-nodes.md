@@ -39,6 +39,12 @@ nodes out. A copy costs operations as well as bytes, so half of the chunks now c
 Taking back every group of which a node holds anything would never copy more. But a disk that is weeks old would then
 have all its groups moving at once, for days, with most reads going to a member that lacks the chunk.
 
+## A seed that fails
+
+Seed 270308217 fails with "healthy with storage-5 back, yet name-63 cannot be read". The node returns on an old copy of its disk, which was taken after bits had been flipped
+in it. Before the scrubber gets there, the scene kills two more nodes, and expects every object to be readable. That is [unread damage](limits-of-any-design.md#unread-damage),
+which health does not cover. The scene waits for the scrubber before the absence, and should after it too. It is unchanged so far.
+
 ## A slow start
 
 The time that a node spent reading its folder was at first not counted towards `dead_after`, so that a full disk would not be given up

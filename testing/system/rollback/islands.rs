@@ -55,7 +55,8 @@ fn forget_a_shard<'a>(cluster: &'a Harness, sleepers: &[&str]) -> (Deployment<'a
     override_shard(cluster, ROOT);
     cluster.launch(&storage);
     let deployment = Deployment::of(cluster);
-    deployment.recover(&[], sleepers);
+    let plan = deployment.recover(&[], sleepers);
+    assert!(!plan.contains("shard 0: kept"), "{plan}");
     (deployment, client)
 }
 

@@ -171,6 +171,9 @@ fn losses(
     let latest = survey.answers.values().flatten().map(of).fold(survey.ledger.generation, u64::max);
     let lacking = salvage.into_iter().flat_map(Salvage::shards_that_lack_ranges);
     let mut losses = BTreeSet::from_iter(lacking.map(|shard| (shard.0, Loss::Range)));
+    losses.extend(
+        salvage.is_some_and(|it| has_forgotten_a_shard(it, best)).then_some((0, Loss::Writes)),
+    );
     let gone = survey.ledger.posts.values().filter_map(Post::shard);
     let gone = gone.filter(|shard| best.iter().all(|it| it.author().shard != *shard));
     losses.extend(gone.map(|shard| (shard, Loss::All)));
@@ -192,6 +195,16 @@ fn losses(
     }
     // Each shard's worst comes last.
     losses.into_iter().collect()
+}
+
+/// That shows the root to have lost writes, even if no note does yet.
+fn has_forgotten_a_shard(salvage: &Salvage, best: &[&Copy]) -> bool {
+    let is_listed =
+        |copy: &Copy| salvage.map.shards.iter().any(|it| it.id.0 == copy.author().shard);
+    let is_ahead = |copy: &Copy| {
+        salvage.ahead_of_the_map().any(|it| it.account.name == copy.member.account.name)
+    };
+    best.iter().any(|copy| !is_listed(copy) && is_ahead(copy))
 }
 
 /// Judges a copy by the `notes` of its shard, by their nodes' names, as a cold leader would.

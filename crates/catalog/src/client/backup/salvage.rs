@@ -92,6 +92,12 @@ impl Salvage {
             .map(|it| it.shard)
     }
 
+    /// The members that have been given a range by a later move than any that the map knows of.
+    pub fn ahead_of_the_map(&self) -> impl Iterator<Item = &Visit> {
+        let is_later = |part: &&Part| self.map.ranges.iter().all(|it| it.epoch < part.guard.epoch);
+        self.ranges.iter().filter(is_later).map(|part| &part.member)
+    }
+
     /// How many objects are in buckets that the root has lost, and the first of them.
     pub async fn orphans(&self) -> Result<(u64, Option<Owner>), BackupError> {
         let buckets = HashSet::from_iter(self.buckets().await?.iter().map(|bucket| bucket.id));
