@@ -1,10 +1,10 @@
 //! The `keelhaul admin` commands that change the cluster's policy.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use keelhaul_client::{Client, Quota};
+use keelhaul_client::{Client, ErrorKind, Quota};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{
     ExpiryRule, ExpiryTarget, Maintenance, Policy, PrepareResumption, QuotaRule, Revocation,
@@ -126,8 +126,7 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
             Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms, ..Default::default() })
         }
         Command::ResumeCollection => {
-            let prepare = Change::PrepareResumption(PrepareResumption {});
-            let seen = client.admin_policy(Some(prepare)).await?.resumption;
+            let seen = prepare_resumption(client).await?.resumption;
             Change::ResumeCollection(
                 seen.context("the gateway does not say which restore is held")?,
             )
@@ -135,6 +134,23 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
     };
     client.admin_policy(Some(change)).await?;
     Ok(())
+}
+
+/// It is refused until the keeper has audited a restored catalog, which a small one has just after
+/// `recover` returns. The wait is shorter than any recovery, so it cannot reach a later one.
+async fn prepare_resumption(client: &Client) -> keelhaul_client::Result<Policy> {
+    let deadline = Instant::now() + Duration::from_secs(10);
+    loop {
+        let answer =
+            client.admin_policy(Some(Change::PrepareResumption(PrepareResumption {}))).await;
+        if !answer.as_ref().is_err_and(|error| error.cause_kind() == ErrorKind::Invalid) {
+            return answer;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        if Instant::now() >= deadline {
+            return answer;
+        }
+    }
 }
 
 /// A bare id does not say when its token expires, so that revocation is kept for good.
