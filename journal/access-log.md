@@ -33,4 +33,9 @@ was cut off from the root shard would then have had to stop serving every bucket
 
 Batches count against quotas. A tenant can therefore stop its own log by filling its quota, which leaves a gap. Otherwise it could fill the disks by reading.
 
+## Cost
+
+`thumbs` ran on seven cores of a busy machine, in turn without and with a log. The servers' CPU for an operation was 857, 654, 648 and 566 µs without, and 727, 723, 519 and 617 with. No run had a gap.
+The noise is far over the 5% that was to be shown, so this says only that the cost is not large.
+
 **Topic:** Operations on objects and buckets. No log had said who read an object.

@@ -42,8 +42,8 @@ little time. With the tombstones, 60% of the members' CPU had gone to compaction
 
 `beside`, with a million due among 101 million on four shards and the audit slowed, expired 927,000 in
 54 s, or 17,000 a second. It was stopped there, since its folders had reached the 23 GB that were to be had:
-the members begin by sharing their table files, and compaction gives each its own. So "within a minute" is
-likely, and not shown. A run on one shard met the same limit, and gave no figure.
+the members begin by sharing their table files, and compaction gives each its own. A run on one shard met the same limit. With room to end, and the audit at its usual pace,
+the four shards took **67.5 s**, against a target of 60. All twelve members shared five cores, and used 302 s of CPU.
 
 Not measured: the census, the fill of a new index, clients' p99 during a burst of expiry, and what the tally
 costs a small put. That is two more reads of shared keys and one more write. Our one comparison overloaded
