@@ -100,8 +100,10 @@ async fn p5_e_new_chunks_avoid_a_paused_node_until_it_is_back() {
     let (cluster, peer) = Cluster::start(Plan { storage_nodes: 4, ..Plan::default() }).await;
     let map = cluster.catalog.map().await;
     let next_uses_node_0 = async || {
-        peer.put("a", b"bytes").await.unwrap();
-        map.groups[cluster.chunks("a").await[0].group.index()].members.contains(&NodeId(0))
+        // A name's small objects prefer one group, which need not have node 0.
+        let name = rand::random::<u64>().to_string();
+        peer.put(&name, b"bytes").await.unwrap();
+        map.groups[cluster.chunks(&name).await[0].group.index()].members.contains(&NodeId(0))
     };
     eventually("node 0 is used", &next_uses_node_0).await;
     cluster.relays[0].set(State::Paused);
