@@ -365,6 +365,7 @@
 
 ### In the clients and commands
 
+- [`apply` vouched for disks that it had never seen](bugs/apply-vouches-for-disks-that-it-never-saw.md).
 - [Copies, large uploads and Go calls did not keep to their timeouts](bugs/calls-outlast-or-waste-their-timeouts.md).
 - [A change gave up waiting when one request for the status timed out](bugs/change-gives-up-on-one-late-status.md).
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
@@ -422,10 +423,13 @@
 - [Python's `put_file` saved a file in `/proc` as empty](bugs/python-put-file-saves-a-proc-file-as-empty.md).
 - [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
+- [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).
+- [`admin revoke` succeeded for a word that was no token's id](bugs/revoke-succeeds-for-any-word.md).
 - [`rm -r --idempotency-key`, run again, deleted newer objects](bugs/rm-r-with-a-key-is-applied-again.md).
+- [A rotation replaced no key, or signed with the wrong one](bugs/rotation-replaces-no-key.md).
 - [A call with a short timeout spent all of it at a gateway that lacked a shard](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).
 - [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).
 - [Time spent reading a file counted against the timeout](bugs/slow-file-counts-against-the-timeout.md).
@@ -436,6 +440,7 @@
 - [`cluster start` took another program's answer for the node's](bugs/start-takes-a-stranger-for-the-node.md).
 - [`sync --delete --include` deleted a folder that it could not list](bugs/sync-delete-empties-a-folder-it-cannot-read.md).
 - [A mirror, a sync and a log each trusted something that had changed](bugs/the-same-name-for-something-else.md).
+- [A topology's invisible slips were taken as typed](bugs/topology-takes-slips-as-typed.md).
 - [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
 - [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [An undo destroyed the version that it replaced](bugs/undo-destroys-what-is-not-kept.md).

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use keelhaul_client::Client;
 use keelhaul_keeper::Roster;
-use keelhaul_keeper::status::Report;
+use keelhaul_keeper::status::{NodeReport, Report};
 use keelhaul_node::{Role, files};
 
 use crate::deploy::{self, Node, Topology};
@@ -63,11 +63,14 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
         Losses::Known => missing(&before),
         Losses::GivenUp(names) => {
             for name in names {
-                let is_listed = before.nodes.iter().any(|node| node.name == *name)
-                    || before.left_out.contains(name);
+                let is_listed =
+                    |node: &NodeReport| node.role == Role::Storage && node.name == *name;
                 ensure!(
-                    is_listed || deploy::node_dir(dir, name).exists(),
-                    "there is no node {name:?}"
+                    before.nodes.iter().any(is_listed)
+                        || before.left_out.contains(name)
+                        || deploy::holder(&deploy::node_dir(dir, name))
+                            .is_ok_and(|it| it.role == Role::Storage && it.name == *name),
+                    "there is no node {name:?} among the storage nodes, and no other can be given up"
                 );
             }
             json[Roster::GIVE_UP] = names.into();
@@ -93,7 +96,7 @@ fn confirm(warning: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn report(client: &Client) -> anyhow::Result<Report> {
+pub(crate) async fn report(client: &Client) -> anyhow::Result<Report> {
     serde_json::from_str(&client.admin_status().await?).context("a bad report")
 }
 
@@ -102,11 +105,11 @@ async fn report(client: &Client) -> anyhow::Result<Report> {
 ///
 /// A node may have answered with an empty disk or an old copy, so it also waits for the audit. It
 /// fails if objects are then missing that may not be, and otherwise says whether none is.
-pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<bool> {
+pub async fn await_settled(client: &Client, applied: &Applied) -> anyhow::Result<bool> {
     let remaining = |report: &Report| {
         if report.roster_revision < applied.revision {
             return vec!["no keeper that answers has the roster".to_owned()];
-        } else if !report.obstacles.is_empty() {
+        } else if report.roster_revision > applied.revision || !report.obstacles.is_empty() {
             return Vec::new();
         }
         let idle = report.shards.iter().filter(|shard| !shard.serves);
@@ -115,6 +118,7 @@ pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<
         report.changes.iter().cloned().chain(idle).chain(audit).collect()
     };
     let report = await_nothing(client, remaining).await?;
+    applied.expect_in_force(&report)?;
     let (verdict, missing, told) =
         (applied.judge(&report), missing(&report), applied.dir.join(TOLD));
     if verdict.is_err() && missing > 0 {
@@ -134,6 +138,17 @@ pub async fn await_settled(client: &Client, applied: Applied) -> anyhow::Result<
 }
 
 impl Applied {
+    /// The end of a later roster's moves says nothing of this one's: it may have called them off.
+    pub(crate) fn expect_in_force(&self, report: &Report) -> anyhow::Result<()> {
+        let (own, other) = (self.revision, report.roster_revision);
+        ensure!(
+            own == other,
+            "keep every disk: this command was for revision {own} of the roster, and revision {other} \
+             has taken its place. To wait for that one, run `apply` again"
+        );
+        Ok(())
+    }
+
     /// Fails unless the change may end as `report` shows.
     fn judge(&self, report: &Report) -> anyhow::Result<()> {
         ensure!(report.obstacles.is_empty(), "keep every disk: {}", report.obstacles.join("; "));

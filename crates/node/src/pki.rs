@@ -59,6 +59,13 @@ impl Pem {
         settings().map(|it| dialect.for_client(it)).map_err(Error::credentials)
     }
 
+    /// Fails unless the certificate fits its key, and one of the authorities has signed it.
+    pub fn verify(&self) -> Result<(), Error> {
+        let trust = tls::Trust::from_pem(self.ca.as_bytes()).map_err(Error::credentials)?;
+        let identity = tls::Identity::from_pem(self.certificate.as_bytes(), self.key.as_bytes());
+        trust.verify(&identity.map_err(Error::credentials)?).map_err(Error::credentials)
+    }
+
     /// The node that these belong to.
     pub fn holder(&self) -> Result<Peer, Error> {
         let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes());
@@ -103,7 +110,14 @@ impl Authority {
     pub fn load(cluster_id: &str, dir: &Path) -> Result<Self, Error> {
         let key = KeyPair::from_pem(&files::read(&dir.join("ca.key"))?);
         let certificate = files::read(&dir.join("ca.pem"))?;
-        Ok(Self::new(cluster_id, certificate, key.map_err(Error::credentials)?))
+        let authority = Self::new(cluster_id, certificate, key.map_err(Error::credentials)?);
+        authority.issue(Role::Keeper, "trial", &[])?.verify().map_err(|error| {
+            Error::credentials(format!(
+                "ca.key does not fit ca.pem in {}; is it from before the authority was rotated? ({error})",
+                dir.display()
+            ))
+        })?;
+        Ok(authority)
     }
 
     fn new(cluster_id: &str, certificate: String, key: KeyPair) -> Self {

@@ -87,6 +87,12 @@ impl Claims {
         }
     }
 
+    /// `text` as [`new`](Self::new) would write an id, if it is one.
+    pub fn parse_id(text: &str) -> Option<String> {
+        let is_id = text.len() == 32 && text.bytes().all(|it| it.is_ascii_hexdigit());
+        is_id.then(|| text.to_ascii_lowercase())
+    }
+
     /// Claims to all of a tenant's buckets, and to admin calls.
     pub fn unrestricted(tenant: &str, subject: &str, lifetime: Duration) -> Self {
         let all = Grant { bucket: "*".into(), prefix: String::new(), verbs: Verb::ALL.into() };

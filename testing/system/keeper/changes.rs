@@ -248,3 +248,54 @@ fn a_change_is_waited_for_though_a_request_for_the_status_times_out() {
     assert!(apply.wait().unwrap().success(), "{complaint:?}, and then {rest:?}");
     assert!(complaint.is_some(), "it ended before the status was late");
 }
+
+#[test]
+fn p1_b_a_removal_that_is_called_off_fails_and_deletes_nothing() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    cluster.fill("kept", 60);
+    let (dir, file) = (cluster.dir().to_str().unwrap(), cluster.dir().join("topology.toml"));
+    let (before, members) = (fs::read(&file).unwrap(), ["catalog-1-0", "catalog-1-1"]);
+    // No key can leave the shard meanwhile.
+    members.iter().for_each(|name| cluster.pause(name));
+    let mut remove = cluster.command();
+    remove.args(["cluster", "remove", dir, "shard-1"]).stderr(Stdio::piped());
+    let mut remove = remove.spawn().unwrap();
+    let mut lines = BufReader::new(remove.stderr.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.starts_with("waiting: ")).expect("it waits");
+
+    fs::write(&file, before).unwrap();
+    cluster.run(&["generate", file.to_str().unwrap(), dir]);
+    cluster.run(&["admin", "apply", dir, "--no-wait"]);
+    members.iter().for_each(|name| cluster.resume(name));
+    let said = Vec::from_iter(lines).join("\n");
+    assert!(!remove.wait().unwrap().success() && said.contains("has taken its place"), "{said}");
+    cluster.wait_healthy();
+    cluster.verify();
+}
+
+#[test]
+fn p1_b_a_node_is_not_given_another_folder_at_the_same_address() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let file = cluster.dir().join("topology.toml");
+    let before = fs::read(&file).unwrap();
+    for name in ["storage-0", "catalog-0-0"] {
+        edit_nodes(&cluster, |nodes| {
+            let node = nodes.iter_mut().find(|node| is_among(node, &[name])).unwrap();
+            node.as_table_mut().unwrap().insert("data_dir".into(), "new-disk".into());
+        });
+        let said = change(&cluster, "apply", &[]);
+        fs::write(&file, &before).unwrap();
+        assert!(said.unwrap_err().contains(&format!("{name} has its data in")));
+    }
+}
+
+#[test]
+fn p1_b_giving_up_does_not_cover_the_former_disks_of_other_nodes() {
+    let cluster = filled_cluster();
+    OLD.iter().for_each(|node| cluster.wipe(node));
+    cluster.start_all();
+    assert!(change(&cluster, "apply", &["--give-up=gateway-0"]).unwrap_err().contains("no node"));
+    cluster.wait_status("it has seen the new disks", |it| it["left_out"][2].is_string());
+    let said = change(&cluster, "apply", &["--give-up=storage-0"]).unwrap_err();
+    assert!(said.contains("storage-1") && said.contains("which were left out"), "{said}");
+}

@@ -71,3 +71,42 @@ async fn the_authority_and_the_token_key_are_replaced_with_no_connection_dropped
     farm.cluster.wait_healthy();
     farm.cluster.run(&["stat", "kh://farm/clip"]);
 }
+
+fn refusal(cluster: &Cluster, arguments: &[&str]) -> String {
+    let output = cluster.command().args(arguments).output().unwrap();
+    assert!(!output.status.success(), "{arguments:?} has succeeded");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn a_rotation_is_not_taken_for_the_rest_of_an_earlier_one() {
+    let cluster = Cluster::builder().serve();
+    let dir = cluster.dir().to_str().unwrap();
+    for kind in ["authority", "token-key"] {
+        for step in ["begin", "switch"] {
+            cluster.run(&["rotate", kind, dir, step]);
+            assert!(refusal(&cluster, &["rotate", kind, dir, "begin"]).contains("`finish`"));
+        }
+        cluster.run(&["rotate", kind, dir, "finish"]);
+        cluster.run(&["rotate", kind, dir, "begin"]);
+    }
+}
+
+#[test]
+fn an_old_copy_of_the_authoritys_key_spoils_no_certificate() {
+    let cluster = Cluster::builder().serve();
+    let (dir, key) = (cluster.dir().to_str().unwrap(), cluster.dir().join("ca.key"));
+    let old = fs::read(&key).unwrap();
+    cluster.run(&["rotate", "authority", dir, "begin"]);
+    cluster.run(&["rotate", "authority", dir, "switch"]);
+    let new = fs::read(&key).unwrap();
+    fs::write(&key, &old).unwrap();
+    cluster.run(&["rotate", "certificates", dir]);
+    assert!(refusal(&cluster, &["rotate", "authority", dir, "finish"]).contains("has not signed"));
+
+    fs::write(&key, new).unwrap();
+    cluster.run(&["rotate", "certificates", dir]);
+    cluster.run(&["rotate", "authority", dir, "finish"]);
+    fs::write(&key, old).unwrap();
+    assert!(refusal(&cluster, &["rotate", "certificates", dir]).contains("does not fit"));
+}

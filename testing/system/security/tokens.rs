@@ -96,3 +96,19 @@ async fn a_tenant_is_held_to_its_limit_and_others_are_not() {
     farm.admin(&["limit", "guest"]);
     guest(keelhaul_lab::TIMEOUT).ready().await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_succeeds_could_match_a_token() {
+    let farm = Farm::single().await;
+    let token = farm.token(&["--grant=all:*", "--subject=encoder"]);
+    let id = keelhaul_node::token::Claims::unverified(&token).unwrap().id;
+    for word in
+        ["encoder", "KHENCODER", &id[1..], "--subject=encoder\r", &format!("--subject={token}")]
+    {
+        let output = farm.cluster.command().args(["admin", "revoke", word]).output().unwrap();
+        assert!(!output.status.success(), "{word:?}");
+    }
+    assert_eq!(farm.admin(&["policy"]), "");
+    farm.admin(&["revoke", &format!("\u{feff}{}\r", id.to_uppercase())]);
+    assert!(is_refused(&farm.client_with(&token)).await);
+}

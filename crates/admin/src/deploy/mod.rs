@@ -12,20 +12,22 @@
 //! ```
 
 mod bundle;
+mod disks;
 mod entries;
 mod front;
 mod ranges;
 mod render;
 mod topology;
+mod typed;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_keeper::Roster;
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
-use keelhaul_node::{Role, files};
+use keelhaul_node::{Peer, Pem, Role, files};
 
 use crate::ledger::Ledger;
 pub use bundle::write_bundles;
@@ -55,6 +57,12 @@ pub fn config_path(dir: &Path, name: &str) -> PathBuf {
 /// The authority that [`generate`] made in `dir`.
 pub fn authority(dir: &Path) -> anyhow::Result<Authority> {
     Ok(Authority::load(files::read(&dir.join("cluster-id"))?.trim(), dir)?)
+}
+
+/// The node whose certificate is in `folder`.
+pub fn holder(folder: &Path) -> anyhow::Result<Peer> {
+    let certificate = files::read(&folder.join("node.pem"))?;
+    Ok(Pem { certificate, ca: String::new(), key: String::new() }.holder()?)
 }
 
 /// The roster that [`generate`] last wrote in `dir`.
@@ -92,9 +100,19 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
             )
         })?;
     }
-    let life = (&*cluster_id, Ledger::load(dir)?.generation);
+    let ledger = Ledger::load(dir)?;
+    let life = (&*cluster_id, ledger.generation);
     let configs = topology.nodes.iter().map(|node| render::config(topology, life, &roster, node));
     let configs = configs.collect::<anyhow::Result<Vec<_>>>()?;
+    if let Some(last) = &last {
+        for (node, config) in topology.nodes.iter().zip(&configs) {
+            match disks::check_folder(topology, dir, (last, &ledger), node, config) {
+                Err(error) if shards == Shards::MadeAnew => eprintln!("warning: {error}"),
+                Err(error) => bail!("{error}. If the cluster has never run, add `--new-catalog`"),
+                Ok(()) => {}
+            }
+        }
+    }
 
     if is_new {
         ensure!(!dir.join("nodes").exists(), "{} is missing", id_path.display());

@@ -36,9 +36,9 @@ pub(super) fn complaint(name: &str, reason: String) -> String {
 
 /// The entries that `entry` stands for, each with its name.
 pub(super) fn expand(name: &str, entry: &Table) -> Result<Vec<(String, Table)>, String> {
-    let texts = entry.values().filter_map(Value::as_str).chain([name]);
-    let mut lengths: Vec<_> =
-        texts.flat_map(pieces).filter_map(|it| Some(it.1?.length())).collect();
+    let mut template = entry.clone();
+    let all = template.iter_mut().flat_map(|it| texts(it.1)).map(|it| it.as_str()).chain([name]);
+    let mut lengths: Vec<_> = all.flat_map(pieces).filter_map(|it| Some(it.1?.length())).collect();
     lengths.dedup();
     let length = match lengths[..] {
         [] => 1,
@@ -48,14 +48,22 @@ pub(super) fn expand(name: &str, entry: &Table) -> Result<Vec<(String, Table)>, 
     };
     let instance = |step| {
         let mut entry = entry.clone();
-        for (_, value) in &mut entry {
-            if let Value::String(text) = value {
-                *text = fill(text, step);
-            }
+        for text in entry.iter_mut().flat_map(|it| texts(it.1)) {
+            *text = fill(text, step);
         }
         (fill(name, step), entry)
     };
     Ok((0..length).map(instance).collect())
+}
+
+/// The strings in `value`, however deep.
+fn texts(value: &mut Value) -> Vec<&mut String> {
+    match value {
+        Value::String(text) => vec![text],
+        Value::Array(values) => values.iter_mut().flat_map(texts).collect(),
+        Value::Table(fields) => fields.iter_mut().flat_map(|it| texts(it.1)).collect(),
+        _ => Vec::new(),
+    }
 }
 
 /// `text`, with each range replaced by its value after so many steps.
@@ -110,6 +118,13 @@ mod tests {
         let nodes: Vec<_> = topology.nodes.iter().map(describe).collect();
         assert_eq!(nodes, ["m09 10.1.0.98:7410", "m10 10.2.0.99:7410", "m11 10.3.0.100:7410"]);
         assert_eq!(topology.nodes[2].name, "s-2");
+    }
+
+    #[test]
+    fn so_do_those_in_its_settings() {
+        let text = RANGES.replace("port =", "settings.a.b = ['x{1..3}'], port =");
+        let topology: Topology = toml::from_str(&text).unwrap();
+        assert_eq!(topology.nodes[2].settings, Some("a.b = ['x3']".parse().unwrap()));
     }
 
     #[test]

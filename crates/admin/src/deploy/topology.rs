@@ -14,6 +14,7 @@ use keelhaul_node::config::Override;
 use serde::{Deserialize, Serialize};
 
 pub use super::entries::PORTS_PER_NODE;
+use super::typed;
 
 /// The copies of a chunk, in a cluster.
 const COPIES: usize = 3;
@@ -262,6 +263,7 @@ impl Topology {
             ensure!((1..=u16::MAX - PORTS_PER_NODE).contains(port), "{name}: bad port {port}");
             ensure!(s3_port.is_none() || *role == Role::Gateway, "{name}: a {role} has no s3_port");
             ensure!(*s3_port != Some(0), "{name}: bad s3_port 0");
+            data_dir.as_deref().map_or(Ok(()), typed::check_folder).context(name.clone())?;
             // A relative one is inside the node's own folder.
             if let Some(folder) = data_dir.as_ref().filter(|it| it.is_absolute())
                 && let Some(other) = folders.insert((machine, folder), name)
@@ -298,7 +300,7 @@ impl Topology {
         let mut spellings = BTreeMap::new();
         for node in &self.nodes {
             let (name, domain) = (&node.name, self.domain(node));
-            let plain = domain.trim().to_lowercase().replace([' ', '_'], "-");
+            let plain = typed::skeleton(domain);
             ensure!(!plain.is_empty(), "{name}: its domain is empty");
             let (first, spelling) = *spellings.entry(plain).or_insert((name, domain));
             ensure!(
@@ -381,6 +383,7 @@ mod tests {
             ("cores = 4", "cores = 0", "machine five: `cores` is 0"),
             (two, &format!("{two}, domain = 'One'"), "gateway-1 in \"One\""),
             (two, &format!("{two}, domain = 'one '"), "gateway-1 in \"one \""),
+            (two, &format!("{two}, domain = 'o\u{200b}ne\u{a0}'"), "spell them alike"),
             (two, &format!("{two}, domain = ''"), "gateway-1: its domain is empty"),
             ("gateway]\nnode.memory = \"2G", "storage]\nnode.memory = \"2M", "for storage-0"),
             ("10m", "10M", "minutes or months"),

@@ -15,7 +15,7 @@ use keelhaul_node::{Role, Shutdown, files};
 use rustix::process::Signal;
 
 use super::{Cluster, TOPOLOGY, Unit, lock, plan, ports, stop};
-use crate::change::{self, Losses};
+use crate::change::{self, Applied, Losses};
 use crate::deploy::{self, Node, Shards, Topology};
 
 /// What can be added.
@@ -89,7 +89,7 @@ impl Cluster {
 
     /// Leaves a node, or `shard-N`, with no work and no data.
     /// With `give_up`, a storage node that is dead goes even if objects are lost with it.
-    pub async fn drain(&mut self, name: &str, give_up: bool) -> anyhow::Result<()> {
+    pub async fn drain(&mut self, name: &str, give_up: bool) -> anyhow::Result<Applied> {
         let before = self.topology.clone();
         self.edit(|_, topology| {
             let mut nodes =
@@ -113,20 +113,33 @@ impl Cluster {
 
     /// Drains a node or a shard, stops it, and deletes its folder.
     pub async fn remove(&mut self, name: &str, give_up: bool) -> anyhow::Result<()> {
-        self.drain(name, give_up).await?;
+        let drained = self.drain(name, give_up).await?;
         let leaving =
             || self.topology.nodes.iter().zip(&self.units).filter(|(n, _)| is_part_of(n, name));
         let folders: Vec<_> =
             leaving().map(|(node, _)| deploy::node_dir(&self.dir, &node.name)).collect();
         let is_gateway = leaving().any(|(node, _)| node.role == Role::Gateway);
+        let has_data =
+            leaving().any(|(node, _)| matches!(node.role, Role::Storage | Role::Catalog));
         // Locked, so that a supervisor cannot start them again before the topology has lost them.
         self.edit(|dir, topology| {
             let units = Unit::all(dir, topology);
             let leaving = topology.nodes.iter().zip(&units).filter(|(n, _)| is_part_of(n, name));
+            ensure!(
+                leaving.clone().all(|(node, _)| node.drain),
+                "{name} is kept, since the topology no longer drains it"
+            );
             stop(&leaving.map(|(_, unit)| &unit.pid).collect::<Vec<_>>(), Signal::TERM)?;
             topology.nodes.retain(|node| !is_part_of(node, name));
             Ok(())
         })?;
+        if has_data {
+            // Only now that they have stopped can no later roster give them anything.
+            let report = change::report(&self.client()?).await;
+            report
+                .and_then(|report| drained.expect_in_force(&report))
+                .with_context(|| format!("{name} has been stopped, and its data is kept"))?;
+        }
         for folder in folders {
             // Its disk may well be the reason for its removal.
             if let Err(error) = fs::remove_dir_all(&folder) {
@@ -139,7 +152,7 @@ impl Cluster {
         if is_gateway {
             self.client()?.admin_policy(Some(Change::ForgetGateway(name.to_owned()))).await?;
         }
-        self.apply(true, if give_up { Losses::GivenUp(&[]) } else { Losses::None }).await
+        self.apply(true, if give_up { Losses::GivenUp(&[]) } else { Losses::None }).await.map(drop)
     }
 
     /// Gives a catalog member a new address and an empty disk, as a new machine would have.
@@ -165,7 +178,7 @@ impl Cluster {
     }
 
     /// Starts the nodes that have never run, and has the cluster take up the topology's roster.
-    pub async fn apply(&mut self, wait: bool, losses: Losses<'_>) -> anyhow::Result<()> {
+    pub async fn apply(&mut self, wait: bool, losses: Losses<'_>) -> anyhow::Result<Applied> {
         self.edit(|_, _| Ok(()))?;
         let new: Vec<_> = self.units.iter().filter(|unit| !unit.has_run()).collect();
         new.iter().try_for_each(|unit| self.spawn(unit).map(drop))?;
@@ -173,12 +186,12 @@ impl Cluster {
         let client = self.client()?;
         let applied = change::apply(&client, &self.dir, losses).await?;
         if wait {
-            let is_whole = change::await_settled(&client, applied).await?;
+            let is_whole = change::await_settled(&client, &applied).await?;
             if is_whole || matches!(losses, Losses::GivenUp(_)) {
                 self.release_removed()?;
             }
         }
-        Ok(())
+        Ok(applied)
     }
 
     /// Stops and starts every node in turn.

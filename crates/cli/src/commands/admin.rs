@@ -64,7 +64,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         }
         Command::Apply { dir, no_wait, give_up } => {
             let applied = change::apply(&client, &dir, change::Losses::giving_up(&give_up)).await?;
-            if no_wait { Ok(()) } else { change::await_settled(&client, applied).await.map(drop) }
+            if no_wait { Ok(()) } else { change::await_settled(&client, &applied).await.map(drop) }
         }
         Command::Restart { topology, with, from } => {
             let topology: Topology = config::load(&topology, &[])?;

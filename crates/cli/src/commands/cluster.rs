@@ -121,21 +121,21 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Down { dir, force } => Cluster::open(&dir)?.down(force),
         Command::Add { dir, part, count, no_wait } => change(&dir, async |cluster| {
             cluster.add(part, count)?.iter().for_each(|name| println!("{name}"));
-            cluster.apply(!no_wait, Losses::Known).await
+            cluster.apply(!no_wait, Losses::Known).await.map(drop)
         }),
         Command::Drain { dir, name, give_up } => {
-            change(&dir, async |cluster| cluster.drain(&name, give_up).await)
+            change(&dir, async |cluster| cluster.drain(&name, give_up).await.map(drop))
         }
         Command::Remove { dir, name, give_up } => {
             change(&dir, async |cluster| cluster.remove(&name, give_up).await)
         }
         Command::Replace { dir, name } => change(&dir, async |cluster| {
             cluster.replace(&name)?;
-            cluster.apply(false, Losses::None).await
+            cluster.apply(false, Losses::None).await.map(drop)
         }),
-        Command::Apply { dir, give_up } => {
-            change(&dir, async |cluster| cluster.apply(true, Losses::giving_up(&give_up)).await)
-        }
+        Command::Apply { dir, give_up } => change(&dir, async |cluster| {
+            cluster.apply(true, Losses::giving_up(&give_up)).await.map(drop)
+        }),
         Command::Restart { dir, from } => {
             change(&dir, async |cluster| cluster.restart(from.as_deref()).await)
         }

@@ -13,6 +13,7 @@ use keelhaul_model::cluster::{
 use keelhaul_model::units::{Size, Time};
 use keelhaul_node::token::Claims;
 
+use super::token;
 use crate::remote::{Url, output};
 
 #[derive(clap::Subcommand)]
@@ -101,8 +102,8 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
             let (subject, tenant) =
                 (subject.unwrap_or_default(), tenant.unwrap_or_else(own_tenant));
             let by_subject = Revocation { tenant, subject, ..Revocation::default() };
-            let entry = token.map_or(Ok(by_subject), revocation_of)?;
-            if undo { Change::Reinstate(entry) } else { Change::Revoke(entry) }
+            let entry = token.map_or(Ok(by_subject), token::revocation_of)?;
+            if undo { Change::Reinstate(entry) } else { Change::Revoke(token::checked(entry)?) }
         }
         Command::ForgetGateway { name } => Change::ForgetGateway(name),
         Command::Maintenance { names, time, end } => {
@@ -151,22 +152,6 @@ async fn prepare_resumption(client: &Client) -> keelhaul_client::Result<Policy> 
             return answer;
         }
     }
-}
-
-/// A bare id does not say when its token expires, so that revocation is kept for good.
-fn revocation_of(mut token: String) -> anyhow::Result<Revocation> {
-    if token == "-" {
-        token = std::io::read_to_string(std::io::stdin())?.trim().to_owned();
-    }
-    if !token.contains('.') {
-        ensure!(!token.is_empty(), "there is no token");
-        // Taken for an id, the start of a token would be revoked, and the token would go on working.
-        ensure!(!token.starts_with("eyJ"), "that is only a part of a token");
-        return Ok(Revocation { token_id: token, ..Revocation::default() });
-    }
-    let Claims { id, tenant, expires, .. } =
-        Claims::unverified(&token).context("that is not a token")?;
-    Ok(Revocation { token_id: id, tenant, subject: String::new(), expires: Some(expires) })
 }
 
 fn show(policy: &Policy) -> anyhow::Result<()> {

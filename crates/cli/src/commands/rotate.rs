@@ -42,6 +42,8 @@ struct Root {
     generate: fn(&Path, &Path) -> anyhow::Result<()>,
     /// Signs anew whatever the cluster's folder holds.
     reissue: fn(&Path) -> anyhow::Result<()>,
+    /// Sees that nothing in the cluster's folder needs any key but this public one.
+    let_go: fn(&Path, &str) -> anyhow::Result<()>,
 }
 
 const AUTHORITY: Root = Root {
@@ -52,6 +54,7 @@ const AUTHORITY: Root = Root {
         Ok(Authority::generate(files::read(&dir.join("cluster-id"))?.trim())?.save(next)?)
     },
     reissue: reissue_certificates,
+    let_go: expect_signed_by,
 };
 
 const TOKEN_KEY: Root = Root {
@@ -64,6 +67,9 @@ const TOKEN_KEY: Root = Root {
         Ok(files::write(&next.join("token.pub"), &signer.public_pem())?)
     },
     reissue: reissue_own_tokens,
+    let_go: |dir, _| {
+        node_folders(dir)?.iter().try_for_each(|it| deploy::remove_former_pairs(dir, it))
+    },
 };
 
 pub(crate) fn run(command: Command) -> anyhow::Result<()> {
@@ -74,18 +80,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match &command {
         Command::Certificates { .. } => reissue_certificates(dir)?,
         Command::Authority { step, .. } => AUTHORITY.take(*step, dir)?,
-        Command::TokenKey { step, .. } => rotate_token_key(*step, dir)?,
+        Command::TokenKey { step, .. } => TOKEN_KEY.take(*step, dir)?,
     }
     let nodes = dir.join("nodes");
     println!("Copy the folders in {} to their machines. No node needs a restart.", nodes.display());
-    Ok(())
-}
-
-fn rotate_token_key(step: Step, dir: &Path) -> anyhow::Result<()> {
-    TOKEN_KEY.take(step, dir)?;
-    if matches!(step, Step::Finish) {
-        node_folders(dir)?.iter().try_for_each(|it| deploy::remove_former_pairs(dir, it))?;
-    }
     Ok(())
 }
 
@@ -97,25 +95,31 @@ pub(super) fn replace_token_key(dir: &Path) -> anyhow::Result<()> {
     }
     [Step::Begin, Step::Switch, Step::Finish]
         .into_iter()
-        .try_for_each(|step| rotate_token_key(step, dir))
+        .try_for_each(|step| TOKEN_KEY.take(step, dir))
 }
 
 impl Root {
     fn take(&self, step: Step, dir: &Path) -> anyhow::Result<()> {
         let next = dir.join(self.folder);
         let (private, public) = (next.join(self.private), next.join(self.public));
+        let is_trusted = |new| files::read(&dir.join(self.public)).is_ok_and(|it| it.contains(new));
+        let has_begun = files::read(&public).as_deref().is_ok_and(is_trusted);
         match step {
             Step::Begin => {
-                if !public.exists() {
-                    (self.generate)(dir, &next)?;
+                let due = if private.exists() { "`switch` and `finish`" } else { "`finish`" };
+                ensure!(
+                    !has_begun,
+                    "a rotation has begun already, and withdraws nothing that has leaked since it did. \
+                     End it with {due}, and then `begin` again if you need another"
+                );
+                // The key of a `begin` that was cut short has signed nothing.
+                if next.exists() {
+                    fs::remove_dir_all(&next)?;
                 }
-                let (old, new) = (files::read(&dir.join(self.public))?, files::read(&public)?);
-                self.trust(dir, &(old.replace(&new, "") + &new))
+                (self.generate)(dir, &next)?;
+                self.trust(dir, &(files::read(&dir.join(self.public))? + &files::read(&public)?))
             }
             Step::Switch => {
-                let is_trusted =
-                    |new| files::read(&dir.join(self.public)).is_ok_and(|it| it.contains(new));
-                let has_begun = files::read(&public).as_deref().is_ok_and(is_trusted);
                 ensure!(has_begun, "the step `begin` comes first");
                 if private.exists() {
                     files::write_private(&dir.join(self.private), &files::read(&private)?)?;
@@ -126,7 +130,9 @@ impl Root {
             }
             Step::Finish => {
                 ensure!(public.exists() && !private.exists(), "the step `switch` comes first");
-                self.trust(dir, &files::read(&public)?)?;
+                let new = files::read(&public)?;
+                (self.let_go)(dir, &new)?;
+                self.trust(dir, &new)?;
                 Ok(fs::remove_dir_all(next)?)
             }
         }
@@ -147,11 +153,30 @@ fn node_folders(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
     entries.map(|entry| Ok(entry?.path())).collect()
 }
 
+fn certified_folders(dir: &Path) -> anyhow::Result<impl Iterator<Item = PathBuf>> {
+    Ok(node_folders(dir)?.into_iter().filter(|folder| folder.join("node.pem").exists()))
+}
+
+/// While both authorities are trusted, an old copy of `ca.key` can still sign.
+fn expect_signed_by(dir: &Path, ca: &str) -> anyhow::Result<()> {
+    for folder in certified_folders(dir)? {
+        let read = |file| files::read(&folder.join(file));
+        let pem = Pem { ca: ca.to_owned(), certificate: read("node.pem")?, key: read("node.key")? };
+        pem.verify().with_context(|| {
+            format!(
+                "the new authority has not signed the certificate in {}: run `rotate certificates` \
+                 with the ca.key that `switch` left",
+                folder.display()
+            )
+        })?;
+    }
+    Ok(())
+}
+
 fn reissue_certificates(dir: &Path) -> anyhow::Result<()> {
     let authority = deploy::authority(dir)?;
-    for folder in node_folders(dir)?.into_iter().filter(|folder| folder.join("node.pem").exists()) {
-        let certificate = files::read(&folder.join("node.pem"))?;
-        let node = Pem { certificate, ca: String::new(), key: String::new() }.holder()?;
+    for folder in certified_folders(dir)? {
+        let node = deploy::holder(&folder)?;
         authority.issue(node.role, &node.name, &[])?.save(&folder, "node")?;
     }
     Ok(())

@@ -1,7 +1,9 @@
-//! `keelhaul token`
+//! `keelhaul token`, and the words by which `admin revoke` names tokens.
 
 use std::path::PathBuf;
 
+use anyhow::{Context, ensure};
+use keelhaul_model::cluster::Revocation;
 use keelhaul_model::units::Time;
 use keelhaul_node::token::{Claims, Grant, Signer};
 
@@ -28,6 +30,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+    check_names(&args.tenant, &args.subject)?;
     let key = if args.dir.is_dir() { args.dir.join("token.key") } else { args.dir };
     let claims = Claims {
         grants: args.grant,
@@ -36,4 +39,46 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     };
     println!("{}", Signer::load(&key)?.sign(&claims)?);
     Ok(())
+}
+
+/// A name that has come from a file with its line's end would look right, and match nothing.
+fn check_names(tenant: &str, subject: &str) -> anyhow::Result<()> {
+    for name in [tenant, subject] {
+        ensure!(bare(name) == name, "{name:?} begins or ends with a space, or the like");
+    }
+    ensure!(Claims::unverified(subject).is_none(), "that is a token, and not a subject");
+    Ok(())
+}
+
+fn bare(word: &str) -> &str {
+    word.trim_matches(|c: char| c.is_whitespace() || matches!(c, '\u{200b}' | '\u{feff}'))
+}
+
+/// A bare id does not say when its token expires, so that revocation is kept for good.
+pub(super) fn revocation_of(word: String) -> anyhow::Result<Revocation> {
+    let word = if word == "-" { std::io::read_to_string(std::io::stdin())? } else { word };
+    let word = bare(&word);
+    if !word.contains('.') {
+        ensure!(!word.is_empty(), "there is no token");
+        ensure!(!word.starts_with("eyJ"), "that is only a part of a token");
+        let token_id = Claims::parse_id(word).unwrap_or(word.to_owned());
+        return Ok(Revocation { token_id, ..Revocation::default() });
+    }
+    let Claims { id, tenant, expires, .. } =
+        Claims::unverified(word).context("that is not a token")?;
+    Ok(Revocation { token_id: id, tenant, subject: String::new(), expires: Some(expires) })
+}
+
+/// Refuses a revocation that no token could match. The cluster keeps no list of them, and would take it.
+pub(super) fn checked(entry: Revocation) -> anyhow::Result<Revocation> {
+    if entry.token_id.is_empty() {
+        check_names(&entry.tenant, &entry.subject)?;
+    } else if entry.expires.is_none() {
+        ensure!(
+            Claims::parse_id(&entry.token_id).is_some(),
+            "that is neither a token nor a token's id, which is 32 hexadecimal digits. For a subject, \
+             use --subject. For an S3 access key, give the token that it stands for"
+        );
+    }
+    Ok(entry)
 }

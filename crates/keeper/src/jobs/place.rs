@@ -86,11 +86,15 @@ impl Placement {
         let announced: HashSet<_> =
             map.policy.maintenance.iter().flat_map(|it| it.nodes.clone()).collect();
         let (mut states, mut returned) = (PerNode::default(), HashSet::new());
-        for node in &mut map.storage_nodes {
+        let left_out = &mut map.keeper.left_out;
+        for node in &mut map.topology.storage_nodes {
             node.silent_since_drain &= !draining_alive.contains(&node.id);
             node.given_up &= node.silent_since_drain;
             // Once its disk is awaited elsewhere, what answers at the old address may be an empty one.
             if let Some(status) = seen.survey.status(node.id).filter(|_| node.next_site.is_none()) {
+                if ![0, status.disk_id].contains(&node.disk_id) && !left_out.contains(&node.name) {
+                    left_out.push(node.name.clone());
+                }
                 node.disk_id = status.disk_id;
             }
             // A new leader has heard little silence yet. That is no reason to say a node is up.
