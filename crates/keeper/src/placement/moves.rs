@@ -223,6 +223,38 @@ impl<'a, 'b> Planner<'a, 'b> {
                 self.replace(column.group, displaced.node, node);
             }
         }
+        for pool in Vec::from_iter(self.pools.keys().copied()) {
+            returned.iter().for_each(|&node| self.make_up_share(pool, node));
+        }
+    }
+
+    /// Nothing shows which empty groups a returned node had. It gets the smallest in their place, or it would
+    /// be evened out with full ones. What it lacks beyond half of its bytes can wait for that.
+    fn make_up_share(&mut self, pool: Pool, node: NodeId) {
+        if !self.tiers.suits(pool, self.spinning[node]) {
+            return;
+        }
+        let own = self.pools[&pool].loads.groups_of(node).iter();
+        let mut budget = own.map(|&it| self.disks.column_bytes(it)).sum::<u64>() / 2;
+        let groups = self.map.groups_by_id().filter(|(_, group)| {
+            Pool::of(group) == pool
+                && group.leavers.iter().all(|&leaver| leaver == node)
+                && group.members.iter().all(|&it| it != node && self.state(it).answers())
+        });
+        let by_size = BTreeSet::from_iter(groups.map(|(it, _)| (self.disks.column_bytes(it), it)));
+        for (bytes, number) in by_size {
+            if bytes > budget || !self.disks.has_room(node, bytes) {
+                return;
+            }
+            let (group, loads) = (self.group(number), &self.pools[&pool].loads);
+            let givers = group.members.iter().filter(|&&it| self.may_succeed(group, it, node));
+            if let Some(&from) = givers.max_by_key(|&&it| loads.as_giver(it))
+                && loads.evens_out(from, node, bytes)
+            {
+                self.replace(number, from, node);
+                budget -= bytes;
+            }
+        }
     }
 
     /// Replaces these members, whether or not their groups are moving, where a fit node has the room.

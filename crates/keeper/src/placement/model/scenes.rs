@@ -96,6 +96,21 @@ fn a_machine_that_returns_is_sent_only_what_it_missed() {
 }
 
 #[test]
+fn a_node_that_returns_is_not_sent_full_groups_in_place_of_its_empty_ones() {
+    for node in 1..=7 {
+        let mut model = Model::new(7, &[(Ssd, TB)]);
+        let written = model.map.groups_by_id().filter(|(id, _)| id.0 % 4 != 0);
+        model.change(&written.map(|(id, _)| (id, 1 << 20)).collect(), |held, bytes| *held += bytes);
+        model.set([node], Dead);
+        model.settle();
+        model.copied = 0;
+        model.set([node], Fit);
+        model.settle();
+        assert!(model.copied <= 1 << 20, "{} MiB for node {node}", model.copied >> 20);
+    }
+}
+
+#[test]
 fn a_move_is_not_called_off_for_a_node_that_returns_empty() {
     let mut model = mixed(0.2);
     model.set([1], Dead);
