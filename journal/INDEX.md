@@ -458,6 +458,7 @@
 - [`cluster add` deleted the folders of nodes that were still draining](bugs/cluster-add-wipes-draining-nodes.md).
 - [A commit that outlived its gateway escaped the audit](bugs/commit-outlives-its-gateway.md).
 - [A storage node's disk engine was outside its memory budget](bugs/disk-engine-outgrows-the-budget.md).
+- [A disk that was mounted in a running node's place went unnoticed](bugs/disk-mounted-in-a-running-nodes-place.md).
 - [What a failed write left on a node that was cut off held up its groups' moves](bugs/failed-write-holds-up-a-move.md).
 - [A failing disk was never replaced in a group that was already moving](bugs/failing-disk-blocks-its-own-replacement.md).
 - [Files that were replaced under a running storage node went unnoticed](bugs/files-replaced-under-running-node.md).
@@ -470,6 +471,7 @@
 - [Uploads failed with `StorageFull` while a tenth of each disk was garbage](bugs/full-while-a-tenth-is-garbage.md).
 - [`--give-up` accepted any loss](bugs/give-up-accepts-any-loss.md).
 - [Groups could move to a node before the gateways were asked about it](bugs/groups-move-before-gateways-are-asked.md).
+- [The status was healthy beside a disk that did not work](bugs/healthy-beside-a-disk-that-does-not-work.md).
 - [The cluster was healthy while no gateway could read anything](bugs/healthy-while-gateways-cannot-read.md).
 - [The cluster was healthy while a path to a storage node lost large packets](bugs/healthy-while-large-packets-are-lost.md).
 - [Beside a hung disk, chunks never got their third copy](bugs/hung-disk-is-never-repaired.md).
@@ -492,6 +494,8 @@
 - [Repair rebuilt pieces that were still being sealed](bugs/repair-races-slow-seals.md).
 - [A dead node's groups went to a node that could not copy them, and stayed there](bugs/repair-waits-for-a-cut-off-node.md).
 - [A restart turned a known loss into healthy](bugs/restart-forgets-known-loss.md).
+- [A returning node was sent full groups in place of its empty ones](bugs/returning-node-is-sent-full-groups.md).
+- [A returning node's damaged copies replaced good ones](bugs/returning-node-replaces-good-copies.md).
 - [Under fast writes the scrubber never left its first group](bugs/scrubber-chases-new-chunks.md).
 - [A `.small` file that was cut short still counted as good copies](bugs/short-segment-passes-the-audit.md).
 - [Two sick disks in one group kept its move from ever ending](bugs/two-sick-disks-hold-up-a-move.md).

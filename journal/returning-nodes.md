@@ -42,8 +42,8 @@ have all its groups moving at once, for days, with most reads going to a member 
 ## A seed that fails
 
 Seed 270308217 fails with "healthy with storage-5 back, yet name-63 cannot be read". The node returns on an old copy of its disk, which was taken after bits had been flipped
-in it. Before the scrubber gets there, the scene kills two more nodes, and expects every object to be readable. That is [unread damage](limits-of-any-design.md#unread-damage),
-which health does not cover. The scene waits for the scrubber before the absence, and should after it too. It is unchanged so far.
+in it. Before the scrubber gets there, the scene kills two more nodes, and expects every object to be readable. We took that for unread damage,
+which health does not cover. It was [a bug](bugs/returning-node-replaces-good-copies.md): the keeper had deleted the good copies.
 
 ## A slow start
 

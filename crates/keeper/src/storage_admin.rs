@@ -10,7 +10,8 @@ use keelhaul_chunks::StorageClient;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, ChunkId, DropGroup, Extent, Fetch, Fetched, Find, Found, GroupDigest, GroupEpoch,
-    Inventory, InventoryPage, Layout, NodeStatus, RaiseMinEpoch, Remove, Request, Status,
+    Inventory, InventoryPage, Layout, NodeStatus, RaiseMinEpoch, ReadBack, ReadSoFar, Remove,
+    Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
@@ -109,6 +110,12 @@ impl StorageAdmin {
     ) -> Result<(), Error> {
         let raise = RaiseMinEpoch { groups: vec![GroupEpoch { group, epoch }], without_disk };
         self.ask(node, Operation::RaiseMinEpoch(raise), REQUEST_TIMEOUT).await
+    }
+
+    /// Has it go on with a [`ReadBack`], and says whether that is done.
+    pub(crate) async fn read_back(&self, holder: Holder, epoch: Epoch) -> Result<bool, Error> {
+        let order = Operation::ReadBack(ReadBack { column: holder.column.id(), epoch });
+        Ok(self.ask::<ReadSoFar>(holder.node, order, 2 * REQUEST_TIMEOUT).await?.is_done)
     }
 
     pub(crate) async fn fetch(&self, node: NodeId, fetch: Fetch) -> Result<Fetched, Error> {

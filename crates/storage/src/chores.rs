@@ -1,4 +1,4 @@
-//! What a node does unasked: reclaiming space, forgetting idle chunks, and scrubbing.
+//! What a node does unasked: reclaiming space, forgetting idle chunks, trying its disk, and scrubbing.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -70,6 +70,18 @@ pub(crate) async fn keep_ballast(store: &Store, disk: BallastedDisk) {
             tracing::warn!(%error, "cannot set room aside for when the disk is full");
         }
         sleep(EVERY).await;
+    }
+}
+
+/// Health is leave to stop another node, so it must not rest on a disk's having had nothing to write.
+/// Never returns.
+pub(crate) async fn keep_writing(store: &Store) {
+    /// Shorter notices an idle disk's failure sooner, and costs a sync each time.
+    const EVERY: Duration = Duration::from_secs(3);
+    loop {
+        sleep(EVERY).await;
+        // A failure shows in the node's health.
+        let _ = store.try_writing().await;
     }
 }
 

@@ -203,7 +203,8 @@ impl Storage {
         let background = async {
             let (tidy, scrub) = (chores::tidy(&store, &config), chores::scrub(&store, &config));
             let parity = chores::check_parity(&service, &config);
-            tokio::join!(following, tidy, scrub, parity, chores::keep_damage(&store))
+            let (damage, writing) = (chores::keep_damage(&store), chores::keep_writing(&store));
+            tokio::join!(following, tidy, scrub, parity, damage, writing)
         };
         let stopping = async {
             shutdown.cancelled().await;

@@ -31,7 +31,7 @@ mod wait;
 pub use builder::Builder;
 pub use cluster::{Cluster, NodeStatus, http_get};
 pub use crashes::{first_panic, gave_up, was_killed};
-pub use data::{KIB, MIB, files_under, random_bytes};
+pub use data::{KIB, MIB, damage_every, files_under, random_bytes};
 pub use front::Front;
 pub use lab::{CLIENTS, Disk, Image, Lab, Loss, Network, isolated, skew_node, skew_program};
 pub use programs::{checker, keelhaul};

@@ -93,6 +93,14 @@ fn p1_c_a_node_whose_disk_hangs_is_named_and_replaced() {
 }
 
 #[test]
+fn p1_h_a_disk_that_takes_no_writes_is_named_though_nobody_writes() {
+    with_storage(3, |lab| {
+        lab.disk(SICK).set_read_only(true);
+        lab.wait_status("it is named", |it| has_problem(it, "storage-0: its disk is failing"));
+    });
+}
+
+#[test]
 fn p1_c_a_hung_disk_and_a_read_only_one_that_share_groups_can_be_drained() {
     with_storage(5, |lab| {
         let _ending = PowerCut(lab, &[SICK]);

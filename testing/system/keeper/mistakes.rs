@@ -6,7 +6,7 @@ use std::process::Command;
 
 use keelhaul_lab::folders::{change_folders, exchange};
 use keelhaul_lab::harness::{Harness, has_problem};
-use keelhaul_lab::{Cluster, files_under, keelhaul};
+use keelhaul_lab::{Cluster, files_under, isolated, keelhaul};
 
 fn run(command: &mut Command) {
     assert!(command.output().unwrap().status.success(), "{command:?}");
@@ -77,6 +77,35 @@ fn p1_h_a_storage_node_stops_when_a_data_file_is_removed_while_it_runs() {
     cluster.wait_healthy();
     cluster.restart_all();
     cluster.verify();
+}
+
+#[test]
+fn p1_h_a_storage_node_stops_when_a_file_of_notes_is_removed_while_it_runs() {
+    let cluster = Harness::start(Cluster::builder().storage(3));
+    cluster.wait_healthy();
+    fs::remove_file(cluster.node("storage-0").data_dir.join("notes-1")).unwrap();
+    cluster.wait_stopped("storage-0");
+    cluster.start_node("storage-0");
+    cluster.wait_healthy();
+}
+
+#[test]
+fn p1_h_a_storage_node_stops_when_another_disk_is_mounted_in_its_place() {
+    isolated(|| {
+        let cluster = Cluster::builder().storage(3).start();
+        let folder = cluster.node("storage-0").data_dir;
+        let shell = |script: &str| run(Command::new("sh").args(["-ec", script]).arg(&folder));
+        cluster.terminate("storage-0");
+        shell(r#"mount -t tmpfs disk "$0""#);
+        cluster.start_node("storage-0");
+        // The roots of the two have the same number.
+        shell(
+            r#"mkdir "$0.old"; mount -t tmpfs disk "$0.old"; cp "$0/superblock" "$0.old"
+            mount --bind "$0.old" "$0"; umount "$0.old""#,
+        );
+        cluster.wait_stopped("storage-0");
+        shell(r#"umount "$0"; umount "$0""#);
+    });
 }
 
 #[test]

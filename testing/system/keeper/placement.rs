@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_client::ReaderSource;
 use keelhaul_lab::harness::{BUCKET, Harness, is_whole};
-use keelhaul_lab::{Cluster, MIB, random_bytes, wait_until};
+use keelhaul_lab::{Cluster, MIB, damage_every, random_bytes, wait_until};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 
@@ -75,6 +75,28 @@ fn a_node_that_returns_is_sent_only_what_it_missed_whether_or_not_its_moves_have
         let fetched = cluster.metric("storage-0", "keelhaul_storage_fetched_bytes_total");
         assert!(has > 0.8 * held && fetched < 0.2 * held, "{held}, {has}, {fetched}");
     }
+    cluster.stop_repair();
+    cluster.wipe("storage-1");
+    cluster.wipe("storage-2");
+    cluster.verify();
+}
+
+#[test]
+fn p1_c_a_returning_node_s_damaged_copies_do_not_replace_good_ones() {
+    let cluster = Harness::start(Cluster::builder().storage(4).set("keeper.dead_after=3s"));
+    let body = random_bytes(7, 2000);
+    for name in (0..60).map(|number| format!("kept/{number}")) {
+        let put = cluster.client.put(BUCKET, &name, body.clone(), Default::default());
+        cluster.runtime.block_on(put).unwrap();
+        cluster.record(&name, 7, body.len());
+    }
+    wait_settled(&cluster);
+    cluster.kill("storage-0");
+    wait_until("copying has begun", || cluster.keeper_metric("repaired_chunks_total") > 0.0);
+    cluster.wait_status("its moves have ended", |it| is_whole(it) && it["moving_groups"] == 0);
+    assert!(damage_every(&cluster.node("storage-0").data_dir, &body[1000..1032]) > 0);
+    cluster.start_node("storage-0");
+    assert!(bytes_on(&wait_settled(&cluster), "storage-0") > 0);
     cluster.stop_repair();
     cluster.wipe("storage-1");
     cluster.wipe("storage-2");

@@ -1,6 +1,7 @@
 //! Makes one group whole. Repairs and moves are the same work:
 //!
 //! 1. If the group is moving, raise its nodes' minimum epoch, so that no older write can succeed.
+//!    Have each newcomer read back what it holds already, so that its damage is known.
 //! 2. Give each member every chunk that any node holds: a copy, or the piece for its position.
 //!    Absence never deletes.
 //! 3. If that left nothing out, take the leavers off the map, and free their disks.
@@ -18,7 +19,7 @@ use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, FetchFailure, Holding};
 use keelhaul_model::column::Holder;
-use keelhaul_model::{ErrorKind, NodeId, now_ms};
+use keelhaul_model::{Epoch, ErrorKind, NodeId, now_ms};
 use keelhaul_mux::Code;
 use prost::Message;
 
@@ -50,8 +51,10 @@ impl GroupRepair {
             (ids(&self.group_survey.members), ids(self.group_survey.holders()));
         let raised =
             if self.group_survey.is_moving() { Some(self.raise_min_epoch().await) } else { None };
-        if raised.is_some() {
+        let mut is_read = true;
+        if let Some((raised, _)) = &raised {
             crash_point("GroupEpochRaised");
+            is_read = self.read_back(raised).await;
         }
 
         let unheard = Unheard::default();
@@ -78,7 +81,7 @@ impl GroupRepair {
         let Some((mut raised, sick)) = raised else { return Ok(whole && unheard.is_empty()) };
         left_with.retain(|holder| !members.contains(holder));
         raised.retain(|holder| !unheard.contains(holder) && !left_with.contains(&holder));
-        if !(whole && raised.can_finish_move()) {
+        if !(whole && is_read && raised.can_finish_move()) {
             return Ok(false);
         }
         crash_point("GroupCopied");
@@ -115,6 +118,18 @@ impl GroupRepair {
         let mut raised = self.group_survey.clone();
         raised.retain(|holder| durable.contains(&Some(holder)) || sick.contains(&holder));
         (raised, sick)
+    }
+
+    /// Says whether the newcomers have now read all that they held when they joined. A member may be the
+    /// newcomer of a move that was overtaken, so the others are asked too.
+    async fn read_back(&self, GroupSurvey { group, members, .. }: &GroupSurvey) -> bool {
+        let places = group.leaver_positions.iter();
+        let newcomers = Vec::from_iter(places.filter_map(|&it| group.members.get(it as usize)));
+        let read = |member: Holder| {
+            let epoch = if newcomers.contains(&&member.node) { group.epoch } else { Epoch(0) };
+            self.keeper.storage.read_back(member, epoch)
+        };
+        join_all(ids(members).into_iter().map(read)).await.iter().all(|it| matches!(it, Ok(true)))
     }
 
     /// Gives each of `members` these chunks, garbage aside. If it does without a chunk that nothing

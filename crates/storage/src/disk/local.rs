@@ -28,7 +28,12 @@ const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
 /// Keeps other processes out of a data folder until it is dropped.
 pub(crate) struct FolderLock {
     _folder: fs::File,
-    inode: u64,
+    identity: (u64, u64),
+}
+
+/// An inode's number is not enough: the root of every ext4 file system has the same.
+fn identity(folder: &fs::Metadata) -> (u64, u64) {
+    (folder.dev(), folder.ino())
 }
 
 impl FolderLock {
@@ -43,7 +48,7 @@ impl FolderLock {
         }
         let folder = fs::File::open(&path)?;
         match folder.try_lock() {
-            Ok(()) => Ok(Some(Self { inode: folder.metadata()?.ino(), _folder: folder })),
+            Ok(()) => Ok(Some(Self { identity: identity(&folder.metadata()?), _folder: folder })),
             Err(fs::TryLockError::WouldBlock) => Ok(None),
             Err(fs::TryLockError::Error(error)) => Err(error),
         }
@@ -55,11 +60,12 @@ impl FolderLock {
         path: &Path,
         landmark: &str,
     ) -> impl Future<Output = ()> + use<> {
-        let (inode, landmark, path) = (self.inode, path.join(landmark), path.to_owned());
+        let (own, landmark, path) = (self.identity, path.join(landmark), path.to_owned());
         async move {
             loop {
                 tokio::time::sleep(GONE_POLL).await;
-                let is_replaced = tokio::fs::metadata(&path).await.is_ok_and(|f| f.ino() != inode);
+                let is_replaced =
+                    tokio::fs::metadata(&path).await.is_ok_and(|it| identity(&it) != own);
                 if is_replaced || matches!(tokio::fs::try_exists(&landmark).await, Ok(false)) {
                     return;
                 }

@@ -1,14 +1,17 @@
 //! The requests that only the keeper may make.
 
+use std::time::Duration;
+
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
     Chunk, ChunkId, Find, Found, GroupEpoch, Inventory, InventoryPage, NodeStatus, RaiseMinEpoch,
-    Remove, Status, UploadId,
+    ReadBack, ReadSoFar, Remove, Status, UploadId,
 };
 use keelhaul_model::{BLOCK_SIZE, ColumnId, Error, ErrorKind, digest_changes};
 use keelhaul_mux::ServerStream;
 use prost::Message;
+use tokio::time::Instant;
 
 use super::transfer::pages_to_send;
 use super::{StorageService, cancelled};
@@ -16,6 +19,9 @@ use crate::store::ChunkKey;
 
 const MAX_PAGE_HOLDINGS: u32 = 1000;
 const MAX_SUMMED_PAGES: u32 = 64;
+
+/// How long one request reads back. Longer ends a move sooner, and delays the repair of its group.
+const READ_BACK_FOR: Duration = Duration::from_secs(4);
 
 impl StorageService {
     pub(super) async fn upkeep(
@@ -39,6 +45,7 @@ impl StorageService {
             Operation::Find(Find { chunks }) => {
                 send_result(stream, Found { held: self.store.upkeep().find(&chunks) }).await
             }
+            Operation::ReadBack(order) => send_result(stream, self.read_back(order).await?).await,
             Operation::RaiseMinEpoch(RaiseMinEpoch { groups, without_disk }) => {
                 let epochs = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
                 match without_disk {
@@ -99,6 +106,16 @@ impl StorageService {
             (*number, *kept) = (request.keep_digests, digests);
         }
         Ok(NodeStatus { digests: sent, are_digests_changes, ..status })
+    }
+
+    async fn read_back(&self, ReadBack { column, epoch }: ReadBack) -> Result<ReadSoFar, Error> {
+        self.store.begin_read_back(column, epoch);
+        let (began, mut is_done) = (Instant::now(), self.store.read_back(column).await?);
+        while !is_done && began.elapsed() < READ_BACK_FOR {
+            let _turn = self.idle_turn(false).await;
+            is_done = self.store.read_back(column).await?;
+        }
+        Ok(ReadSoFar { is_done })
     }
 
     async fn sum_inventory(

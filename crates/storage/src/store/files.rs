@@ -66,6 +66,14 @@ pub(crate) fn is_data_file(name: &str) -> bool {
     FileId::parse(name).is_some()
 }
 
+/// Whether `name` no longer stands for that inode.
+pub(super) fn is_gone(disk: &dyn Disk, name: &str, inode: u64) -> io::Result<bool> {
+    match disk.stamp(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        stamp => Ok(stamp?.inode() != inode),
+    }
+}
+
 pub(super) struct Files {
     pub(super) disk: Arc<dyn Disk>,
     next_number: AtomicU32,
@@ -133,12 +141,8 @@ impl Files {
             }
         }
         for (id, inode) in doubtful {
-            let is_gone = match self.disk.stamp(&id.name()) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => true,
-                stamp => stamp?.inode() != inode,
-            };
             // This process may have removed it meanwhile.
-            if is_gone && self.expected.lock().contains_key(&id) {
+            if is_gone(&*self.disk, &id.name(), inode)? && self.expected.lock().contains_key(&id) {
                 return Ok(true);
             }
         }

@@ -40,11 +40,13 @@ mod packed;
 mod piece;
 mod piece_role;
 mod read;
+mod read_back;
 mod readers;
 mod recent_reads;
 mod reclaim;
 mod record;
 mod recover;
+mod relapses;
 mod removals;
 mod run;
 mod salvage;
@@ -214,6 +216,8 @@ impl Store {
             write_buffers,
             damage_found: Notify::new(),
             superseded: Mutex::default(),
+            read_backs: Mutex::default(),
+            relapses: Mutex::default(),
             witnesses: Mutex::default(),
             heap: Heap::default(),
             open: OpenChunks::new(options.budget)?,

@@ -24,9 +24,23 @@ impl Store {
         self.core.check_writable()?;
         let void =
             || keelhaul_model::Error::new(ErrorKind::Unavailable, "another leader has asked");
-        let (core, number) = (Arc::clone(&self.core), self.core.notes.add(keep).ok_or_else(void)?);
+        Ok(self.save_notes(self.core.notes.add(keep).ok_or_else(void)?).await?)
+    }
+
+    /// Saves the same notes again, to see whether the disk still takes a write and a sync.
+    pub(crate) async fn try_writing(&self) -> Result<(), Error> {
+        self.core.check_writable()?;
+        self.save_notes(self.core.notes.reissue()).await
+    }
+
+    async fn save_notes(&self, number: u64) -> Result<(), Error> {
+        let core = Arc::clone(&self.core);
         let save = move || core.notes.save(&*core.files.disk, number);
-        Ok(self.notes_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed))?)
+        let saved = self.notes_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed));
+        if let Err(error @ Error::Disk(_)) = &saved {
+            self.core.note_failure(error);
+        }
+        saved
     }
 
     /// Gives the files room for more than they hold. A delete waits for its note, and deletes are what

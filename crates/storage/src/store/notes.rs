@@ -12,6 +12,7 @@ use keelhaul_model::note::{Author, Keep, KeptNote, Mark, NoteReply, Notebook};
 use parking_lot::Mutex;
 use prost::Message;
 
+use super::files::is_gone;
 use super::{Error, superblock};
 use crate::disk::{Disk, File, Mode, Reach};
 
@@ -50,6 +51,8 @@ pub(super) struct Notes {
 #[derive(Default)]
 struct NoteFiles {
     open: [Option<Arc<dyn File>>; 2],
+    /// Of each one that this process has opened.
+    inodes: [Option<u64>; 2],
     /// Which of them does not hold the last edition that was saved.
     spare: usize,
     /// The number of the last edition that this process has synced.
@@ -78,8 +81,10 @@ impl Notes {
 
     pub(super) fn reserve_room(&self, disk: &dyn Disk) -> io::Result<()> {
         let room = self.edition().encoded_len() as u64 + SPARE_BYTES;
-        for name in NAMES {
-            let file = open(disk, name)?;
+        let mut files = self.files.lock();
+        let Some(files) = files.as_mut() else { return Ok(()) };
+        for which in 0..NAMES.len() {
+            let file = files.open(disk, which)?;
             let size = file.size()?;
             if size < room {
                 file.write_slice(&vec![0; (room - size) as usize], size)?;
@@ -114,6 +119,26 @@ impl Notes {
         Some(*number)
     }
 
+    /// Gives the number of a new edition that has the same notes.
+    pub(super) fn reissue(&self) -> u64 {
+        let (_, number) = &mut *self.latest.lock();
+        *number += 1;
+        *number
+    }
+
+    /// Whether somebody else has removed one of the files, or put another in its place.
+    pub(super) fn is_any_gone(&self, disk: &dyn Disk) -> io::Result<bool> {
+        let inodes = self.files.lock().as_ref().map(|files| files.inodes).unwrap_or_default();
+        for (name, inode) in NAMES.into_iter().zip(inodes) {
+            if let Some(inode) = inode
+                && is_gone(disk, name, inode)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) fn save(&self, disk: &dyn Disk, number: u64) -> Result<(), Error> {
         let mut files = self.files.lock();
         let files = files.as_mut().ok_or(Error::Closed)?;
@@ -121,7 +146,7 @@ impl Notes {
             let edition = self.edition();
             let file = match files.open[files.spare].take() {
                 Some(file) => file,
-                None => open(disk, NAMES[files.spare])?,
+                None => files.open(disk, files.spare)?,
             };
             file.write_slice(&superblock::wrap(superblock::FORMAT, &edition.encode_to_vec()), 0)?;
             file.sync()?;
@@ -143,13 +168,19 @@ fn read_later(disk: &dyn Disk, names: [&str; 2], disk_id: u64) -> (Edition, usiz
     if first.number > second.number { (first, 1) } else { (second, 0) }
 }
 
-fn open(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
-    let file = match disk.open(name, Mode::Existing) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.open(name, Mode::Create)?,
-        opened => opened?,
-    };
-    disk.sync()?;
-    Ok(file)
+impl NoteFiles {
+    fn open(&mut self, disk: &dyn Disk, which: usize) -> io::Result<Arc<dyn File>> {
+        let name = NAMES[which];
+        let file = match disk.open(name, Mode::Existing) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                disk.open(name, Mode::Create)?
+            }
+            opened => opened?,
+        };
+        disk.sync()?;
+        self.inodes[which].get_or_insert(disk.stamp(name)?.inode());
+        Ok(file)
+    }
 }
 
 #[cfg(test)]

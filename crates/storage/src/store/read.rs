@@ -103,6 +103,7 @@ impl Core {
                     if self.index.write().mark_damaged(column, &sealed) {
                         tracing::warn!(chunk = ?key, %column, %error, "a chunk is damaged");
                         self.metrics.damage_found.inc();
+                        self.relapses.lock().note_damaged((column, key));
                         self.damage_found.notify_one();
                         return Ok(Err(Error::Damaged));
                     }

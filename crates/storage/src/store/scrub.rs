@@ -246,7 +246,7 @@ fn unless_lost<T>(read: io::Result<Vec<T>>) -> io::Result<Vec<T>> {
 
 impl Core {
     /// Reads a chunk wherever it now is, and marks it if it is damaged.
-    fn examine(&self, (column, key): (ColumnId, ChunkKey)) -> io::Result<()> {
+    pub(super) fn examine(&self, (column, key): (ColumnId, ChunkKey)) -> io::Result<()> {
         let examined = self.with_chunk(column, key, |sealed| {
             let mut buffers =
                 vec![Box::new([0; BLOCK_SIZE]); SOLID_STATE.bytes as usize / BLOCK_SIZE];

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use keelhaul_model::ColumnId;
+use keelhaul_model::{ColumnId, Epoch};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::{Notify, oneshot};
 
@@ -20,6 +20,7 @@ use super::index_memory::IndexMemory;
 use super::metrics::Metrics;
 use super::notes::Notes;
 use super::open::OpenChunks;
+use super::relapses::Relapses;
 use super::sealed::Sealed;
 use super::small_traffic::SmallTraffic;
 use super::space::Space;
@@ -78,6 +79,8 @@ pub(super) struct Core {
     pub(super) superseded: Mutex<BTreeMap<(ColumnId, ChunkKey), Sealed>>,
     /// How far the scrubber's pass has got, if one is under way.
     pub(super) scrub_place: Mutex<Option<ScrubPlace>>,
+    pub(super) read_backs: Mutex<BTreeMap<ColumnId, ReadBack>>,
+    pub(super) relapses: Mutex<Relapses>,
     /// The cluster map says that each seek is dear.
     pub(super) is_spinning: AtomicBool,
     pub(super) witnesses: Mutex<Witnesses>,
@@ -91,6 +94,16 @@ pub(super) struct Core {
     pub(super) failed_at: Mutex<Option<Instant>>,
     pub(super) small_traffic: SmallTraffic,
     pub(super) metrics: Metrics,
+}
+
+/// How far a column has been [read back](super::read_back).
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReadBack {
+    pub(super) epoch: Epoch,
+    /// The last chunk that has been read.
+    pub(super) read: Option<ChunkKey>,
+    /// No chunk beyond this was there at the start.
+    pub(super) last: Option<ChunkKey>,
 }
 
 /// As long as its callers make it: each is a request that holds a stream.

@@ -9,7 +9,7 @@ use crate::disk::Reach;
 impl Store {
     pub(crate) async fn has_lost_files(&self) -> Result<bool, Error> {
         self.blocking(|core| {
-            if core.files.is_any_gone()? {
+            if core.files.is_any_gone()? || core.notes.is_any_gone(&*core.files.disk)? {
                 return Ok(true);
             }
             let alone = core.alone()?;

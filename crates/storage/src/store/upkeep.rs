@@ -52,7 +52,8 @@ impl Upkeep<'_> {
             (digests.collect(), index.damage(MAX_DAMAGE_LISTED), index.live_bytes())
         };
         let index_is_full = core.index_memory.is_full(core.index.read().bytes());
-        let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY);
+        let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY)
+            || core.relapses.lock().are_too_many();
         let health = if has_failed || core.is_hung() || core.is_read_only() {
             Health::Failing
         } else if core.space.is_full() || index_is_full {
@@ -292,6 +293,7 @@ impl Core {
         self.kill_superseded(chunk)?;
         let damaged = self.index.read().get(chunk.0, chunk.1);
         commit()?;
+        self.relapses.lock().note_mended(chunk);
         self.superseded.lock().extend(damaged.map(|damaged| (chunk, damaged)));
         // The good record is durable whatever comes of this, and a restart would choose it.
         let _ = self.kill_superseded(chunk);

@@ -1,5 +1,7 @@
 //! Flipped bits, unreadable sectors and missing files.
 
+use keelhaul_model::chunk::Health;
+
 use super::*;
 use crate::disk::{Mode, Reach};
 
@@ -346,4 +348,19 @@ async fn p1_h_damage_that_a_full_disk_cannot_list_counts_after_restarts_until_it
     store.save_damage().await.unwrap();
     let store = cut_power(&disk, store);
     assert_eq!((counts(&store), store.has_forgotten_damage()), ((0, DAMAGED), false));
+}
+
+#[tokio::test]
+async fn p1_h_a_disk_that_keeps_losing_what_was_mended_is_failing() {
+    let (disk, store) = fresh();
+    for number in 0..=relapses::MOST_RELAPSES as u64 {
+        assert_eq!(store.upkeep().status().health(), Health::Good);
+        let victim = Sample::new(number, KIB);
+        for _ in 0..2 {
+            victim.put(&store, Epoch(1)).await.unwrap();
+            flip_near(&disk, &victim.blocks[0].0[..32], 0);
+            assert!(matches!(victim.read_all(&store).await, Err(Error::Damaged)));
+        }
+    }
+    assert_eq!(store.upkeep().status().health(), Health::Failing);
 }
