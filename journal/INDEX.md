@@ -312,6 +312,7 @@
 - [Deletes ended as unknown once every storage disk was full](bugs/full-disks-leave-deletes-unknown.md).
 - [A member that was too full to answer counted as having room](bugs/full-members-take-the-shard-down.md).
 - [A gateway that missed a restore confirmed puts into a bucket that was gone](bugs/gateway-that-missed-a-restore-loses-writes.md).
+- [A write's retention, condition and count of parts were checked outside its commit](bugs/guards-of-a-write-were-outside-its-commit.md).
 - [The cluster was healthy while a member was too slow to vote](bugs/healthy-while-a-member-is-too-slow-to-vote.md).
 - [The cluster was healthy while two members could not reach each other](bugs/healthy-while-two-members-cannot-meet.md).
 - [The keeper deleted saved bytes on the word of an old shard](bugs/keeper-collects-by-an-old-shard.md).

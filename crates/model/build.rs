@@ -55,6 +55,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     // Every request is as large as the largest.
     config.boxed(".keelhaul.object.Set.edit");
     config.boxed(".keelhaul.object.Request.via");
+    for request in ["Put", "Set", "Copy", "CreateMultipart", "CompleteMultipart"] {
+        config.boxed(format!(".keelhaul.object.{request}.retention"));
+    }
     config.extern_path(".keelhaul.object.Metadata", "crate::object::Metadata");
 
     // prost-build lets only a message stand for a type of ours, so each type is declared as one.

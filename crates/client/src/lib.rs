@@ -79,8 +79,8 @@ pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;
 pub use keelhaul_model::object::{
     Attributes, BucketInfo, Change, ChangeKind, ChangePage, Deleted, ListPage, Metadata,
-    MultipartInfo, MultipartPage, ObjectInfo, PartInfo, PartPage, Tag, VersionEntry, VersionPage,
-    VersionRemoved, Written,
+    MultipartInfo, MultipartPage, ObjectInfo, PartInfo, PartPage, Retention, Tag, VersionEntry,
+    VersionPage, VersionRemoved, Written,
 };
 pub use keelhaul_model::{BLOCK_SIZE, ErrorKind, TAGS_ATTRIBUTE};
 pub use keelhaul_mux::Budget;

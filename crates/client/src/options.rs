@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_model::object::{self, condition, range};
 
-use crate::{Key, Metadata, Tag};
+use crate::{Key, Metadata, Retention, Tag};
 
 /// Options for [`Client::put`](crate::Client::put) and [`Client::upload`](crate::Client::upload).
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,22 @@ pub struct PutOptions {
     /// Let others [follow](crate::Client::follow) the upload while it is written. Bytes are flushed
     /// to them whenever the source has no more ready. The object is kept as copies, and never coded.
     pub live: bool,
+    /// The new version cannot be removed before this. It takes the right to manage the bucket.
+    pub retention: Option<Retention>,
+}
+
+impl PutOptions {
+    /// What all attempts have in common.
+    pub(crate) fn to_wire(&self, bucket: &str, name: &str) -> object::Put {
+        object::Put {
+            bucket: bucket.to_owned(),
+            name: name.to_owned(),
+            condition: self.condition.map(Condition::to_wire),
+            metadata: Some(self.metadata.clone()),
+            retention: self.retention.map(Box::new),
+            ..object::Put::default()
+        }
+    }
 }
 
 /// Options for [`Client::follow`](crate::Client::follow).
@@ -94,6 +110,8 @@ pub struct CopyOptions {
     /// For a caller that works out `metadata` or `source_condition` from what it has read: a digest
     /// of what it was asked to do. Calls that share a `key` must agree in this, and not in those.
     pub purpose: Option<u64>,
+    /// As in [`PutOptions`].
+    pub retention: Option<Retention>,
 }
 
 /// Options for [`Client::list`](crate::Client::list) and

@@ -108,6 +108,7 @@ impl Client {
                 tag: options.tag.clone(),
                 purpose: options.purpose,
                 source_version_id: options.source_version_id,
+                retention: options.retention.map(Box::new),
             })
         };
         let mut operation = Operation::write(self, options.key);

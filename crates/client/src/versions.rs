@@ -10,8 +10,8 @@ use keelhaul_model::object::{self, Edit};
 use crate::operation::Operation;
 use crate::requests::Reply;
 use crate::{
-    Client, Condition, Error, ErrorKind, Key, Metadata, ObjectInfo, Result, Tag, VersionEntry,
-    VersionPage, VersionRemoved,
+    Client, Condition, Error, ErrorKind, Key, Metadata, ObjectInfo, Result, Retention, Tag,
+    VersionEntry, VersionPage, VersionRemoved,
 };
 
 /// Options for [`Client::set`]. Whatever they do not mention stays as it is.
@@ -40,6 +40,8 @@ pub struct SetOptions {
     pub in_place: bool,
     /// Raises the time, from when the version was written, for which it cannot be removed.
     pub retention_ms: Option<u64>,
+    /// The same by a date, which no server's clock can bring nearer.
+    pub retention: Option<Retention>,
     /// As in [`CopyOptions`](crate::CopyOptions).
     pub based_on: Option<u64>,
     /// As in [`CopyOptions`](crate::CopyOptions).
@@ -126,6 +128,7 @@ impl Client {
                 edit: Some(Box::new(options.edit())),
                 based_on: options.based_on,
                 purpose: options.purpose,
+                retention: options.retention.map(Box::new),
             })
         };
         operation.call(request, Reply::Answer, |new: &ObjectInfo| Some(new.version)).await

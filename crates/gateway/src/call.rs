@@ -10,6 +10,7 @@ use keelhaul_model::chunk::UploadId;
 use keelhaul_model::object::IdempotencyKey;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Charge, ServerStream};
+use keelhaul_node::token::Verb;
 use keelhaul_queue::{FairQueue, Permit, RequestContext};
 use prost::Message;
 
@@ -64,6 +65,12 @@ impl Call<'_> {
             return Err(validate::invalid("the idempotency key is dated in the future"));
         }
         self.session.key(key)
+    }
+
+    /// The retention that a write to `bucket` has `asked` for, if its token may give one. That takes the
+    /// right to manage, since nobody can free the space again before that time.
+    pub(crate) fn retention<T>(self, bucket: &str, asked: Option<T>) -> Result<Option<T>, Error> {
+        asked.map(|it| self.session.bucket(Verb::Manage, bucket, "").map(|_| it)).transpose()
     }
 
     /// For one attempt at a write.

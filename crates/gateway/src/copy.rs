@@ -46,6 +46,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
             purpose: copy.purpose,
         }),
         based_on: None,
+        retention: call.retention(&copy.bucket, copy.retention.as_deref())?,
         upload: id,
     };
     let mut write = call.catalog().objects().begin(request).await?;
@@ -84,6 +85,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
                 rewritten = rewrite(call, &write, id, layout, sum) => rewritten?,
                 never = reading.keep(call) => never,
             };
+            let copied_from = if info.versioned { info.id() } else { 0 };
             let (metadata, tag) = (copy.metadata.or(info.metadata), copy.tag.or(info.tag));
             // An attempt that has been overtaken never commits, and may wait for a client.
             let mut naming = Some(naming);
@@ -91,7 +93,8 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
                 drop(naming.take());
                 true
             };
-            write.commit_unless_overtaken(Body { sum, layout, metadata, tag }, may_wait).await?
+            let body = Body { sum, layout, metadata, tag, copied_from };
+            write.commit_unless_overtaken(body, may_wait).await?
         }
     };
     Ok(encode(&write.describe(written)))

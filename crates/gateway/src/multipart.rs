@@ -32,6 +32,7 @@ pub(crate) async fn create(call: Call<'_>, create: CreateMultipart) -> Answer {
     validate::metadata(create.metadata.as_ref())?;
     validate::tag(create.tag.as_ref())?;
     let tenant = call.session.object(Verb::Write, &create.bucket, &create.name)?.tenant;
+    call.retention(&create.bucket, create.retention.as_ref())?;
     let key = call.key(create.key.as_ref())?;
     let room = quotas::check(call, |name| name == create.bucket, Adding::Object);
     let fresh = room.is_ok().then(|| call.new_upload_id());
@@ -95,6 +96,7 @@ pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Ans
         metadata: complete.metadata.as_ref(),
         source: None,
         based_on: complete.based_on,
+        retention: call.retention(&complete.bucket, complete.retention.as_deref())?,
         upload: id,
     };
     let write = call.catalog().objects().begin(request).await?;
@@ -131,10 +133,13 @@ async fn join(
     let manifests = Upload { id, owner: write.owner(), salt: 0 };
     let mut joiner = Joiner::new(&call.storage(*call.context), manifests);
     let (mut sum, mut missing) = (BodySum::default(), wanted.count());
-    while missing > 0 {
+    while missing > 0 || complete.all_parts {
         let parts = assembly.next().await?;
-        if parts.is_empty() {
-            return Err(Error::new(ErrorKind::PartMismatch, format!("{missing} are missing")));
+        let extra = parts.iter().map(|part| part.info.number).find(|it| !wanted.contains(*it));
+        if let Some(number) = extra.filter(|_| complete.all_parts) {
+            return Err(Error::new(ErrorKind::PartMismatch, format!("part {number} is saved too")));
+        } else if parts.is_empty() {
+            break;
         }
         for part in parts.into_iter().filter(|part| wanted.contains(part.info.number)) {
             sum = sum.then(BodySum { size: part.info.size, checksum: part.info.checksum });
@@ -142,7 +147,9 @@ async fn join(
             joiner.push(part.layout).await?;
         }
     }
-    if sum != whole {
+    if missing > 0 {
+        return Err(Error::new(ErrorKind::PartMismatch, format!("{missing} are missing")));
+    } else if sum != whole {
         return Err(Error::new(ErrorKind::PartMismatch, "they come to other bytes"));
     }
     if let Some(metadata) = &complete.metadata {

@@ -72,7 +72,7 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
             let metadata = metadata.map_err(validate::undecodable)?;
             let (layout, ()) =
                 tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
-            Ok((work, Body { sum, layout: layout?, metadata, tag }))
+            Ok((work, Body { sum, layout: layout?, metadata, tag, copied_from: 0 }))
         };
         let stored = stored.await;
         let answer = match stored {
@@ -209,6 +209,7 @@ async fn begin(
         metadata: put.metadata.as_ref(),
         source: None,
         based_on: None,
+        retention: call.retention(&put.bucket, put.retention.as_deref())?,
         upload,
     };
     let catalog = &call.gateway.catalog.for_request(context);
@@ -226,7 +227,7 @@ async fn replay(call: Call<'_>, put: Put, write: Write, committed: BodySum) -> A
         return Err(Error::new(ErrorKind::KeyReused, "the body is longer than the one committed"));
     }
     let (sum, tag) = end_mark(call, put.size)?;
-    let body = Body { sum, layout: Layout::default(), metadata: put.metadata, tag };
+    let body = Body { sum, layout: Layout::default(), metadata: put.metadata, tag, copied_from: 0 };
     if body.sum != committed {
         return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
     }

@@ -10,18 +10,17 @@ use crate::call::{Answer, Call, encode};
 use crate::{names, validate};
 
 pub(crate) async fn set(call: Call<'_>, set: Set) -> Answer {
-    let Set { bucket, name, key, condition, edit, based_on, purpose } = set;
+    let Set { bucket, name, key, condition, edit, based_on, purpose, retention } = set;
     let edit = edit.map(|edit| *edit).unwrap_or_default();
     validate::metadata(edit.add.as_ref())?;
     validate::metadata(edit.remove.as_ref())?;
     validate::tag(edit.tag.as_ref())?;
-    if edit.retention_ms.is_some() {
-        // Nobody can free the space again before that time.
-        call.session.bucket(Verb::Manage, &bucket, "")?;
-    }
+    call.retention(&bucket, edit.retention_ms)?;
+    let retention = call.retention(&bucket, retention)?;
     call.session.object(Verb::Read, &bucket, &name)?;
     let bucket = call.session.object(Verb::Write, &bucket, &name)?;
-    let request = SetRequest { key: call.key(key.as_ref())?, condition, edit, based_on, purpose };
+    let key = call.key(key.as_ref())?;
+    let request = SetRequest { key, condition, edit, based_on, purpose, retention };
     match call.catalog().objects().set(bucket, &name, request).await {
         Err(keelhaul_catalog::Error::SourceChanged) => Err(ErrorKind::SourceChanged.into()),
         info => Ok(encode(&info?)),

@@ -16,6 +16,15 @@ impl ObjectInfo {
     pub fn answers_to(&self, number: u64) -> bool {
         number == self.version || number == self.id()
     }
+
+    /// The date on which its retention ends, in Unix milliseconds, if it has one.
+    pub fn retained_until_ms(&self) -> Option<u64> {
+        match self.retain_until_ms {
+            0 if self.retention_ms == 0 => None,
+            0 => Some(self.modified_ms.saturating_add(self.retention_ms)),
+            named => Some(named),
+        }
+    }
 }
 
 impl Versioning {

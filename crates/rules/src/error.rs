@@ -40,8 +40,8 @@ pub enum Error {
     /// The multipart upload has ended, or never existed.
     #[error("no such multipart upload")]
     UploadNotFound,
-    /// A part was replaced after the completion had read it. Another attempt may succeed.
-    #[error("a part was sent again during the completion")]
+    /// A part was saved after the completion had read the parts. Another attempt may succeed.
+    #[error("a part was saved during the completion")]
     PartReplaced,
     /// The object that the attempt was rewriting has been replaced or deleted since it was read.
     /// Another attempt may succeed.

@@ -11,9 +11,10 @@ use crate::Error;
 use crate::member::{MemberId, Settings};
 
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
-const FORMAT: u32 = 2;
-/// A folder of this format differs only in having no history, and gets the new number when it is opened.
-const EARLIER_FORMAT: u32 = 1;
+///
+/// A folder of an earlier format gets the new number when it is opened. Format 1 has no history, and 2
+/// differs only in that its program cannot read the catalog's newer records.
+const FORMAT: u32 = 3;
 
 /// What a member's process holds beside its budget: 30 MiB of code, its threads, and its allocators'
 /// slack.
@@ -225,9 +226,9 @@ impl Config {
         self.identity_in(FORMAT)
     }
 
-    /// What that was in the format before.
-    pub(crate) fn earlier_identity(&self) -> String {
-        self.identity_in(EARLIER_FORMAT)
+    /// What that was in each earlier format.
+    pub(crate) fn earlier_identities(&self) -> impl Iterator<Item = String> {
+        (1..FORMAT).map(|format| self.identity_in(format))
     }
 
     fn identity_in(&self, format: u32) -> String {

@@ -9,6 +9,7 @@ mod doubt;
 mod exec;
 mod feeds;
 mod following;
+mod guards;
 mod guesses;
 mod guides;
 mod links;

@@ -45,6 +45,7 @@ async fn put(catalog: &Catalog, name: &str) -> Result<(), Error> {
         metadata: None,
         source: None,
         based_on: None,
+        retention: None,
         upload: new_upload(),
     };
     catalog.objects().begin(request).await?.commit(Body::default()).await.map(drop)

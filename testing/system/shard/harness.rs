@@ -277,6 +277,7 @@ pub(crate) fn request(name: &str) -> WriteRequest<'_> {
         metadata: None,
         source: None,
         based_on: None,
+        retention: None,
         upload: UploadId { started_ms: now_ms(), random: rand::random() },
     }
 }

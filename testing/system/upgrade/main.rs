@@ -113,14 +113,16 @@ fn an_old_bucket_can_keep_versions_and_have_a_delete_undone() {
 
 #[test]
 fn the_folder_of_a_single_server_opens_whole() {
-    upgrade("ef32bf44-single", |cluster, told, runtime| {
-        cluster.start_server(&[]);
-        runtime.block_on(told.check_reads(cluster));
-        runtime.block_on(told.check_usage(cluster));
-        runtime.block_on(told.check_writes(cluster));
-        runtime.block_on(told.check_expiry(cluster));
-        cluster.wait_healthy();
-    });
+    for name in ["ef32bf44-single", "195dfb0a-single"] {
+        upgrade(name, |cluster, told, runtime| {
+            cluster.start_server(&[]);
+            runtime.block_on(told.check_reads(cluster));
+            runtime.block_on(told.check_usage(cluster));
+            runtime.block_on(told.check_writes(cluster));
+            runtime.block_on(told.check_expiry(cluster));
+            cluster.wait_healthy();
+        });
+    }
 }
 
 #[test]
@@ -134,5 +136,40 @@ fn p1_h_an_upgrade_does_not_hide_that_a_shard_has_gone_back() {
         cluster.recover(&[]);
         runtime.block_on(told.check_salvage(cluster));
         wait_settled(cluster);
+    });
+}
+
+#[test]
+fn a_cluster_of_the_second_format_opens_whole() {
+    opens_whole("195dfb0a-healthy", |_, _, _| {});
+}
+
+/// Neither version that was written with a retention can be removed.
+fn assert_retained(cluster: &Cluster) {
+    for url in ["kh://videos/put", "kh://videos/copy"] {
+        let versions = cluster.run(&["ls", url, "--versions", "--json"]);
+        let oldest: serde_json::Value =
+            serde_json::from_str(versions.lines().nth(1).unwrap()).unwrap();
+        let version = format!("--version={}", oldest["version"]);
+        let said = cluster.command().args(["rm", url, &version]).output().unwrap().stderr;
+        assert!(String::from_utf8(said).unwrap().contains("is locked"), "{url}");
+    }
+}
+
+#[test]
+fn p3_retentions_of_the_second_format_hold_and_their_writes_are_replayed() {
+    opens_whole("195dfb0a-configured", |cluster, told, _| {
+        told.check_s3_receipts(cluster);
+        assert_retained(cluster);
+    });
+}
+
+#[test]
+fn a_backup_of_the_second_format_restores_whole() {
+    upgrade("195dfb0a-configured", |cluster, told, runtime| {
+        cluster.start_all();
+        cluster.recover(&[&format!("--backup={}", cluster.dir().join("backup").display())]);
+        runtime.block_on(told.check_restored(cluster));
+        assert_retained(cluster);
     });
 }

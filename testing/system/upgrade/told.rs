@@ -266,6 +266,12 @@ impl Told {
         for receipt in &self.receipts {
             receipt.resend(&client).await;
         }
+        self.check_restored(cluster).await;
+    }
+
+    /// Every object is there, with a higher version.
+    pub(crate) async fn check_restored(&self, cluster: &Cluster) {
+        let client = client(cluster, &self.token);
         for (name, object) in &self.objects {
             assert!(object.check(&client, name).await > object.version, "{name}");
         }

@@ -155,7 +155,7 @@ impl Objects<'_> {
             .run(action, retry)
             .await?
         {
-            Reply::Decided(receipt) => receipt.answer(intent.request),
+            Reply::Decided(receipt) => intent.answer(receipt),
             other => Err(other.unexpected()),
         }
     }

@@ -1,7 +1,7 @@
 //! What a write asks for, reduced to the digests that its receipt keeps.
 
 use keelhaul_model::chunk::UploadId;
-use keelhaul_model::object::{Condition, Metadata};
+use keelhaul_model::object::{Condition, Metadata, Retention};
 use prost::Message;
 
 use crate::format::write_key::digest;
@@ -26,6 +26,8 @@ pub struct WriteRequest<'a> {
     /// come since, the attempt fails with `SourceChanged` and the key gets no result.
     /// It is no part of the request's digest, since each attempt may read another version.
     pub based_on: Option<u64>,
+    /// For the version that it makes.
+    pub retention: Option<&'a Retention>,
     /// New for every attempt.
     pub upload: UploadId,
 }

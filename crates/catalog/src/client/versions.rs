@@ -1,7 +1,7 @@
 //! Reading, listing, changing and removing the versions that a name has.
 
 use keelhaul_model::object::{
-    Condition, Edit, ListVersions, ObjectInfo, VersionEntry, VersionPage, VersionRemoved,
+    Condition, Edit, ListVersions, ObjectInfo, Retention, VersionEntry, VersionPage, VersionRemoved,
 };
 use keelhaul_model::{BucketId, Version, now_ms};
 use prost::Message;
@@ -32,6 +32,8 @@ pub struct SetRequest {
     pub based_on: Option<u64>,
     /// Identifies the request in place of `edit` (O-71).
     pub purpose: Option<u64>,
+    /// For the version that it makes or changes.
+    pub retention: Option<Box<Retention>>,
 }
 
 /// What one read shows of the versions around a number.
@@ -91,14 +93,14 @@ impl Objects<'_> {
         name: &str,
         request: SetRequest,
     ) -> Result<ObjectInfo> {
-        let SetRequest { key, condition, mut edit, based_on, purpose } = request;
+        let SetRequest { key, condition, mut edit, based_on, purpose, retention } = request;
         let what = purpose.map_or_else(|| edit.encode_to_vec(), |it| it.to_be_bytes().into());
         let request =
             request_digest(&[b"set", &condition.unwrap_or_default().encode_to_vec(), &what]);
         if let Some(number) = edit.version_id {
             edit.version_id = Some(self.identify(bucket, name, number).await?.0);
         }
-        let intent = Intent { key, request, condition, based_on, ..Intent::default() };
+        let intent = Intent { key, request, condition, based_on, retention, ..Intent::default() };
         let (step, retry) = (|| WriteStep::Set(Box::new(edit.clone())), &mut self.0.router.retry());
         let receipt = self.decide((bucket, name), intent, step, retry).await?;
         Ok(ObjectInfo { tag: receipt.tag.as_deref().cloned(), ..receipt.untagged_info() })

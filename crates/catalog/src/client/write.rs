@@ -34,6 +34,8 @@ pub struct Body {
     pub metadata: Option<Metadata>,
     /// What their writer says about them.
     pub tag: Option<Tag>,
+    /// See [`ObjectInfo::copied_from`].
+    pub copied_from: u64,
 }
 
 /// A durable prefix of a body, from which any gateway can go on.
@@ -98,7 +100,8 @@ impl Write {
         request: WriteRequest<'_>,
         part: Option<PartNumber>,
     ) -> Result<Self> {
-        let WriteRequest { bucket, name, key, condition, based_on, upload, .. } = request;
+        let WriteRequest { bucket, name, key, condition, based_on, retention, upload, .. } =
+            request;
         let retry = &mut catalog.router.retry();
         let (bucket, position) = catalog.buckets().locate_write(bucket, name, &key, retry).await?;
         // Before any bytes are written. The commit itself is never refused for overload.
@@ -121,6 +124,7 @@ impl Write {
                 upload: Some(upload),
                 part,
                 has_feed,
+                retention: retention.copied().map(Box::new),
             },
             claims: Claims::new(&catalog.router.maps),
             same_body,
@@ -246,9 +250,11 @@ impl Write {
         (sum, layout): (BodySum, Layout),
         tag: Option<Tag>,
     ) -> Result<Written> {
-        let Multipart { id, replacements, metadata, .. } = parts.upload;
-        let completion = Completion { id, replacements, used: used.0 };
-        self.store(Body { sum, layout, metadata, tag }, Some(completion), || true).await
+        let Multipart { id, replacements, additions, metadata, .. } = parts.upload;
+        let additions = parts.is_read_whole.then_some(additions);
+        let completion = Completion { id, replacements, used: used.0, additions };
+        let body = Body { sum, layout, metadata, tag, copied_from: 0 };
+        self.store(body, Some(completion), || true).await
     }
 
     /// The commit point of a copy onto its source's own name, which shares that one's chunks.
@@ -266,11 +272,21 @@ impl Write {
         self.written(self.finish(WriteStep::Refuse(outcome.into()), || true).await?)
     }
 
-    /// `written`, which a call on this attempt has returned, with the tag that was stored then.
+    /// `written`, which a call on this attempt has returned, with the rest of its result.
     pub fn describe(&self, written: Written) -> ObjectInfo {
         let Written { version, size, checksum, modified_ms, versioned } = written;
-        let tag = self.0.result.get().and_then(|receipt| receipt.tag.as_deref().cloned());
-        ObjectInfo { version, size, checksum, modified_ms, versioned, tag, ..ObjectInfo::default() }
+        let stored = self.0.result.get().map(|it| (it.tag.as_deref().cloned(), it.copied_from));
+        let (tag, copied_from) = stored.unwrap_or_default();
+        ObjectInfo {
+            version,
+            size,
+            checksum,
+            modified_ms,
+            versioned,
+            tag,
+            copied_from,
+            ..ObjectInfo::default()
+        }
     }
 
     async fn store(
@@ -279,8 +295,9 @@ impl Write {
         completes: Option<Completion>,
         may_wait: impl FnMut() -> bool + Send,
     ) -> Result<Written> {
-        let Body { sum: BodySum { size, checksum }, layout, metadata, tag } = body;
-        let content = Content { size, checksum, layout, metadata, tag, completes };
+        let Body { sum: BodySum { size, checksum }, layout, metadata, tag, copied_from } = body;
+        let content =
+            Box::new(Content { size, checksum, layout, metadata, tag, completes, copied_from });
         let receipt = self.finish(WriteStep::Store(content), may_wait).await?;
         if self.0.same_body && (receipt.size, receipt.checksum) != (size, checksum) {
             return Err(Error::KeyReused);
@@ -341,11 +358,11 @@ impl Write {
     }
 
     fn written(&self, receipt: Receipt) -> Result<Written> {
-        if receipt.tag.is_some() {
+        if receipt.tag.is_some() || receipt.copied_from != 0 {
             self.0.result.get_or_init(|| Box::new(receipt.clone()));
         }
         let Receipt { version, size, checksum, modified_ms, versioned, .. } =
-            receipt.answer(self.0.intent.request)?;
+            self.0.intent.answer(receipt)?;
         Ok(Written { version: version.0, size, checksum, modified_ms, versioned })
     }
 }

@@ -19,6 +19,7 @@ async fn an_object_reads_back_as_it_was_committed() {
     let metadata = Some(Metadata { content_type: "video/mp4".into(), attributes });
     let upload = a.upload(name, key("k"), "two").await.with("chunks");
     let body = Body {
+        copied_from: 0,
         sum: upload.sum,
         layout: upload.layout.clone(),
         metadata: metadata.clone(),

@@ -16,7 +16,7 @@ use crate::operation::Operation;
 use crate::requests::{Reply, written};
 use crate::{
     Client, Condition, Error, ErrorKind, Key, Metadata, MultipartPage, ObjectInfo, PartInfo,
-    PartPage, PutOptions, Result, Source, Tag, Upload, Written,
+    PartPage, PutOptions, Result, Retention, Source, Tag, Upload, Written,
 };
 
 /// Tells apart the multipart uploads of one name. As text, it is 32 hexadecimal digits.
@@ -58,6 +58,10 @@ pub struct MultipartOptions {
     pub metadata: Metadata,
     /// Returned with the upload when it, or its parts, are listed.
     pub tag: Option<Tag>,
+    /// What must be true of the object when the upload is completed, whoever does that.
+    pub condition: Option<Condition>,
+    /// As in [`PutOptions`], whoever completes the upload.
+    pub retention: Option<Retention>,
 }
 
 /// Options for [`Multipart::complete`].
@@ -74,6 +78,10 @@ pub struct CompleteOptions {
     /// Replace only this version of the object, and fail with `SourceChanged` if it has another.
     /// Unlike a condition, it may differ between calls that share a `key`.
     pub based_on: Option<u64>,
+    /// Fail with `PartMismatch` if the upload has any other part, in place of dropping it.
+    pub all_parts: bool,
+    /// As in [`PutOptions`].
+    pub retention: Option<Retention>,
 }
 
 /// A handle to a multipart upload, which lives in the cluster. Dropping it does nothing: an upload
@@ -139,6 +147,8 @@ impl Client {
                 metadata: Some(options.metadata.clone()),
                 tag: options.tag.clone(),
                 for_put,
+                condition: options.condition.map(Condition::to_wire),
+                retention: options.retention.map(Box::new),
             })
         };
         let mut operation = Operation::write(self, options.key.clone());
@@ -248,6 +258,8 @@ impl Multipart {
                 parts: parts.0.clone(),
                 whole,
                 based_on: options.based_on,
+                all_parts: options.all_parts,
+                retention: options.retention.map(Box::new),
                 tag: options.tag.clone(),
             })
         };

@@ -100,7 +100,8 @@ impl Client {
             condition: options.condition,
             metadata: Some(options.metadata.clone()),
             tag: source.tag(),
-            based_on: None,
+            retention: options.retention,
+            ..CompleteOptions::default()
         };
         let result = upload.complete(&parts.map_err(step_failed)?, complete).await;
         if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConditionFailed) {

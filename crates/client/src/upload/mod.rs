@@ -31,7 +31,7 @@ use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::requests::written;
-use crate::{Client, Condition, Error, ObjectInfo, PutOptions, Result, Source, Written, memory};
+use crate::{Client, Error, ObjectInfo, PutOptions, Result, Source, Written, memory};
 
 /// A small body leaves with its request, and so takes one round trip.
 const OPENING_BLOCKS: u32 = (SMALL_BYTES / BLOCK_SIZE as u64) as u32;
@@ -83,7 +83,7 @@ impl Client {
         }
         let size = source.size();
         let is_key_kept = options.key.is_some();
-        let mut operation = Operation::put(self, options.key);
+        let mut operation = Operation::put(self, options.key.take());
         let mut body = Body::new(source, self, options.resume, options.live);
         operation.doubt.body_may_change = body.backlog.is_none();
         let mut is_small = false;
@@ -92,17 +92,14 @@ impl Client {
             let start_over = body.checkpoint == Checkpoint::Useless;
             let request = |key, resume, start_over| {
                 request::Operation::Put(Put {
-                    bucket: bucket.to_owned(),
-                    name: name.to_owned(),
                     key,
-                    condition: options.condition.map(Condition::to_wire),
-                    metadata: Some(options.metadata.clone()),
                     size,
                     salt,
                     resume,
                     start_over,
                     live,
                     part: part.clone(),
+                    ..options.to_wire(bucket, name)
                 })
             };
             let (attempt, resumption) =

@@ -110,6 +110,7 @@ async fn save(
         metadata: metadata.as_ref(),
         source: None,
         based_on: None,
+        retention: None,
         upload: id,
     };
     let write = gateway.catalog.for_request(context).objects().begin(request).await?;
@@ -118,7 +119,8 @@ async fn save(
     let mut writer = Writer::new(&storage, upload, Saved::default());
     let last = send(&mut writer, &pieces, &memory.sending.account(bucket.tenant)).await?;
     let _naming = gateway.unnamed.begin();
-    let body = Body { sum, layout: writer.finish(last, sum).await?, metadata, tag: None };
+    let body =
+        Body { sum, layout: writer.finish(last, sum).await?, metadata, tag: None, copied_from: 0 };
     write.commit_unless_overtaken(body, || false).await?;
     Ok(())
 }

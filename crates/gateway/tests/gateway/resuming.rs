@@ -133,6 +133,7 @@ async fn p1_g_offsets_past_4_gib_are_written_resumed_and_read() {
         metadata: None,
         source: None,
         based_on: None,
+        retention: None,
         upload: UploadId { started_ms: 1, random: 1 },
     });
     let extents = vec![Extent { chunk: Some(Chunk::default()), depth: 1, span: start }];

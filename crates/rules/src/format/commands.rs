@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, Layout, UploadId};
-use keelhaul_model::object::{Condition, Edit, Metadata, Tag, Versioning};
+use keelhaul_model::object::{Condition, Edit, Metadata, Retention, Tag, Versioning};
 use keelhaul_model::{BucketId, Epoch, Stamp};
 use prost::{Message, Oneof};
 
@@ -11,9 +11,10 @@ use super::guard::{AuditFence, Departure};
 use super::index::{Expire, Reindex};
 use super::keys::NamePosition;
 pub use super::keys::{Entry, KeySpan};
-use super::records::{Bucket, CREATE_BUCKET, CREATE_BUCKET_WITH_FEED, Outcome, Progress};
+use super::records::{Bucket, CREATE_BUCKET, CREATE_BUCKET_WITH_FEED, Outcome, Progress, Receipt};
 use super::usage::Count;
 pub use super::write_key::WriteKey;
+use crate::Result;
 
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]
@@ -165,6 +166,20 @@ pub struct Intent {
     /// Whether the bucket had a feed when the sender looked it up.
     #[prost(bool, tag = "8")]
     pub has_feed: bool,
+    #[prost(message, optional, boxed, tag = "9")]
+    pub retention: Option<Box<Retention>>,
+}
+
+impl Intent {
+    /// See [`Receipt::terms`].
+    pub fn terms(&self) -> u64 {
+        self.retention.as_ref().map_or(0, |it| it.until_ms)
+    }
+
+    /// What this write is told, if its key has `receipt`.
+    pub fn answer(&self, receipt: Receipt) -> Result<Receipt> {
+        receipt.answer_on(self.request, self.terms())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -179,7 +194,7 @@ pub struct PartNumber {
 #[derive(Clone, PartialEq, Oneof)]
 pub enum WriteStep {
     #[prost(message, tag = "2")]
-    Store(Content),
+    Store(Box<Content>),
     #[prost(message, tag = "3")]
     Delete(()),
     /// A delete that leaves a marker even where there is no object.
@@ -233,6 +248,9 @@ pub struct Content {
     /// Set if the layout joins the parts of a multipart upload, which then ends.
     #[prost(message, optional, tag = "6")]
     pub completes: Option<Completion>,
+    /// As in [`Receipt`].
+    #[prost(uint64, tag = "7")]
+    pub copied_from: u64,
 }
 
 /// What a completion knows of its multipart upload.
@@ -246,6 +264,9 @@ pub struct Completion {
     /// The parts that become the object, as a bitmap.
     #[prost(bytes = "vec", tag = "3")]
     pub used: Vec<u8>,
+    /// Like `replacements`, if no part may be left out.
+    #[prost(uint64, optional, tag = "4")]
+    pub additions: Option<u64>,
 }
 
 /// A compare-and-swap, for rare work. It pays no heed to who owns its keys.
@@ -295,6 +316,13 @@ pub struct CreateMultipart {
     pub metadata: Option<Metadata>,
     #[prost(message, optional, tag = "7")]
     pub tag: Option<Tag>,
+    #[prost(message, optional, tag = "8")]
+    pub condition: Option<Condition>,
+    #[prost(message, optional, tag = "9")]
+    pub retention: Option<Retention>,
+    /// The digest of the condition and the retention's date.
+    #[prost(fixed64, tag = "10")]
+    pub terms: u64,
 }
 
 /// Ends a multipart upload with no object.

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::MAX_METADATA_BYTES;
-use keelhaul_model::object::{ChangeKind, Metadata, ObjectInfo, PartInfo, Tag, Versioning};
+use keelhaul_model::object::{
+    ChangeKind, Condition, Metadata, ObjectInfo, PartInfo, Retention, Tag, Versioning,
+};
 use keelhaul_model::{BucketId, Stamp, Version};
 use prost::{Enumeration, Message};
 
@@ -61,9 +63,13 @@ pub struct Record {
     /// The number of the [`SharedLayout`] that owns its chunks, unless it owns them itself.
     #[prost(uint64, optional, tag = "8")]
     pub shared: Option<u64>,
-    /// As in [`Receipt`].
+    /// These three are as in [`Receipt`].
     #[prost(fixed64, tag = "9")]
     pub live_id: u64,
+    #[prost(uint64, optional, tag = "10")]
+    terms: Option<u64>,
+    #[prost(uint64, tag = "11")]
+    copied_from: u64,
 }
 
 impl Record {
@@ -86,6 +92,8 @@ impl Record {
             date_offset_ms: date_ms.wrapping_sub(modified_ms).cast_signed(),
             shared: None,
             live_id: receipt.live_id,
+            terms: receipt.terms,
+            copied_from: receipt.copied_from,
         }
     }
 
@@ -115,6 +123,8 @@ impl Record {
             tag: self.info.tag.clone().map(Box::new),
             versioned: self.info.versioned,
             live_id: self.live_id,
+            terms: self.terms,
+            copied_from: self.copied_from,
             ..Receipt::default()
         }
     }
@@ -208,6 +218,13 @@ pub struct Receipt {
     /// The [id](Live::id) of the live upload whose bytes were stored; 0 for none.
     #[prost(fixed64, tag = "18")]
     pub live_id: u64,
+    /// Stands for what `request` leaves out: a retention's date, and the condition with which an upload
+    /// begins. There is none from before format 3, nor for a write to a bucket that takes no retention.
+    #[prost(uint64, optional, tag = "19")]
+    pub terms: Option<u64>,
+    /// As in [`ObjectInfo`].
+    #[prost(uint64, tag = "20")]
+    pub copied_from: u64,
 }
 
 impl Receipt {
@@ -250,6 +267,14 @@ impl Receipt {
         self.outcome() == Outcome::Reserved
     }
 
+    /// Like [`Self::answer`], for a request that has [terms](Self::terms).
+    pub fn answer_on(self, request: u64, terms: u64) -> Result<Self> {
+        if self.terms.is_some_and(|own| own != terms) {
+            return Err(Error::KeyReused);
+        }
+        self.answer(request)
+    }
+
     /// The answer that a request with this digest gets, the first time and ever after.
     pub fn answer(self, request: u64) -> Result<Self> {
         if self.request != request {
@@ -270,6 +295,12 @@ impl Receipt {
             Ok(Outcome::NoRetention) => {
                 Err(Error::Invalid("the bucket does not have retention enabled".into()))
             }
+            Ok(Outcome::RetentionPassed) => {
+                Err(Error::Invalid("the retention's date has passed".into()))
+            }
+            Ok(Outcome::NotKept) => Err(Error::Invalid(
+                "the bucket keeps no old versions now, so an undo would destroy the object".into(),
+            )),
             Ok(Outcome::MetadataTooLarge) => {
                 Err(Error::Invalid(format!("the metadata would exceed {MAX_METADATA_BYTES} bytes")))
             }
@@ -295,6 +326,8 @@ pub enum Outcome {
     Locked = 10,
     NoRetention = 11,
     MetadataTooLarge = 12,
+    RetentionPassed = 13,
+    NotKept = 14,
 }
 
 /// Keeps a deleted object's version from being used again.
@@ -385,6 +418,18 @@ pub struct Multipart {
     /// The size of the `used` parts that have yet to be cleared.
     #[prost(uint64, tag = "11")]
     pub joined_bytes: u64,
+    /// Rises when a part is saved whose number is new.
+    #[prost(uint64, tag = "12")]
+    pub additions: u64,
+    /// What must be true of the object at the completion.
+    #[prost(message, optional, tag = "13")]
+    pub condition: Option<Condition>,
+    /// For the object. Its time counts from `begun_ms`.
+    #[prost(message, optional, tag = "14")]
+    pub retention: Option<Retention>,
+    /// The object's version when the upload began, or 0. One from before format 3 has none.
+    #[prost(uint64, optional, tag = "15")]
+    pub begun_on: Option<u64>,
 }
 
 impl Multipart {

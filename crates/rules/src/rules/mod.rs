@@ -15,6 +15,7 @@ mod live;
 mod moves;
 mod multipart;
 mod purge;
+mod retention;
 mod revise;
 mod swap;
 mod versions;

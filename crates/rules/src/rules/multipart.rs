@@ -4,14 +4,16 @@
 //! a part's record. A completion is an ordinary write whose layout names the parts' chunks.
 //!
 //! One command cannot check 10,000 parts, and need not. What a completion has read of them stays
-//! true until one is *replaced* or the upload ends, and both change the upload's record.
+//! true until one is *replaced* or the upload ends, and both change the upload's record. So does
+//! a new part, for the sake of a completion that must leave none out.
 
 use keelhaul_model::PartSet;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::object::PartInfo;
 
-use super::collect;
+use super::versions::Versions;
 use super::view::View;
+use super::{collect, retention};
 use crate::format::commands::{
     AbortMultipart, ClearParts, Completion, Content, CreateMultipart, ExpireMultipart, Intent,
     PartNumber,
@@ -23,21 +25,22 @@ use crate::{Error, Result};
 
 /// It is declined if the upload was to stand in for a put that has a result or a checkpoint.
 pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Reply> {
-    let CreateMultipart { position, key, put_key, request, fresh, metadata, tag } = command;
+    let CreateMultipart { position, key, put_key, request, fresh, metadata, tag, .. } = command;
+    let CreateMultipart { condition, retention, terms, .. } = command;
     let (at, for_put) = (&position, put_key.is_some());
-    let mut is_reserved = false;
+    let (object, mut is_reserved) = (view.get::<Record>(&at.object())?, false);
     if let Some(digest) = put_key.map(|key| key.digest()) {
         let receipt = view.get::<Receipt>(&at.receipt(&digest))?;
         is_reserved = receipt.as_ref().is_some_and(Receipt::is_reservation);
         if receipt.is_some() && !is_reserved
             || view.has(&at.checkpoint(&digest))
-            || view.get::<Record>(&at.object())?.is_some_and(|record| *record.key == digest)
+            || object.as_ref().is_some_and(|record| *record.key == digest)
         {
             return Ok(Reply::DECLINED);
         }
     }
     if let Some(receipt) = view.get::<Receipt>(&at.receipt(&key.digest()))? {
-        let id = receipt.answer(request)?.multipart.unwrap_or_default();
+        let id = receipt.answer_on(request, terms)?.multipart.unwrap_or_default();
         if view.is_closed(at)? {
             // A put has no result yet, and its upload has ended with the bucket.
             return Ok(if for_put { Reply::CLOSED } else { Reply::Created(id) });
@@ -62,12 +65,20 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
     }
     view.need_room()?;
 
+    let mut receipt = Receipt { request, terms: Some(terms), ..view.lasting_receipt(&key) };
+    let versions =
+        Versions { at, versioning: view.bucket_state(at.bucket_id(), false)?.versioning };
+    if let Some(refusal) = retention::refusal(versions, retention.as_ref()) {
+        receipt.set_outcome(refusal);
+        view.put(at.receipt(&key.digest()), &receipt);
+        return Ok(Reply::Decided(receipt));
+    }
     let (id, stamp_ms, generation) = (fresh, view.stamp_ms(), view.generation(at)?);
     let record =
         Multipart { id, stamp_ms, generation, for_put, metadata, tag, ..Default::default() };
-    view.put(at.multipart(id), &Multipart { begun_ms: Some(stamp_ms.0), ..record });
-    let receipt = Receipt { request, multipart: Some(id), ..view.lasting_receipt(&key) };
-    view.put(at.receipt(&key.digest()), &receipt);
+    let (begun_ms, begun_on) = (Some(stamp_ms.0), Some(object.map_or(0, |it| it.info.version)));
+    view.put(at.multipart(id), &Multipart { begun_ms, begun_on, condition, retention, ..record });
+    view.put(at.receipt(&key.digest()), &Receipt { multipart: Some(id), ..receipt });
     if let Some(put_key) = put_key.filter(|key| key.is_dated()) {
         // The parts may take hours, and the completion still needs the key.
         view.put(at.receipt(&put_key.digest()), &Receipt::reservation(stamp_ms));
@@ -90,14 +101,9 @@ pub(super) fn abort(view: &mut View<'_>, command: &AbortMultipart) -> Result<Rep
 
 /// Tells the keeper that somebody is still working on the upload.
 pub(super) fn keep_alive(view: &mut View<'_>, at: &NamePosition, id: UploadId) -> Result<()> {
-    renew(view, at, id, 0)
-}
-
-fn renew(view: &mut View<'_>, at: &NamePosition, id: UploadId, replaced: u64) -> Result<()> {
     let (record, stamp_ms) = (open(view, at, id)?, view.stamp_ms());
-    if record.stamp_ms != stamp_ms || replaced > 0 {
-        let replacements = record.replacements.wrapping_add(replaced);
-        view.put(at.multipart(id), &Multipart { stamp_ms, replacements, ..record });
+    if record.stamp_ms != stamp_ms {
+        view.put(at.multipart(id), &Multipart { stamp_ms, ..record });
     }
     Ok(())
 }
@@ -112,7 +118,10 @@ pub(super) fn store_part(
     let (at, key) = (&intent.position, intent.position.part(multipart, number));
     let writer = intent.upload.ok_or_else(|| Error::Invalid("a part needs an upload".into()))?;
     let old = view.get::<StoredPart>(&key)?;
-    renew(view, at, multipart, u64::from(old.is_some()))?;
+    let mut upload = Multipart { stamp_ms: view.stamp_ms(), ..open(view, at, multipart)? };
+    let count = if old.is_some() { &mut upload.replacements } else { &mut upload.additions };
+    *count = count.wrapping_add(1);
+    view.put(at.multipart(multipart), &upload);
     if let Some(old) = old {
         collect::discard(view, at, Note::Attempt(old.writer), old.layout);
     }
@@ -129,7 +138,9 @@ pub(super) fn complete(
     joined_bytes: u64,
 ) -> Result<()> {
     let record = open(view, at, completion.id)?;
-    if record.replacements != completion.replacements {
+    if record.replacements != completion.replacements
+        || completion.additions.is_some_and(|seen| seen != record.additions)
+    {
         return Err(Error::PartReplaced);
     }
     end(view, at, Multipart { joined_bytes, ..record }, completion.used);
@@ -179,10 +190,18 @@ pub(super) fn clear_parts(view: &mut View<'_>, command: &ClearParts) -> Result<R
 }
 
 /// The upload's record, unless it has ended.
-fn open(view: &mut View<'_>, at: &NamePosition, id: UploadId) -> Result<Multipart> {
+pub(super) fn find(
+    view: &mut View<'_>,
+    at: &NamePosition,
+    id: UploadId,
+) -> Result<Option<Multipart>> {
     let generation = view.generation(at)?;
     let record = view.get::<Multipart>(&at.multipart(id))?;
-    record.filter(|record| record.is_open(generation)).ok_or(Error::UploadNotFound)
+    Ok(record.filter(|record| record.is_open(generation)))
+}
+
+fn open(view: &mut View<'_>, at: &NamePosition, id: UploadId) -> Result<Multipart> {
+    find(view, at, id)?.ok_or(Error::UploadNotFound)
 }
 
 fn end(view: &mut View<'_>, at: &NamePosition, record: Multipart, used: Vec<u8>) {

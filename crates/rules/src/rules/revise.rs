@@ -2,12 +2,12 @@
 
 use keelhaul_model::Version;
 use keelhaul_model::limits::MAX_METADATA_BYTES;
-use keelhaul_model::object::{ChangeKind, Edit, Metadata, ObjectInfo};
+use keelhaul_model::object::{ChangeKind, Edit, Metadata, ObjectInfo, Retention};
 use prost::Message;
 
-use super::feed;
 use super::versions::{Versions, share};
 use super::view::View;
+use super::{feed, retention};
 use crate::format::commands::Removal;
 use crate::format::keys::NamePosition;
 use crate::format::records::{BucketState, Kept, Outcome, Receipt, Record};
@@ -22,6 +22,7 @@ pub(super) fn set(
     (at, bucket): (&NamePosition, BucketState),
     object: Option<Record>,
     edit: &Edit,
+    asked: Option<&Retention>,
 ) -> Result<Decision<ObjectInfo>> {
     if edit.in_place && !edit.only_tags() {
         return Err(Error::Invalid("only tags and the retention can be changed in place".into()));
@@ -42,9 +43,23 @@ pub(super) fn set(
         Ok(info) => info,
         Err(outcome) => return Ok(Err(outcome)),
     };
+    if let Some(refusal) = retention::refusal(versions, asked) {
+        return Ok(Err(refusal));
+    } else if let Some(asked) = asked {
+        if edit.in_place && Some(asked.until_ms) < info.retained_until_ms() {
+            return Ok(Err(Outcome::Locked));
+        }
+        let written = if edit.in_place { source.record.stamp_ms } else { view.stamp_ms() };
+        retention::raise(view, &mut info, written, asked);
+    }
+    let is_current = source.replaced.is_none();
+    let is_undo = edit.if_latest.is_some() && !is_current && !edit.in_place;
+    if is_undo && object.as_ref().is_some_and(|it| !versions.would_keep(it)) {
+        return Ok(Err(Outcome::NotKept));
+    }
     view.need_room()?;
 
-    let is_current = source.replaced.is_none();
+    let copied_from = if source.record.info.versioned { source.record.info.id() } else { 0 };
     if edit.in_place && !is_current {
         source.record.info = info;
         view.put(at.kept(source.record.info.id()), &source);
@@ -65,7 +80,7 @@ pub(super) fn set(
     new.info = info;
     view.put(at.object(), &new);
     announce(view, (at, bucket), ChangeKind::Put, &new.info)?;
-    Ok(Ok(new.info))
+    Ok(Ok(ObjectInfo { copied_from, ..new.info }))
 }
 
 /// What `edit` makes of `old`, but for its number.
@@ -89,17 +104,21 @@ fn edited(
             first_version: 0,
             versioned: versions.are_kept(),
             retention_ms: versions.retention_ms(),
+            retain_until_ms: 0,
             restored_from: if is_same && info.tag == old.tag { old.id() } else { 0 },
             ..info
         };
     }
     match edit.retention_ms {
         None => Ok(info),
-        Some(_) if versions.versioning.is_none_or(|it| it.retention_ms.is_none()) => {
-            Err(Outcome::NoRetention)
-        }
+        Some(_) if !versions.take_retention() => Err(Outcome::NoRetention),
         Some(retention_ms) if retention_ms < info.retention_ms => Err(Outcome::Locked),
-        Some(retention_ms) => Ok(ObjectInfo { retention_ms, ..info }),
+        Some(retention_ms) => {
+            let is_outlasted =
+                info.retain_until_ms <= info.modified_ms.saturating_add(retention_ms);
+            let retain_until_ms = if is_outlasted { 0 } else { info.retain_until_ms };
+            Ok(ObjectInfo { retention_ms, retain_until_ms, ..info })
+        }
     }
 }
 

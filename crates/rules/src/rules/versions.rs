@@ -28,6 +28,16 @@ impl Versions<'_> {
         self.versioning.is_some_and(|it| !it.suspended)
     }
 
+    /// Whether a version may be given a retention.
+    pub(super) fn take_retention(self) -> bool {
+        self.versioning.is_some_and(|it| it.retention_ms.is_some())
+    }
+
+    /// Whether the name's `latest` would be kept if it were replaced now.
+    pub(super) fn would_keep(self, latest: &Record) -> bool {
+        self.are_kept() || latest.info.versioned
+    }
+
     /// That of a version which is written now.
     pub(super) fn retention_ms(self) -> u64 {
         self.versioning.and_then(|it| it.retention_ms).unwrap_or(0)
@@ -55,7 +65,7 @@ impl Versions<'_> {
         };
         let version = Version(latest.record.info.version);
         let old = self.vacate(view, latest);
-        if self.are_kept() || old.record.info.versioned {
+        if self.would_keep(&old.record) {
             let replaced = Some(Replaced { stamp_ms: view.stamp_ms(), date_ms: view.sent_ms });
             view.put(self.at.kept(old.record.info.id()), &Kept { replaced, ..old });
         } else {

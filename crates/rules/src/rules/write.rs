@@ -11,7 +11,7 @@ use keelhaul_model::{Version, etag_digest};
 
 use super::versions::Versions;
 use super::view::View;
-use super::{absence, checkpoints, collect, feed, live, multipart, revise};
+use super::{absence, checkpoints, collect, feed, live, multipart, retention, revise};
 use crate::format::commands::{Content, Intent, Removal, Write, WriteStep};
 use crate::format::keys::{NamePosition, Note, Space};
 use crate::format::records::{BucketState, GarbageRecord, Outcome, Progress, Receipt, Record};
@@ -66,8 +66,17 @@ impl State {
     }
 
     fn meets(&self, intent: &Intent) -> bool {
-        !self.is_disturbed
-            && holds(intent.condition.as_ref(), self.record.as_ref().map(|record| &record.info))
+        !self.is_disturbed && self.passes(intent.condition.as_ref())
+    }
+
+    fn passes(&self, condition: Option<&Condition>) -> bool {
+        holds(condition, self.record.as_ref().map(|record| &record.info))
+    }
+
+    /// The start of the receipt of a write that makes or changes a version.
+    fn new_receipt(&self, view: &View<'_>, intent: &Intent) -> Receipt {
+        let terms = self.versions(intent).take_retention().then(|| intent.terms());
+        Receipt { terms, ..new_receipt(view, intent) }
     }
 
     /// Makes `receipt` that of a write whose condition is false.
@@ -86,7 +95,7 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
             if let (Reply::Decided(receipt), WriteStep::Store(content)) = (&reply, step)
                 && !view.context.is_full
             {
-                note_loser(view, &intent, content, receipt);
+                note_loser(view, &intent, *content, receipt);
             }
             return Ok(reply);
         }
@@ -105,7 +114,7 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
         WriteStep::Resume(()) => return checkpoints::resume(view, &intent, state),
         WriteStep::StartOver(()) => return checkpoints::start_over(view, &intent, state),
         WriteStep::Checkpoint(next) => return checkpoints::save(view, &intent, state, next),
-        WriteStep::Store(content) => store(view, &intent, &mut state, content)?,
+        WriteStep::Store(content) => store(view, &intent, &mut state, *content)?,
         WriteStep::Delete(()) => delete(view, &intent, &mut state, false)?,
         WriteStep::DeleteAndMark(()) => delete(view, &intent, &mut state, true)?,
         WriteStep::Set(edit) => set(view, &intent, &state, &edit)?,
@@ -179,10 +188,20 @@ fn store(
     content: Content,
 ) -> Result<Receipt> {
     check_layout(&content.layout, content.size)?;
-    let (size, checksum) = (content.size, content.checksum);
-    let mut receipt = Receipt { size, checksum, ..new_receipt(view, intent) };
-    if intent.part.is_none() && !state.meets(intent) {
+    let Content { size, checksum, copied_from, .. } = content;
+    let (position, versions) = (&intent.position, state.versions(intent));
+    let mut receipt = Receipt { size, checksum, copied_from, ..state.new_receipt(view, intent) };
+    let upload = match &content.completes {
+        Some(completion) => multipart::find(view, position, completion.id)?,
+        None => None,
+    };
+    let begun_with = upload.as_ref().and_then(|it| it.condition.as_ref());
+    if intent.part.is_none() && !(state.meets(intent) && state.passes(begun_with)) {
         state.fail(&mut receipt);
+    } else if let Some(refusal) = retention::refusal(versions, intent.retention.as_deref()) {
+        receipt.set_outcome(refusal);
+    }
+    if receipt.outcome() != Outcome::Done {
         note_loser(view, intent, content, &receipt);
         return Ok(keep(view, intent, receipt));
     }
@@ -193,12 +212,10 @@ fn store(
         return Ok(keep(view, intent, receipt));
     }
 
-    let position = &intent.position;
     state.check_basis(intent)?;
     if let Some(completion) = content.completes {
         multipart::complete(view, position, completion, size)?;
     }
-    let versions = state.versions(intent);
     receipt.version = versions.advance(view, state.record.take())?;
     receipt.versioned = versions.are_kept();
     receipt.live_id = live::committed_id(intent, state.progress.as_ref());
@@ -206,6 +223,10 @@ fn store(
     let Content { layout, metadata, tag, .. } = content;
     let mut record = Record::new(&intent.key, &receipt, layout, metadata, tag);
     record.info.retention_ms = versions.retention_ms();
+    let of_upload = upload.and_then(|it| retention::of_upload(view, &it));
+    for asked in of_upload.iter().chain(intent.retention.as_deref()) {
+        retention::raise(view, &mut record.info, record.stamp_ms, asked);
+    }
     view.put(position.object(), &record);
     if state.is_reserved {
         view.remove(position.receipt(&intent.key.digest()));
@@ -250,13 +271,14 @@ pub(super) fn remove_current(
 }
 
 fn set(view: &mut View<'_>, intent: &Intent, state: &State, edit: &Edit) -> Result<Receipt> {
-    let mut receipt = new_receipt(view, intent);
+    let mut receipt = state.new_receipt(view, intent);
     if !state.meets(intent) {
         state.fail(&mut receipt);
         return Ok(keep(view, intent, receipt));
     }
     state.check_basis(intent)?;
-    match revise::set(view, (&intent.position, state.bucket), state.record.clone(), edit)? {
+    let (at, asked) = ((&intent.position, state.bucket), intent.retention.as_deref());
+    match revise::set(view, at, state.record.clone(), edit, asked)? {
         Ok(ObjectInfo {
             version,
             size,
@@ -265,8 +287,10 @@ fn set(view: &mut View<'_>, intent: &Intent, state: &State, edit: &Edit) -> Resu
             tag,
             first_version,
             versioned,
+            copied_from,
             ..
         }) => {
+            receipt.copied_from = copied_from;
             let (version, tag) = (Version(version), tag.map(Box::new));
             receipt = Receipt { version, size, checksum, tag, first_version, versioned, ..receipt };
             receipt.written_ms = edit.in_place.then_some(modified_ms);

@@ -120,7 +120,8 @@ impl Call {
         let layout =
             Layout { extents: vec![Extent { chunk, ..Extent::default() }], ..Layout::default() };
         let content = Content { size: 1, checksum: self.id, layout, ..Content::default() };
-        let step = if self.is_put { WriteStep::Store(content) } else { WriteStep::Delete(()) };
+        let step =
+            if self.is_put { WriteStep::Store(content.into()) } else { WriteStep::Delete(()) };
         Action::Write(Write { intent, step: Some(step), claim: None })
     }
 }

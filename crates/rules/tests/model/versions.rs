@@ -109,7 +109,7 @@ impl World {
             layout: Layout { extents, ..Layout::default() },
             ..Content::default()
         };
-        let version = self.write(WriteStep::Store(content)).expect("a put").version;
+        let version = self.write(WriteStep::Store(content.into())).expect("a put").version;
         self.chunks.insert(chunk.checksum);
         self.push(version.0, Some(chunk.checksum));
     }
@@ -126,9 +126,13 @@ impl World {
         let Entry { id, chunk, .. } = self.entries[at];
         let if_latest = Some(self.latest - u64::from(is_stale));
         let edit = Edit { version_id: Some(id), if_latest, in_place, ..Edit::default() };
+        let is_kept = |it: &Entry| it.versioned || self.versioning.is_some_and(|it| !it.suspended);
+        let victim = self.entries[at + 1..].last().filter(|it| it.chunk.is_some() && !in_place);
+        let would_destroy = victim.is_some_and(|it| !is_kept(it));
         match self.write(WriteStep::Set(Box::new(edit))) {
             result if is_stale => assert_eq!(result, Err(Error::ConditionFailed)),
             result if chunk.is_none() => assert_eq!(result, Err(Error::NotFound)),
+            result if would_destroy => assert!(matches!(result, Err(Error::Invalid(_)))),
             Ok(new) if !in_place => self.push(new.version.0, chunk),
             Ok(same) if at + 1 == self.entries.len() => self.renumber(same.version.0),
             result => assert_eq!(result.expect("a set").untagged_info().id(), id),

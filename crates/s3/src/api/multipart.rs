@@ -48,7 +48,7 @@ pub(super) async fn create_multipart_upload(
     detail.retain_until_ms = until_ms;
     detail.id_suffix.clone_from(&suffix);
     let tag = Some(detail.into_tag(String::new()));
-    let options = MultipartOptions { key: caller.key.clone(), metadata, tag };
+    let options = MultipartOptions { key: caller.key.clone(), metadata, tag, ..Default::default() };
     let upload = caller.client.create_multipart(&input.bucket, &input.key, options).await;
     Ok(CreateMultipartUploadOutput {
         upload_id: Some(format!("{}{suffix}", upload.map_err(to_s3)?.id())),

@@ -160,7 +160,7 @@ impl Folder {
         if config.members.len() != 3 {
             log.sync_count_too();
         }
-        if log.owner() == Some(config.earlier_identity()) {
+        if config.earlier_identities().any(|it| log.owner() == Some(it)) {
             log.rename_owner(&config.identity())?;
         }
         match log.owner() {

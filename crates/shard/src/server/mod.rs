@@ -276,20 +276,22 @@ mod tests {
 
     #[test]
     fn a_data_folder_of_the_earlier_format_opens_and_gets_the_new_number() {
-        let folder = tempfile::tempdir().unwrap();
-        let config = alone(folder.path());
-        let log = || DiskLog::open(&open_folder(&config).unwrap()).unwrap();
-        log().claim(&config.earlier_identity(), true).unwrap();
-        open(&config).unwrap();
-        assert_eq!(log().owner(), Some(config.identity()));
+        for earlier in ["format 1", "format 2"] {
+            let folder = tempfile::tempdir().unwrap();
+            let config = alone(folder.path());
+            let log = || DiskLog::open(&open_folder(&config).unwrap()).unwrap();
+            log().claim(&config.identity().replace("format 3", earlier), true).unwrap();
+            open(&config).unwrap();
+            assert_eq!(log().owner(), Some(config.identity()));
+        }
     }
 
     #[test]
     fn a_data_folder_of_a_newer_format_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let config = alone(folder.path());
-        let newer = config.identity().replace("format 2", "format 3");
+        let newer = config.identity().replace("format 3", "format 4");
         DiskLog::open(&open_folder(&config).unwrap()).unwrap().claim(&newer, true).unwrap();
-        assert!(open(&config).unwrap_err().to_string().contains("format 3"));
+        assert!(open(&config).unwrap_err().to_string().contains("format 4"));
     }
 }

@@ -14,8 +14,8 @@ use prost::Message;
 use super::BackupError;
 
 const MAGIC: &[u8; 16] = b"KEELHAUL CATALOG";
-/// Format 1 had no kept versions, and is read in the same way.
-const FORMAT: u32 = 2;
+/// Format 1 had no kept versions, and 2 no dates of retentions. They are read in the same way.
+const FORMAT: u32 = 3;
 
 /// As much as a catalog member takes in one request.
 const MAX_ROW_BYTES: u32 = 8 << 20;

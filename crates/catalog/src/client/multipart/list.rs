@@ -72,6 +72,10 @@ fn merge(partitions: &[Rows], generation: u64) -> Result<MultipartPage> {
     Ok(MultipartPage { uploads, next })
 }
 
-pub(super) fn describe(name: String, Multipart { id, tag, .. }: Multipart) -> MultipartInfo {
-    MultipartInfo { name, id: keys::upload_bytes(id).into(), created_ms: id.started_ms, tag }
+pub(super) fn describe(
+    name: String,
+    Multipart { id, tag, begun_on, .. }: Multipart,
+) -> MultipartInfo {
+    let (id, created_ms) = (keys::upload_bytes(id).into(), id.started_ms);
+    MultipartInfo { name, id, created_ms, tag, begun_on }
 }

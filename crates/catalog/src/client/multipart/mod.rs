@@ -5,6 +5,7 @@ mod list;
 use bytes::Bytes;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::{MAX_LIST_PARTS, MAX_PARTS};
+use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{
     CreateMultipart, ListMultiparts, Metadata, MultipartPage, PartId, PartInfo, PartPage,
 };
@@ -49,13 +50,14 @@ impl Part {
 }
 
 /// An upload's parts, read in order so that [`Write::complete`] can join them. That fails if any
-/// was replaced after this was made.
+/// was replaced after this was made, or, once they have been read to their end, if one was added.
 #[derive(Debug)]
 pub struct Assembly {
     router: Router,
     position: NamePosition,
     pub(super) upload: Multipart,
     after: u32,
+    pub(super) is_read_whole: bool,
 }
 
 impl Assembly {
@@ -68,6 +70,7 @@ impl Assembly {
             Some(last) => self.after = last.info.number,
             None => self.expect_open().await?,
         }
+        self.is_read_whole = parts.is_empty();
         Ok(parts)
     }
 
@@ -121,6 +124,14 @@ impl Multiparts<'_> {
             &metadata.clone().unwrap_or_default().encode_to_vec(),
             &tag.clone().unwrap_or_default().encode_to_vec(),
         ]);
+        let (condition, retention) = (request.condition, request.retention.as_deref().copied());
+        if let Some(Test::AbsentSince(_)) = condition.and_then(|it| it.test) {
+            return Err(Error::Invalid("only a completion can have that condition".into()));
+        }
+        let terms = request_digest(&[
+            &condition.unwrap_or_default().encode_to_vec(),
+            &retention.unwrap_or_default().until_ms.to_be_bytes(),
+        ]);
         let create = |position| {
             Action::CreateMultipart(commands::CreateMultipart {
                 position,
@@ -131,6 +142,9 @@ impl Multiparts<'_> {
                 fresh,
                 metadata: metadata.clone(),
                 tag: tag.clone(),
+                condition,
+                retention,
+                terms,
             })
         };
         let bucket = BucketName { tenant, name: &request.bucket };
@@ -148,8 +162,9 @@ impl Multiparts<'_> {
         }
         if request.condition.is_some_and(|condition| condition.test.is_some())
             || request.metadata.is_some_and(|metadata| metadata.encoded_len() > 0)
+            || request.retention.is_some()
         {
-            return Err(Error::Invalid("a part has no condition or metadata".into()));
+            return Err(Error::Invalid("a part has no condition, metadata or retention".into()));
         }
         let part = PartNumber { multipart: parse_id(&part.multipart)?, number: part.number };
         Write::begin(self.0, request, Some(part)).await
@@ -165,7 +180,13 @@ impl Multiparts<'_> {
     /// Starts to read the parts of an upload that has not ended.
     pub async fn assemble(self, upload: MultipartName<'_>) -> Result<Assembly> {
         let (position, upload) = self.open(upload).await?;
-        Ok(Assembly { router: self.0.router.clone(), position, upload, after: 0 })
+        Ok(Assembly {
+            router: self.0.router.clone(),
+            position,
+            upload,
+            after: 0,
+            is_read_whole: false,
+        })
     }
 
     /// Up to `limit` of an upload's parts, from after number `after`.

@@ -296,6 +296,7 @@ pub(crate) fn request(name: &str, key: WriteKey) -> WriteRequest<'_> {
         metadata: None,
         source: None,
         based_on: None,
+        retention: None,
         upload,
     }
 }

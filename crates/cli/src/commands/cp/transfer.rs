@@ -215,6 +215,7 @@ impl Copier {
         let size = self.extras.size.or(source.size());
         self.bar.inc_length(size.unwrap_or(0));
         let options = PutOptions {
+            retention: None,
             live: self.extras.live,
             key: self.extras.key.clone(),
             condition: self.condition,

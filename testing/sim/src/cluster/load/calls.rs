@@ -136,6 +136,7 @@ impl Worker {
         };
         let body = Body::draw(content(id, size));
         let options = PutOptions {
+            retention: None,
             key,
             condition,
             metadata: metadata(id),
