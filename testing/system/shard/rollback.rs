@@ -272,6 +272,19 @@ async fn p1_h_a_leader_that_comes_back_with_its_memory_does_not_serve_what_it_ha
     wait_for_refusal(&client, "gone back in time").await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_has_restarted_lets_new_callers_in_while_the_others_are_paused() {
+    let mut shard = Shard::with_witnesses(1, "").await;
+    shard.kill_storage(&[0]);
+    shard.order_until(Order::default(), |it| !it.silent.is_empty()).await;
+    shard.storage[0].start();
+    shard.order_until(Order::default(), |it| it.silent.is_empty()).await;
+    confirm_a_write(&shard).await;
+
+    shard.storage[1..].iter().for_each(freeze);
+    Swap::set("map", SAVED).send(&shard.client()).await.unwrap();
+}
+
 /// Only member 0 keeps its disk, and an operator overrides the wait for the others.
 async fn go_on_with_one_disk(shard: &mut Shard) {
     shard.kill(&shard.running());

@@ -45,9 +45,10 @@ pub(super) struct Link {
     pub(super) was_tried: bool,
     /// It has answered one, and whether it had a note then.
     pub(super) had_note: Option<bool>,
-    /// Its connection has lasted since the shard opened.
+    /// Its connection has lasted since the shard opened, or since before an echo on another anchor.
     is_anchor: bool,
-    is_echoing: bool,
+    /// While an echo is under way: the connections that it will make anchors.
+    echo: Option<Vec<u64>>,
     /// The index of the last write that it has synced a note of, or 0.
     pub(super) noted: u64,
     was_late: bool,
@@ -126,7 +127,7 @@ impl Links {
                 was_tried: false,
                 had_note: None,
                 is_anchor: false,
-                is_echoing: false,
+                echo: None,
                 noted: 0,
                 was_late: false,
             });
@@ -160,8 +161,9 @@ impl Links {
         heard: &Heard,
         end: u64,
         now: Instant,
-    ) -> Option<&str> {
+    ) -> Option<String> {
         let link = self.all.values_mut().find(|link| link.number == Some(number))?;
+        let name = link.node.name.clone();
         match (heard, link.stage) {
             (Heard::Asked(reply), Stage::Asking) => {
                 (link.stage, link.ticket) = (Stage::Asked { at: end }, reply.ticket);
@@ -171,19 +173,24 @@ impl Links {
                 (link.stage, link.noted, link.was_late) =
                     (Stage::Ready, through, now > since + LATE);
             }
-            (Heard::Echoed(_), _) => link.is_echoing = false,
+            (Heard::Echoed(_), _) => {
+                let older = link.echo.take().unwrap_or_default();
+                for link in self.all.values_mut() {
+                    link.is_anchor |= link.number.is_some_and(|it| older.contains(&it));
+                }
+            }
             (Heard::Refused | Heard::Lost, _) => {
                 // A node that has been working may only have restarted, or met a deposed leader.
                 let until = if link.noted > 0 { now } else { now + RETRY_AFTER };
                 (link.stage, link.was_tried, link.noted) = (Stage::Resting { until }, true, 0);
                 if matches!(heard, Heard::Lost) {
-                    (link.number, link.is_anchor, link.is_echoing) = (None, false, false);
+                    (link.number, link.is_anchor, link.echo) = (None, false, None);
                     link.losses += 1;
                 }
             }
             _ => return None,
         }
-        Some(&link.node.name)
+        Some(name)
     }
 
     /// Whether a link waits for an entry that has yet to be proposed.
@@ -245,10 +252,17 @@ impl Links {
         self.all.values().any(|link| link.is_anchor)
     }
 
-    /// Sends an echo on each anchor that has none under way.
+    /// The connections that work, and are not yet anchors.
+    pub(super) fn unanchored(&self) -> impl Iterator<Item = u64> {
+        self.all.values().filter(|link| link.is_up() && !link.is_anchor).filter_map(|it| it.number)
+    }
+
+    /// Sends an echo on each anchor that has none under way. Its return shows that no snapshot had been
+    /// put back when it left, so the connections that work now are then as good as that anchor.
     pub(super) fn echo<C>(&mut self, round: u64, actions: &mut Vec<Action<C>>) {
-        for link in self.all.values_mut().filter(|link| link.is_anchor && !link.is_echoing) {
-            link.is_echoing = true;
+        let older = Vec::from_iter(self.unanchored());
+        for link in self.all.values_mut().filter(|link| link.is_anchor && link.echo.is_none()) {
+            link.echo = Some(older.clone());
             actions.extend(link.number.map(|number| Action::Witness(number, Step::Echo(round))));
         }
     }

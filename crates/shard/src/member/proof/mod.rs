@@ -258,6 +258,9 @@ impl Prover {
         if self.is_open() {
             self.confirm(self.last_write);
             self.change_lists(now, actions);
+            if self.links.unanchored().next().is_some() {
+                self.links.echo(self.echoed, actions);
+            }
         }
         self.links.ask(self.history.depends_on, now, actions);
         // A first list may have the notes of a shard that this one is an old copy of.

@@ -86,7 +86,6 @@ impl Prover {
         actions: &mut Vec<Action<C>>,
     ) {
         let Some(node) = self.links.hear(link, &heard, self.end, now) else { return };
-        let node = node.to_owned();
         match heard {
             Heard::Asked(reply) => {
                 if let Phase::Asking(inquiry) = &mut self.phase {
