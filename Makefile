@@ -84,7 +84,7 @@ TEST_PARTS := test-python test-s3 $(GO_MODULES:%=test-go/%) test-units test-pack
 	$(addprefix test-rust/,rollback recover security keeper neighbours $(filter-out faults,$(RUST_SUITES)))
 
 test-programs: setup
-	scripts/setup debian go nspawn observers venv
+	scripts/setup debian drives go nspawn observers venv
 	@$(SIDE_BY_SIDE) --jobs=3 rust-test-programs other-test-programs python-test-programs
 
 rust-test-programs:
@@ -227,7 +227,7 @@ format: $(RUFF)
 
 ## All that .ci/run installs. Two installers cannot run at once, so this comes before the builds.
 ci-tools:
-	scripts/setup clippy debian deny ffmpeg fuzz go nspawn observers rustfmt venv
+	scripts/setup clippy debian deny drives ffmpeg fuzz go nspawn observers rustfmt venv
 
 ## All that .ci/run compiles or lints.
 ci-programs:

@@ -341,6 +341,7 @@
 - [A move's destination waited for `resume-collection`, and the status did not ask for it](bugs/overridden-destination-waits-unasked.md).
 - [An override could go without a new era, and the status did not name the root's wait](bugs/override-begins-no-new-era.md).
 - [After the override two cluster maps had one epoch](bugs/override-forks-the-cluster-map.md).
+- [One paused storage node shut new callers out of a shard](bugs/paused-witness-shuts-new-callers-out.md).
 - [A recovery's plan called the root whole though it had forgotten a shard](bugs/plan-keeps-a-root-that-forgot-a-shard.md). The plan went only by notes that were equally old.
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bugs/queued-write-crosses-an-era.md).
 - [A range move took a catalog member past its budget](bugs/range-move-outgrows-a-members-budget.md).
@@ -372,13 +373,19 @@
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
 - [No client left a gateway that was already slow when it was dialled](bugs/clients-stay-on-a-gateway-that-was-slow-when-dialled.md).
 - [`cluster up` waited for a root that waited for nodes which it had not started](bugs/cluster-up-waits-for-nodes-it-has-not-started.md). A new wait can close a circle with an old one.
+- [A client command panicked if its standard error could not be written](bugs/command-panics-when-it-cannot-complain.md).
 - [Three commands did more or less than they were asked](bugs/commands-do-more-or-less-than-asked.md).
 - [A copy could fail while one gateway was cut off from one shard](bugs/copy-stays-with-a-gateway-that-lacks-a-shard.md).
 - [`cp -r` of many large files failed behind its own uploads](bugs/cp-of-many-large-files-times-out-behind-itself.md).
+- [`cp -r` left out an object, or a whole source, and succeeded](bugs/cp-r-leaves-sources-out.md).
 - [An S3 request that is held up can commit after its resend has failed for certain](bugs/delayed-s3-request-commits-after-a-definite-resend.md).
 - [A delete that was reported as a definite failure took effect later](bugs/delete-reported-as-failed-takes-effect.md).
+- [A download to `/dev/stdout` replaced the file behind it, and then the link](bugs/download-replaces-dev-stdout.md).
+- [`mv` and `sync --delete` lost files on a drive that ignores case](bugs/drive-that-ignores-case-loses-files.md).
 - [An edit that kept a file's time was saved torn, and `mv` removed the file](bugs/edit-that-keeps-the-mtime-is-lost-by-mv.md).
 - [An upload missed an edit that moved none of its file's times](bugs/edit-that-moves-no-time-is-saved-torn.md).
+- [A file that was empty when `cp` opened it was saved torn](bugs/empty-file-is-read-as-a-pipe.md).
+- [`cp --exec` saved a pipeline that had failed](bugs/exec-saves-a-failed-pipeline.md).
 - [A file behind one of fsspec's caches was saved after an exception](bugs/fsspec-cache-saves-after-an-exception.md).
 - [Behind one of fsspec's caches, `exists` took an outage for an absence](bugs/fsspec-cache-takes-an-outage-for-an-absence.md).
 - [A transaction of fsspec's `filecache` failed, and took effect](bugs/fsspec-caches-transaction-fails-and-takes-effect.md).
@@ -406,15 +413,19 @@
 - [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
 - [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
+- [`mv` to a pipe removed its source](bugs/mv-into-a-pipe.md).
 - [`mv` of two objects kept only one, if one name in DEST was a link to the other](bugs/mv-lands-two-objects-on-one-file.md).
 - [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).
+- [`mv` removed a file that had just taken its source's name](bugs/mv-removes-a-file-that-took-the-name.md).
 - [`mv -r` followed a link among its sources](bugs/mv-removes-files-through-a-link.md).
 - [A node that was started just after its predecessor was killed exited](bugs/node-meets-its-killed-predecessor.md).
 - [`object_store`'s `BufReader` mixes two versions](bugs/object-store-buffered-reader-mixes-two-versions.md).
 - [`object_store` reported two writes that had taken effect as definite failures](bugs/object-store-denies-a-write.md).
 - [One failed call on its data folder stopped `keelhaul serve`](bugs/one-failed-mkdir-stops-serve.md).
+- [`rm --dry-run` deleted, and `cp --part --live` replaced the whole object](bugs/one-flag-voids-anothers-requirement.md).
 - [After one gateway's pause, clients were slow to leave the next](bugs/one-pause-spoils-the-next.md). A detour, an ejection and a mean round trip each remembered too much.
 - [Only the pinned fsspec worked](bugs/only-one-fsspec-worked.md).
+- [Some patterns chose other names than they said](bugs/patterns-choose-other-names.md).
 - [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).
 - [A Python writer that another thread closed saved half a job](bugs/python-close-from-another-job.md).
 - [Ctrl-C during a wrapper's last flush saved a short object](bugs/python-ctrl-c-in-a-wrappers-close-saves-a-short-object.md).
@@ -425,6 +436,7 @@
 - [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
+- [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).
@@ -434,12 +446,14 @@
 - [A call with a short timeout spent all of it at a gateway that lacked a shard](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).
 - [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).
 - [Time spent reading a file counted against the timeout](bugs/slow-file-counts-against-the-timeout.md).
+- [Five small mistakes of `cp`, `mv` and `sync`](bugs/small-mistakes-of-cp-and-sync.md).
 - [A small upload through a writer never got a reserved slot](bugs/small-writer-misses-the-reserved-slots.md).
 - [A stalled upload added up its lost connections, and gave up](bugs/stalled-upload-runs-out-of-retries.md).
 - [`cluster start` succeeded for a node that took long to refuse its folder](bugs/start-succeeds-for-a-node-that-fails-late.md).
 - [`cluster start` succeeded for a node that then refused its data folder](bugs/start-succeeds-for-a-node-that-refuses-its-folder.md).
 - [`cluster start` took another program's answer for the node's](bugs/start-takes-a-stranger-for-the-node.md).
 - [`sync --delete --include` deleted a folder that it could not list](bugs/sync-delete-empties-a-folder-it-cannot-read.md).
+- [`sync --delete` deleted a playlist that was being replaced](bugs/sync-deletes-a-file-that-is-being-replaced.md).
 - [A mirror, a sync and a log each trusted something that had changed](bugs/the-same-name-for-something-else.md).
 - [A topology's invisible slips were taken as typed](bugs/topology-takes-slips-as-typed.md).
 - [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
@@ -508,6 +522,7 @@
 - [The simulator took a shard that was added again for the one that had been removed](bugs/simulator-confuses-two-creations-of-a-shard.md).
 - [The simulator passed although saved objects had vanished](bugs/simulator-misses-lost-records.md).
 - [The simulator crashed in a history with very many restarts](bugs/simulator-runs-out-of-mappings.md).
+- [Two tests of tails failed by chance](bugs/tail-tests-lose-their-entries-to-map-reads.md).
 - [The test of lists that nobody reads timed out on a busy machine](bugs/test-of-unread-lists-times-out-under-load.md).
 - [The tests passed although a node panicked or aborted](bugs/tests-pass-though-a-node-panics.md).
 

@@ -3,6 +3,8 @@
 mod allocator;
 mod commands;
 mod exit;
+#[cfg(test)]
+mod flag_tests;
 mod remote;
 mod runtime;
 mod threads;
@@ -32,7 +34,7 @@ fn main() {
         Ok(()) => 0,
         Err(error) if exit::is_broken_pipe(&error) => exit::BROKEN_PIPE,
         Err(error) => {
-            eprintln!("keelhaul: {error:#}");
+            remote::output::complain(format_args!("{error:#}"));
             threads::explain_failure();
             exit::code(&error)
         }

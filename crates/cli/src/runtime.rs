@@ -1,5 +1,7 @@
 //! The async runtime. Each command makes its own, since only it knows how many threads it wants.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
 use anyhow::Context;
 
 /// Runs `work` with so many worker threads, or with one for each core.
@@ -13,8 +15,8 @@ pub(crate) fn block_on<T>(
         .enable_all()
         .build()
         .context("cannot start the runtime")?;
-    let result = runtime.block_on(work);
+    let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(work)));
     // A thread that is blocked on a pipe or a dead disk must not keep the process from ending.
     runtime.shutdown_background();
-    result
+    result.unwrap_or_else(|panic| resume_unwind(panic))
 }

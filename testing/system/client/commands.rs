@@ -6,7 +6,8 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::Stdio;
 
-use keelhaul_lab::{MIB, random_bytes, wait_until};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{MIB, SlowLink, random_bytes, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::shell::Shell;
@@ -146,18 +147,23 @@ fn no_copy_of_one_source_replaces_another_source() {
     assert!(shell.tree("out") == shell.tree("in"));
 }
 
-#[test]
-fn a_move_keeps_a_source_that_was_replaced_meanwhile() {
+#[tokio::test]
+async fn a_move_keeps_a_source_that_was_replaced_meanwhile() {
     let shell = Shell::new();
-    shell.write("old", random_bytes(5, MIB));
+    shell.write("old", random_bytes(5, 16 * MIB));
     shell.write("new", "newer");
     shell.ok("cp old kh://farm/clip");
-    // The move cannot end until this pipe has been emptied.
-    let mut moving = shell.spawn("mv kh://farm/clip /dev/stdout");
-    let mut pipe = moving.stdout.take().unwrap();
-    pipe.read_exact(&mut [0; 1]).unwrap();
+    let config = shell.config_with(|config| {
+        let gateway = SlowLink::new(8 << 20).to(config["gateways"][0].as_str().unwrap());
+        config.insert("gateways".into(), vec![gateway].into());
+        config.insert("discover".into(), false.into());
+    });
+    let mut moving = shell.spawn(&format!("mv kh://farm/clip out/ --config {config}"));
+    eventually("the download has begun", async || shell.path("out").exists()).await;
+    // The link runs on this thread, so the move cannot end meanwhile.
     shell.ok("cp new kh://farm/clip");
-    assert_eq!(std::io::copy(&mut pipe, &mut std::io::sink()).unwrap(), MIB as u64 - 1);
+    eventually("the move has ended", async || moving.try_wait().unwrap().is_some()).await;
+    assert!(fs::read(shell.path("out/clip")).unwrap() == random_bytes(5, 16 * MIB));
     assert_eq!(moving.wait().unwrap().code(), Some(4));
     assert_eq!(shell.ok("cat kh://farm/clip"), "newer");
 }

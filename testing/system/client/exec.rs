@@ -17,6 +17,7 @@ fn p2_c_a_programs_output_is_saved_only_if_it_exits_with_0() {
         ("--size 4 --exec", "printf half; exec >&-; sleep 0.2; exit 4", "exit status: 4"),
         ("--exec", "head -c 3000000 /dev/zero; kill -9 $$", "SIGKILL"),
         ("--exec", "no-such-encoder", "exit status: 127"),
+        ("--exec", "(printf half; exit 5) | cat", "exit status: 5"),
     ] {
         let (code, said) = exec(options, line);
         assert!(code == 1 && said.contains(reason), "{line}: {code}: {said}");

@@ -39,6 +39,15 @@ impl Shell {
         entries.filter_map(|entry| read(entry.path())).collect()
     }
 
+    /// The path of a client's config that `change` has made of the cluster's own.
+    pub(crate) fn config_with(&self, change: impl FnOnce(&mut toml::Table)) -> String {
+        let mut config = fs::read_to_string(self.cluster.client_config()).unwrap().parse().unwrap();
+        change(&mut config);
+        let path = self.cluster.dir().join("changed.toml");
+        fs::write(&path, config.to_string()).unwrap();
+        path.display().to_string()
+    }
+
     pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = self.cluster.command();
         command.args(line.split(' ')).current_dir(&self.folder);

@@ -1,9 +1,8 @@
 //! `keelhaul mv`: copies files and objects, and removes each source once its copy is saved.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::ensure;
-use walkdir::WalkDir;
 
 use super::cp::{self, Mode};
 use crate::remote::Location;
@@ -23,15 +22,6 @@ pub(crate) async fn run(Args { job }: Args) -> anyhow::Result<()> {
     };
     let folders: Vec<PathBuf> = job.places.iter().rev().skip(1).filter_map(folder).collect();
     job.run(Mode::Move, cp::Extras::default()).await?;
-    folders.iter().for_each(|folder| remove_empty_folders(folder));
+    folders.iter().for_each(|folder| cp::local::remove_empty_folders(folder));
     Ok(())
-}
-
-/// A folder stays if a file has come into it meanwhile.
-fn remove_empty_folders(root: &Path) {
-    let entries =
-        WalkDir::new(root).follow_root_links(false).contents_first(true).into_iter().flatten();
-    for folder in entries.filter(|entry| entry.file_type().is_dir()) {
-        _ = std::fs::remove_dir(folder.path());
-    }
 }

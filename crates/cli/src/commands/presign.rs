@@ -18,10 +18,10 @@ pub(crate) struct Args {
     #[arg(required_unless_present = "revoke")]
     url: Option<Url>,
     /// Make a URL that ends in /, to which any relative name may be added
-    #[arg(long, conflicts_with = "upload")]
+    #[arg(long, conflicts_with_all = ["upload", "part"])]
     prefix: bool,
     /// Have every front refuse a URL that --prefix made with one of the keys
-    #[arg(long, value_name = "URL", conflicts_with_all = ["url", "prefix", "upload"])]
+    #[arg(long, value_name = "URL", conflicts_with_all = ["url", "prefix", "upload", "part", "Stream"])]
     revoke: Option<String>,
     /// The S3 front, as its clients reach it
     #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]

@@ -107,7 +107,9 @@ async fn prepare(client: &Client, url: &Url, to: UndoTo) -> anyhow::Result<UndoT
     };
     if ago_ms > versioning.keep_ms {
         let kept = KeepOld::For(Duration::from_millis(versioning.keep_ms));
-        eprintln!("keelhaul: versions are kept for {kept}, so some from that time may be gone");
+        output::complain(format_args!(
+            "versions are kept for {kept}, so some from that time may be gone"
+        ));
     }
     Ok(UndoTo::Time(then_ms))
 }
@@ -122,7 +124,7 @@ async fn undo(
     let undo =
         |name, recursive| client.undo(&url.bucket, UndoOptions { name, recursive, to, dry_run });
     // Lines are printed together, since the bar is drawn again after each print.
-    let mut batches = pin!(url.covered(args.recursive, undo).ready_chunks(1000));
+    let mut batches = pin!(url.covered(client, args.recursive, undo).ready_chunks(1000));
     let mut tally = Tally::default();
     while let Some(steps) = batches.next().await {
         let (steps, errors): (Vec<_>, Vec<_>) = steps.into_iter().partition(Result::is_ok);

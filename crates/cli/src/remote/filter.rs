@@ -1,20 +1,18 @@
 //! Include and exclude patterns.
 
-use std::path::Path;
-
 use anyhow::ensure;
-use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
-use walkdir::{DirEntry, WalkDir};
+use globset::GlobBuilder;
+use regex_automata::meta::Regex;
 
 /// The options that choose among the names under a folder. Their order does not matter.
 #[derive(Clone, clap::Args)]
 pub(crate) struct Patterns {
     /// Only names that match, as in .gitignore: '*.ts', 'takes/**/final'. It can be repeated
     #[arg(long, value_name = "PATTERN", value_parser = parse)]
-    include: Vec<GlobSet>,
+    include: Vec<Regex>,
     /// No names that match, even if they are included. It can be repeated
     #[arg(long, value_name = "PATTERN", value_parser = parse_exclusion)]
-    exclude: Vec<GlobSet>,
+    exclude: Vec<Regex>,
 }
 
 impl Patterns {
@@ -24,30 +22,13 @@ impl Patterns {
 
     /// Whether to act on `name`, which is relative to the folder.
     pub(crate) fn admit(&self, name: &str) -> bool {
-        let matches = |patterns: &[GlobSet]| patterns.iter().any(|it| it.is_match(name));
+        let matches = |patterns: &[Regex]| patterns.iter().any(|it| it.is_match(name));
         (self.include.is_empty() || matches(&self.include)) && !matches(&self.exclude)
     }
 
-    /// All that is under `root`, but for its folders. One that is excluded is not looked into, so
-    /// nothing that is wrong with it, or in it, is an error.
-    pub(crate) fn walk(
-        &self,
-        root: &Path,
-        follow_links: bool,
-    ) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
-        let is_excluded_folder = move |path: &Path| {
-            let name = path.strip_prefix(root).ok().filter(|it| *it != Path::new(""));
-            let name = name.map(|it| format!("{}/", it.to_string_lossy()));
-            name.is_some_and(|name| self.exclude.iter().any(|it| it.is_match(&name)))
-        };
-        let entries = WalkDir::new(root).follow_links(follow_links).into_iter();
-        let entries = entries
-            .filter_entry(move |it| !(it.file_type().is_dir() && is_excluded_folder(it.path())));
-        entries.filter(move |entry| match entry {
-            Ok(entry) => !entry.file_type().is_dir(),
-            // A link that is a loop, or leads nowhere, is an error before it is an entry.
-            Err(error) => !error.path().is_some_and(is_excluded_folder),
-        })
+    /// Whether nothing under the folder `name` is to be acted on.
+    pub(super) fn exclude_folder(&self, name: &str) -> bool {
+        self.exclude.iter().any(|it| it.is_match(&format!("{name}/")))
     }
 
     /// Fails if there are patterns but no folder for them to choose from.
@@ -59,22 +40,52 @@ impl Patterns {
 
 /// A pattern with no slash before its end matches at any depth. One that matches a folder covers
 /// all that is under it, and one that ends with a slash matches only folders.
-fn parse(pattern: &str) -> anyhow::Result<GlobSet> {
-    let stem = pattern.trim_end_matches('/');
+fn parse(pattern: &str) -> anyhow::Result<Regex> {
+    let (stem, is_for_folders) = (pattern.trim_end_matches('/'), pattern.ends_with('/'));
     ensure!(!stem.is_empty(), "the pattern is empty");
+    let first = stem.strip_prefix('{').and_then(|it| it.split('}').next()).unwrap_or("");
+    let last = stem.strip_suffix('}').and_then(|it| it.rsplit('{').next()).unwrap_or("");
+    ensure!(
+        !first.split(',').any(|it| it.starts_with('/'))
+            && !last.split(',').any(|it| it.ends_with('/')),
+        "a first or last slash cannot be in braces: give each alternative as a pattern of its own"
+    );
     let depth = if stem.contains('/') { "" } else { "**/" };
-    let itself = format!("{depth}{}", stem.trim_start_matches('/'));
-    let glob = |text: &str| GlobBuilder::new(text).literal_separator(true).build();
-    let mut set = GlobSetBuilder::new();
-    set.add(glob(&format!("{itself}/**"))?);
-    if !pattern.ends_with('/') {
-        set.add(glob(&itself)?);
+    let mut itself = format!("{depth}{}", stem.trim_start_matches("./").trim_start_matches('/'));
+    // Before another slash, `**` would stand for no folder too.
+    if is_for_folders && itself.ends_with("/**") {
+        itself.push_str("/*");
     }
-    Ok(set.build()?)
+    let mut regexes = vec![regex_of(&format!("{itself}/**"))?];
+    if !is_for_folders {
+        regexes.push(regex_of(&itself)?);
+    }
+    Ok(Regex::new_many(&regexes)?)
+}
+
+/// globset's regex is of bytes, so its `?` and `[..]` would match a part of a character. This is the
+/// same, of characters.
+fn regex_of(glob: &str) -> anyhow::Result<String> {
+    let glob = GlobBuilder::new(glob).literal_separator(true).empty_alternates(true).build()?;
+    let mut rest = glob.regex().trim_start_matches("(?-u)").as_bytes();
+    let mut regex = b"(?s)".to_vec();
+    loop {
+        rest = match rest {
+            [b'\\', b'x', _, _, after @ ..] => {
+                regex.push(u8::from_str_radix(str::from_utf8(&rest[2..4])?, 16)?);
+                after
+            }
+            [b'\\', _, after @ ..] | [_, after @ ..] => {
+                regex.extend(&rest[..rest.len() - after.len()]);
+                after
+            }
+            [] => return Ok(String::from_utf8(regex)?),
+        };
+    }
 }
 
 /// The aws CLI's idiom would quietly do nothing here.
-fn parse_exclusion(pattern: &str) -> anyhow::Result<GlobSet> {
+fn parse_exclusion(pattern: &str) -> anyhow::Result<Regex> {
     ensure!(pattern != "*", "that excludes everything; --include alone leaves out the rest");
     parse(pattern)
 }
@@ -91,10 +102,18 @@ mod tests {
             ("/tmp", &["tmp", "tmp/a"], &["x/tmp"]),
             ("a/*.{ts,m4s}", &["a/1.ts", "a/2.m4s"], &["a/b/1.ts", "x/a/1.ts"]),
             ("a/**/z", &["a/z", "a/b/c/z"], &["z", "a/bz"]),
+            ("a.mov{,.md5}", &["a.mov", "a.mov.md5"], &["a.mov.tmp"]),
+            ("a/**/", &["a/b/c", "a/b/c/d"], &["a/b"]),
+            ("**/", &["a/b"], &["a"]),
+            ("./a", &["a", "a/b"], &["x/a"]),
+            ("caf?", &["café", "caf\n"], &["cafés"]),
+            ("[à-è]*", &["è.ts"], &["é.ts"]),
+            (r"\\xe9é", &[r"\xe9é"], &["éé"]),
         ] {
             let set = parse(pattern).unwrap();
             assert!(hits.iter().all(|name| set.is_match(name)), "{pattern}");
             assert!(!misses.iter().any(|name| set.is_match(name)), "{pattern}");
         }
+        assert!(parse("{tmp/,*.log}").is_err() && parse("{a,/b}").is_err());
     }
 }

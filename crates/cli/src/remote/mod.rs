@@ -6,6 +6,7 @@ mod filter;
 pub(crate) mod output;
 pub(crate) mod part;
 mod url;
+pub(crate) mod walk;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -68,7 +69,7 @@ async fn report_outages(client: Client) {
             // Any other error ends the command at once.
             Err(error) if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Busy) => {
                 if !std::mem::replace(&mut has_said, true) {
-                    eprintln!("keelhaul: no gateway answers, still trying ({error})");
+                    output::complain(format_args!("no gateway answers, still trying ({error})"));
                 }
             }
             Err(_) => {}

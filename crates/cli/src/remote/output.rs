@@ -14,6 +14,11 @@ pub(crate) fn line(text: impl Display) -> io::Result<()> {
     writeln!(io::stdout().lock(), "{text}")
 }
 
+/// Says what has gone wrong. A log that cannot be written is no reason to stop.
+pub(crate) fn complain(text: impl Display) {
+    _ = writeln!(io::stderr().lock(), "keelhaul: {text}");
+}
+
 /// An object as JSON.
 pub(crate) fn json(name: &str, object: &ObjectInfo) -> Value {
     let mut value = json!({

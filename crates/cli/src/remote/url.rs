@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use futures::{Stream, StreamExt, future, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use keelhaul_client::{Client, ErrorKind, ListOptions, ObjectInfo};
 
 const SCHEME: &str = "kh://";
@@ -54,30 +54,38 @@ impl Url {
     }
 
     /// The object of this very name, for a command that takes it as a folder too. A token for the
-    /// folder may not look, and then there is none; but a cluster that cannot say is an error.
+    /// folder can neither read nor list it, and then there is none.
     pub(crate) async fn own_object(&self, client: &Client) -> anyhow::Result<Option<ObjectInfo>> {
         if self.is_folder() {
             return Ok(None);
         }
-        match client.head(&self.bucket, &self.name, None).await {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Forbidden) => {
-                Ok(None)
-            }
-            found => found.map(Some).with_context(|| self.clone()),
-        }
+        let found = match client.head(&self.bucket, &self.name, None).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            head if is_forbidden(&head) => self.listed(client).await,
+            head => head.map(Some),
+        };
+        if is_forbidden(&found) { Ok(None) } else { found.with_context(|| self.clone()) }
+    }
+
+    /// The object of this very name, as a list shows it.
+    async fn listed(&self, client: &Client) -> keelhaul_client::Result<Option<ObjectInfo>> {
+        let first = ListOptions { limit: 1, ..self.as_prefix() };
+        let first = client.list(&self.bucket, first).boxed().try_next().await?;
+        Ok(first.filter(|it| it.name == self.name).and_then(|it| it.object))
     }
 
     /// What `each` gives for this very name and, if `is_recursive`, for its folder, which it is told
-    /// by its second argument. A token for the folder may not look at the name, as above.
+    /// by its second argument. A token for the folder cannot list the name, as above.
     pub(crate) fn covered<T, S: Stream<Item = keelhaul_client::Result<T>>>(
         &self,
+        client: &Client,
         is_recursive: bool,
         each: impl Fn(String, bool) -> S,
     ) -> impl Stream<Item = keelhaul_client::Result<T>> {
         let itself = (!is_recursive || !self.is_folder()).then(|| each(self.name.clone(), false));
         let itself = stream::iter(itself).flatten().filter(move |item| {
-            let is_forbidden = item.as_ref().is_err_and(|it| it.kind() == ErrorKind::Forbidden);
-            future::ready(!(is_recursive && is_forbidden))
+            let may_be_hidden = is_recursive && is_forbidden(item);
+            async move { !(may_be_hidden && is_forbidden(&self.listed(client).await)) }
         });
         itself.chain(stream::iter(is_recursive.then(|| each(self.folder().name, true))).flatten())
     }
@@ -86,6 +94,10 @@ impl Url {
     pub(crate) fn as_prefix(&self) -> ListOptions {
         ListOptions { prefix: self.name.clone(), ..ListOptions::default() }
     }
+}
+
+fn is_forbidden<T>(result: &keelhaul_client::Result<T>) -> bool {
+    result.as_ref().is_err_and(|it| it.kind() == ErrorKind::Forbidden)
 }
 
 impl FromStr for Url {

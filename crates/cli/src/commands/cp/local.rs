@@ -3,17 +3,25 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, IoSlice, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use indicatif::ProgressBar;
 use keelhaul_client::{Download, ErrorKind};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_node::files;
+use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
+use walkdir::WalkDir;
+
+use super::spelling::Spellings;
+use crate::remote::Location;
 
 const READ_BYTES: usize = 128 << 10;
+/// How the name begins and ends of a file that is on its way in or out.
+const DRAFT: (&str, &str) = (".keelhaul-", ".part");
 
 /// Where a download is written, until it is whole.
 pub(super) enum Staged<'a> {
@@ -36,7 +44,7 @@ impl<'a> Staged<'a> {
             files::create_folder(folder)?;
             let mut builder = tempfile::Builder::new();
             let permissions = Permissions::from_mode(old_mode.unwrap_or(0o666));
-            builder.prefix(".keelhaul-").suffix(".part").permissions(permissions.clone());
+            builder.prefix(DRAFT.0).suffix(DRAFT.1).permissions(permissions.clone());
             let file = builder.tempfile_in(folder)?;
             if old_mode.is_some() {
                 // The umask has narrowed them. A file system that has none may refuse.
@@ -60,12 +68,14 @@ impl<'a> Staged<'a> {
         }
     }
 
-    /// Renames the file into place, durably. With no sync before the rename, a power cut could
+    /// Renames the copy of `object` into place, durably. With no sync before the rename, a power cut could
     /// leave an empty or partial file where a whole one was.
-    pub(super) async fn commit(self) -> anyhow::Result<()> {
+    pub(super) async fn commit(self, object: &str) -> anyhow::Result<()> {
         let Self::Beside { file, dest, may_replace } = self else { return Ok(()) };
-        block_in_place(|| {
-            file.as_file().sync_all()?;
+        block_in_place(|| file.as_file().sync_all())?;
+        let mut spellings = Spellings::lock().await;
+        block_in_place(move || {
+            spellings.expect_own(dest, object)?;
             let renamed =
                 if may_replace { file.persist(dest) } else { file.persist_noclobber(dest) };
             match renamed.map_err(|failure| failure.error) {
@@ -79,6 +89,43 @@ impl<'a> Staged<'a> {
 
 fn exists() -> anyhow::Error {
     keelhaul_model::Error::new(ErrorKind::ConditionFailed, "the file exists").into()
+}
+
+/// A name for `path` on its way out.
+pub(super) fn draft_beside(path: &Path) -> PathBuf {
+    path.with_file_name(format!("{}{:016x}{}", DRAFT.0, rand::random::<u64>(), DRAFT.1))
+}
+
+/// Whether `path` is a temporary file of this program's, which may be a part of a download.
+pub(crate) fn is_draft(path: &Path) -> bool {
+    let name = path.file_name().and_then(|it| it.to_str());
+    name.is_some_and(|it| it.starts_with(DRAFT.0) && it.ends_with(DRAFT.1))
+}
+
+/// Where a download to `link` goes. As with `cp`, the link itself stays.
+pub(super) fn behind(link: &Path) -> anyhow::Result<Location> {
+    let (file, mut path) = (link.metadata()?, link.to_owned());
+    while file.is_file() && path.is_symlink() {
+        let folder = files::folder_of(&path);
+        // Such a link, as behind /dev/stdout, is to an open file. Its holder would not see a new one.
+        if statfs(folder)?.f_type == PROC_SUPER_MAGIC {
+            let output = stdout()?.metadata()?;
+            let is_output = (file.dev(), file.ino()) == (output.dev(), output.ino());
+            ensure!(is_output, "it is an open file: give its own path, or redirect - to it");
+            return Ok(Location::Standard);
+        }
+        path = folder.join(path.read_link()?);
+    }
+    Ok(Location::Local(path))
+}
+
+/// Removes `root` and the folders in it, as far as they hold no file.
+pub(crate) fn remove_empty_folders(root: &Path) {
+    let entries =
+        WalkDir::new(root).follow_root_links(false).contents_first(true).into_iter().flatten();
+    for folder in entries.filter(|entry| entry.file_type().is_dir()) {
+        _ = fs::remove_dir(folder.path());
+    }
 }
 
 /// Writes all of `download` to `file`, straight from the pages that it arrives in.

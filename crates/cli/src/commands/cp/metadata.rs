@@ -35,7 +35,7 @@ pub(super) async fn copy_with(
             source => source?,
         };
         options.based_on = Some(source.version);
-        options.metadata = Some(merged(source.metadata, changes, to));
+        options.metadata = Some(merged(Some(source.metadata.unwrap_or_default()), changes, to));
         match client.copy(&from.bucket, &from.name, &to.bucket, &to.name, options.clone()).await {
             Err(error) if is_overtaken(&error) && attempts.next().is_some() => {}
             outcome => return outcome,
@@ -43,11 +43,12 @@ pub(super) async fn copy_with(
     }
 }
 
-/// The metadata of a copy at `dest`.
+/// The metadata of a copy at `dest`. Its name gives it a content type only if nothing is kept.
 pub(crate) fn merged(kept: Option<Metadata>, changes: &Metadata, dest: &Url) -> Metadata {
+    let guess = content_type_of(&dest.name).filter(|_| kept.is_none());
     let Metadata { content_type, mut attributes } = kept.unwrap_or_default();
     changes.attributes.iter().for_each(|(name, value)| attributes.insert(name, value));
-    let types = [&changes.content_type, &content_type, content_type_of(&dest.name).unwrap_or("")];
+    let types = [&changes.content_type, &content_type, guess.unwrap_or("")];
     let content_type = types.into_iter().find(|it| !it.is_empty()).unwrap_or("").to_owned();
     Metadata { content_type, attributes }
 }

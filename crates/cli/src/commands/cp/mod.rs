@@ -8,8 +8,10 @@ pub(super) mod metadata;
 mod original;
 mod plan;
 mod program;
+mod spelling;
 mod transfer;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,9 +26,10 @@ use tokio_util::task::TaskTracker;
 
 use self::metadata::parse_attribute;
 pub(super) use self::plan::Pair;
-use self::plan::Tree;
+use self::plan::{Root, Tree};
 pub(super) use self::transfer::Copier;
 use crate::exit::Interrupted;
+use crate::remote::batch::Batch;
 use crate::remote::part::Part;
 use crate::remote::{Clients, Cluster, DestCluster, Location, Patterns, batch};
 
@@ -47,13 +50,14 @@ pub(crate) struct Args {
     /// Copy this version of SOURCE, of those that `ls --versions` shows
     #[arg(long, value_name = "V", conflicts_with = "recursive")]
     version: Option<u64>,
-    /// In place of SOURCE: run this with the shell, and save its output only if it exits with 0
+    /// In place of SOURCE: run this with bash, and save its output only if it exits with 0. In a
+    /// pipeline, every command must
     #[arg(long, value_name = "COMMAND", conflicts_with_all = ["recursive", "version"])]
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     exec: Option<String>,
     /// Let others read the upload while it is written, with `cat --follow`. From a pipe, bytes are
     /// flushed as they come
-    #[arg(long, conflicts_with = "upload")]
+    #[arg(long, conflicts_with_all = ["upload", "part"])]
     live: bool,
     #[command(flatten)]
     part: Part,
@@ -211,19 +215,30 @@ impl Job {
 /// Copies each of `roots`, or the `tree` under each, `jobs` files or objects at a time.
 async fn copy(
     copier: Arc<Copier>,
-    mut roots: Vec<Pair>,
+    mut roots: Vec<Root>,
     tree: Option<Tree>,
     jobs: u16,
 ) -> anyhow::Result<()> {
     if tree.is_none() && roots.len() == 1 {
         return copier.copy(plan::one(roots.remove(0))?).await;
     }
-    let copies =
-        plan::all(copier.client.clone(), roots, tree, copier.extras.key.is_some()).map_ok(|pair| {
+    // A missing bucket fails all its own sources, and no others.
+    let mut by_bucket: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for root in roots {
+        let bucket = if let Location::Remote(url) = &root.source { &url.bucket } else { "" };
+        by_bucket.entry(bucket.to_owned()).or_default().push(root);
+    }
+    let mut batch = Batch::default();
+    for roots in by_bucket.into_values() {
+        let pairs =
+            plan::all(copier.client.clone(), roots, tree.clone(), copier.extras.key.is_some());
+        let copies = pairs.map_ok(|pair| {
             let (tasks, copier) = (&copier.tasks, copier.clone());
             tasks.track_future(async move { copier.copy(pair?).await })
         });
-    batch::run(copies, jobs, &copier.bar).await.map(drop)
+        batch.run(copies, jobs, &copier.bar).await;
+    }
+    batch.end().map(drop)
 }
 
 /// Runs `work`, or on SIGINT or SIGTERM, drops it. Either way its `tasks` get to clean up.

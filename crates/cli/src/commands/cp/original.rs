@@ -4,8 +4,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, FileChanged, ObjectInfo};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 
 use super::local;
@@ -51,7 +53,10 @@ impl<'a> Original<'a> {
             }
             Self::File { path, stamp } => {
                 ensure!(block_in_place(|| stamp.holds(path, copy))?, changed());
-                fs::remove_file(path)?;
+                // One at a time, so that a kill leaves at most one under another name.
+                static TURN: Mutex<()> = Mutex::const_new(());
+                let _turn = TURN.lock().await;
+                block_in_place(|| stamp.remove(path))?;
             }
         }
         Ok(())
@@ -70,7 +75,40 @@ impl Stamp {
 
     /// Whether the file that had this stamp still has the bytes of its `copy`. No time is proof of
     /// that: it can be set back, and a store through a mapping need not move it.
-    fn holds(self, path: &Path, copy: &ObjectInfo) -> io::Result<bool> {
-        Ok(local::checksum(path)? == copy.checksum && Self::of(path)? == self)
+    fn holds(&self, path: &Path, copy: &ObjectInfo) -> io::Result<bool> {
+        Ok(local::checksum(path)? == copy.checksum && Self::of(path)? == *self)
+    }
+
+    /// Removes the file that has this stamp. Another could take its name between a look and an unlink,
+    /// so it first gets a name that nobody else uses.
+    fn remove(&self, path: &Path) -> anyhow::Result<()> {
+        let aside = local::draft_beside(path);
+        fs::rename(path, &aside)?;
+        if Self::of(&aside).is_ok_and(|it| it == *self) {
+            return Ok(fs::remove_file(aside)?);
+        }
+        renameat_with(CWD, &aside, CWD, path, RenameFlags::NOREPLACE)
+            .with_context(|| format!("it has changed, and is left as {}", aside.display()))?;
+        Err(changed().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_takes_the_name_after_the_last_look_stays() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, next) = (folder.path().join("a"), folder.path().join("b"));
+        fs::write(&path, "old").unwrap();
+        let stamp = Stamp::of(&path).unwrap();
+        fs::write(&next, "new").unwrap();
+        fs::rename(next, &path).unwrap();
+
+        assert!(stamp.remove(&path).is_err());
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        Stamp::of(&path).unwrap().remove(&path).unwrap();
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
     }
 }

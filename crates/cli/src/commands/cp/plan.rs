@@ -1,7 +1,7 @@
 //! Works out what goes where.
 
 use std::collections::{HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::stream::{self, BoxStream, StreamExt};
@@ -9,13 +9,23 @@ use futures::{TryStreamExt, future};
 use keelhaul_client::{Client, Entry, ErrorKind, ListOptions};
 use tokio::sync::mpsc;
 
+use super::local;
 use crate::remote::Location::{self, Local, Remote, Standard};
+use crate::remote::walk::{Found, Walk};
 use crate::remote::{Patterns, Url};
 
 /// One source, and exactly where its copy goes.
 pub(crate) struct Pair {
     pub(crate) source: Location,
     pub(crate) dest: Location,
+}
+
+/// A source that the command names, and where it goes.
+pub(super) struct Root {
+    pub(super) source: Location,
+    dest: Location,
+    /// `dest` has been given the source's name already.
+    is_named: bool,
 }
 
 /// The outer error ends the whole copy. The inner one is about a single file or object.
@@ -34,9 +44,9 @@ pub(super) struct Tree {
 }
 
 /// Where each source goes: a single one to `dest`, and several into it, under their own names.
-pub(super) fn roots(mut sources: Vec<Location>, dest: Location) -> anyhow::Result<Vec<Pair>> {
+pub(super) fn roots(mut sources: Vec<Location>, dest: Location) -> anyhow::Result<Vec<Root>> {
     if sources.len() == 1 {
-        return Ok(vec![Pair { source: sources.remove(0), dest }]);
+        return Ok(vec![Root { source: sources.remove(0), dest, is_named: false }]);
     }
     let mut names = HashSet::new();
     let root = |source: Location| {
@@ -58,21 +68,21 @@ pub(super) fn roots(mut sources: Vec<Location>, dest: Location) -> anyhow::Resul
             }
             _ => bail!("several sources need a folder to go into, and {dest} is not one"),
         };
-        Ok(Pair { source, dest })
+        Ok(Root { source, dest, is_named: true })
     };
     sources.into_iter().map(root).collect()
 }
 
 /// Fails if the tree that one of `roots` is copied to holds another's source, which could then be
 /// replaced before it had been read.
-pub(super) fn expect_apart(roots: &[Pair]) -> anyhow::Result<()> {
+pub(super) fn expect_apart(roots: &[Root]) -> anyhow::Result<()> {
     let mut folders = HashMap::new();
-    for Pair { source, dest } in roots {
+    for Root { source, dest, .. } in roots {
         if let Remote(url) = dest {
             folders.insert((&*url.bucket, &*url.name), source);
         }
     }
-    for Pair { source, .. } in roots {
+    for Root { source, .. } in roots {
         let Remote(url) = source else { continue };
         for (end, _) in url.name.match_indices('/') {
             if let Some(other) = folders.get(&(&url.bucket, &url.name[..end]))
@@ -86,7 +96,7 @@ pub(super) fn expect_apart(roots: &[Pair]) -> anyhow::Result<()> {
 }
 
 /// A copy of one file or object. If `dest` is a folder, the copy keeps the source's name.
-pub(super) fn one(Pair { source, dest }: Pair) -> anyhow::Result<Pair> {
+pub(super) fn one(Root { source, dest, is_named }: Root) -> anyhow::Result<Pair> {
     let name = match &source {
         Remote(url) => {
             ensure!(!url.name.is_empty(), "{url} is a bucket: use -r");
@@ -101,18 +111,20 @@ pub(super) fn one(Pair { source, dest }: Pair) -> anyhow::Result<Pair> {
     let name = name.with_context(|| format!("the copy of {source} needs a name in {dest}"));
     let dest = match dest {
         Remote(url) if url.is_folder() => Remote(url.join(name?)),
+        Local(ref path) if path.is_dir() && is_named => {
+            bail!("cannot copy {source} over {dest}, a folder")
+        }
         Local(path) if path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/") => {
             Location::under(&path, name?).with_context(|| source.to_string())?
         }
-        // As `cp` does, write to the file that a link leads to, and leave the link.
-        Local(path) if path.is_file() => Local(path.canonicalize().unwrap_or(path)),
+        Local(ref path) if path.is_symlink() => local::behind(path).context(dest)?,
         dest => dest,
     };
     Ok(Pair { source, dest })
 }
 
 /// The copies that `roots` stand for, found while the first are being made.
-pub(super) fn all(client: Client, roots: Vec<Pair>, tree: Option<Tree>, has_key: bool) -> Pairs {
+pub(super) fn all(client: Client, roots: Vec<Root>, tree: Option<Tree>, has_key: bool) -> Pairs {
     let expand = move |root| expand(client.clone(), root, tree.clone(), has_key);
     let pairs = stream::iter(roots).then(expand).try_flatten();
     let in_doubt = move |error: anyhow::Error| {
@@ -130,85 +142,82 @@ pub(super) fn unless_resent(error: anyhow::Error, has_key: bool) -> anyhow::Erro
 
 async fn expand(
     client: Client,
-    root: Pair,
+    root: Root,
     tree: Option<Tree>,
     has_key: bool,
 ) -> anyhow::Result<Pairs> {
-    let alone = |root| Ok(stream::iter([Ok(one(root))]).boxed());
-    let Some(Tree { patterns, follows_links, are_apart }) = tree else { return alone(root) };
+    let only = |pair| stream::iter([Ok(pair)]).boxed();
+    let Some(Tree { patterns, follows_links, are_apart }) = tree else {
+        return Ok(only(one(root)));
+    };
     match (&root.source, &root.dest) {
+        // With a slash or a dot at its end, a link would pass for its folder.
+        (source @ Local(path), _) if !follows_links && path.components().as_path().is_symlink() => {
+            return Ok(only(Err(anyhow!("{source} is a link, and is left where it is"))));
+        }
         (Local(folder), Remote(url)) if folder.is_dir() => {
-            // With a slash or a dot at its end, a link would pass for its folder.
-            if !follows_links && folder.components().as_path().is_symlink() {
-                let refusal = anyhow!("{} is a link, and is left where it is", root.source);
-                return Ok(stream::iter([Ok(Err(refusal))]).boxed());
-            }
-            Ok(walk(folder.clone(), url.folder(), patterns, follows_links))
+            return Ok(walk(folder.clone(), url.folder(), patterns, follows_links));
         }
-        (Remote(url), dest @ (Local(_) | Remote(_))) => match look_at(&client, url).await? {
-            Found::Nothing if patterns.is_empty() => {
-                let missing = anyhow!(keelhaul_model::Error::from(ErrorKind::NotFound));
-                let missing = unless_resent(missing.context(url.clone()), has_key);
-                Ok(stream::iter([Ok(Err(missing))]).boxed())
-            }
-            Found::Nothing | Found::Folder => {
-                list(&client, url.folder(), dest.clone(), patterns, are_apart)
-            }
-            Found::Object if patterns.is_empty() => alone(root),
-            Found::Object => bail!("{url} is not a folder, so patterns do not apply"),
-        },
         (Remote(_), Standard) => bail!("a folder cannot be copied to standard output"),
-        (source, _) if !patterns.is_empty() => {
-            bail!("{source} is not a folder, so patterns do not apply")
+        (Remote(url), dest) => {
+            let is_object = url.own_object(&client).await?.is_some();
+            if is_folder(&client, url).await? {
+                let is_wanted = is_object && patterns.admit(url.base_name());
+                let itself = is_wanted.then(|| Ok(beside_its_folder(url, dest)));
+                let inside = list(&client, url.folder(), dest.clone(), patterns, are_apart)?;
+                return Ok(inside.chain(stream::iter(itself)).boxed());
+            } else if !is_object {
+                let missing = anyhow!(keelhaul_model::Error::from(ErrorKind::NotFound));
+                return Ok(only(Err(unless_resent(missing.context(url.clone()), has_key))));
+            }
         }
-        _ => alone(root),
+        _ => {}
     }
+    ensure!(patterns.is_empty(), "{} is not a folder, so patterns do not apply", root.source);
+    Ok(only(one(root)))
 }
 
-enum Found {
-    /// A bucket, or a name that has objects under it.
-    Folder,
-    /// An object, with nothing under it.
-    Object,
-    Nothing,
-}
-
-async fn look_at(client: &Client, url: &Url) -> anyhow::Result<Found> {
-    let object = url.own_object(client).await?;
+/// Whether `url` is a bucket, or a name that has objects under it.
+async fn is_folder(client: &Client, url: &Url) -> anyhow::Result<bool> {
     let first = ListOptions { limit: 1, ..url.folder().as_prefix() };
-    let inside = client.list(&url.bucket, first).boxed().try_next().await;
-    Ok(match (inside.with_context(|| url.clone())?, object) {
-        (None, Some(_)) => Found::Object,
-        (None, None) if !url.name.is_empty() => Found::Nothing,
-        _ => Found::Folder,
-    })
+    let first = client.list(&url.bucket, first).boxed().try_next().await;
+    Ok(first.with_context(|| url.clone())?.is_some() || url.name.is_empty())
+}
+
+/// The copy of an object that has its folder's name. It needs the name of that folder's copy.
+fn beside_its_folder(object: &Url, dest: &Location) -> anyhow::Result<Pair> {
+    ensure!(
+        matches!(dest, Remote(url) if !url.is_folder()),
+        "{object} is an object as well as a folder, and {dest} cannot be both: \
+         copy the object by itself, and the folder as {object}/"
+    );
+    Ok(Pair { source: Remote(object.clone()), dest: dest.clone() })
 }
 
 fn walk(folder: PathBuf, dest: Url, patterns: Patterns, follows_links: bool) -> Pairs {
     let (sender, mut pairs) = mpsc::channel(WALK_AHEAD);
     tokio::task::spawn_blocking(move || {
-        let entries = patterns.walk(&folder, follows_links);
-        let is_unwanted = |entry: &walkdir::DirEntry| {
-            let name = entry.path().strip_prefix(&folder).unwrap_or(entry.path());
-            !patterns.admit(&name.to_string_lossy())
+        let upload = |(path, found): (PathBuf, Found)| {
+            let name = path.strip_prefix(&folder)?;
+            let source = Local(path.clone());
+            match found {
+                Found::LinkToNowhere(error) => return Err(error).context(source),
+                _ if !patterns.admit(&name.to_string_lossy()) || local::is_draft(&path) => {
+                    return Ok(None);
+                }
+                Found::Special => bail!("{source} is not a regular file"),
+                Found::File { .. } => {}
+            }
+            let name =
+                name.to_str().with_context(|| format!("the name of {source} is not UTF-8"))?;
+            Ok(Some(Pair { dest: Remote(dest.join(name)), source }))
         };
-        let mut files = entries.filter(|entry| !entry.as_ref().is_ok_and(is_unwanted));
+        let entries = Walk::new(&folder, &patterns, follows_links);
+        let mut uploads = entries.filter_map(|entry| entry.and_then(upload).transpose());
         // It ends early only if nobody wants the rest.
-        _ = files.try_for_each(|entry| {
-            let pair =
-                entry.map_err(Into::into).and_then(|entry| upload_of(&entry, &folder, &dest));
-            sender.blocking_send(pair).map_err(drop)
-        });
+        _ = uploads.try_for_each(|pair| sender.blocking_send(pair).map_err(drop));
     });
     stream::poll_fn(move |cx| pairs.poll_recv(cx)).map(Ok).boxed()
-}
-
-fn upload_of(entry: &walkdir::DirEntry, folder: &Path, dest: &Url) -> anyhow::Result<Pair> {
-    let source = Local(entry.path().to_owned());
-    ensure!(entry.file_type().is_file(), "{source} is not a regular file");
-    let name = entry.path().strip_prefix(folder)?.to_str();
-    let name = name.with_context(|| format!("the name of {source} is not UTF-8"))?;
-    Ok(Pair { dest: Remote(dest.join(name)), source })
 }
 
 fn list(
@@ -226,12 +235,15 @@ fn list(
             dest.bucket == folder.bucket && dest.folder().name.starts_with(&folder.name);
         ensure!(!is_inside, "cannot copy {folder} into itself");
     }
-    // Other tools mark a folder with an empty object. On a disk, its files will make it.
+    // Other tools mark a folder with an empty object. On a disk, its files will make it, and a bucket
+    // needs none.
+    let is_to_bucket = matches!(&dest, Remote(url) if url.name.is_empty());
     let (is_download, prefix) = (matches!(dest, Local(_)), folder.name.clone());
     let is_wanted = move |Entry { name, object }: &Entry| {
         let is_marker = name.ends_with('/') && object.as_ref().is_some_and(|o| o.size == 0);
         let is_admitted = patterns.admit(name.strip_prefix(&prefix).unwrap_or(name));
-        future::ready(is_admitted && !(is_download && is_marker))
+        let is_needless = is_marker && (is_download || is_to_bucket && *name == prefix);
+        future::ready(is_admitted && !is_needless)
     };
     let entries = client.list(&folder.bucket, folder.as_prefix()).try_filter(is_wanted);
     let pairs = entries.map(move |entry| {

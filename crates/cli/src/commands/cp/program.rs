@@ -14,11 +14,15 @@ pub(super) struct Program {
 }
 
 impl Program {
-    /// Has the shell run `line`, with our standard input and standard error.
+    /// Has bash run `line`, with our standard input and standard error. Not every `/bin/sh` can report
+    /// the failure of a pipeline's first commands.
     pub(super) fn start(line: &str) -> anyhow::Result<Self> {
-        let mut shell = Command::new("/bin/sh");
-        shell.args(["-c", line]).stdout(Stdio::piped()).kill_on_drop(true);
-        let mut child = shell.spawn().context("cannot run /bin/sh")?;
+        let mut shell = Command::new("bash");
+        shell
+            .args(["--posix", "-o", "pipefail", "-c", line])
+            .stdout(Stdio::piped())
+            .kill_on_drop(true);
+        let mut child = shell.spawn().context("cannot run bash")?;
         let output = child.stdout.take().context("the command has no output")?;
         Ok(Self { child, output: ReaderSource::new(output, None) })
     }

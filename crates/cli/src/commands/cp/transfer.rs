@@ -1,7 +1,8 @@
 //! Copies one file or object.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
@@ -69,6 +70,12 @@ impl Copier {
             Mode::Copy => None,
             Mode::Move => {
                 ensure!(self.are_apart || source != dest, "cannot move {source} to itself");
+                let keeps_bytes = match &dest {
+                    Remote(_) => true,
+                    Local(path) => path.is_file() || !path.exists(),
+                    Standard => false,
+                };
+                ensure!(keeps_bytes, "cannot move {source} to {dest}, which is not a regular file");
                 Some(
                     Original::find(&self.client, &source)
                         .await
@@ -94,7 +101,7 @@ impl Copier {
         if self.json {
             let line = output::json(&url.name, &object);
             match dest {
-                Standard => eprintln!("{line}"),
+                Standard => writeln!(io::stderr(), "{line}")?,
                 _ => self.bar.suspend(|| output::line(line))?,
             }
         }
@@ -108,7 +115,8 @@ impl Copier {
                 ObjectSource::open(&self.client, &from.bucket, &from.name, self.extras.version);
             let source = source.await.context("at the source");
             let source = source.map_err(|it| unless_resent(it, self.extras.key.is_some()))?;
-            let kept = source.info().metadata.clone().filter(|_| !self.replaces_metadata);
+            let kept = (!self.replaces_metadata)
+                .then(|| source.info().metadata.clone().unwrap_or_default());
             let stored = match &self.metadata {
                 Some(changes) => metadata::merged(kept, changes, to),
                 None => kept.unwrap_or_default(),
@@ -149,7 +157,7 @@ impl Copier {
         if let Local(path) = dest {
             let staged = Staged::create(path, may_replace)?;
             staged.fill(download, &self.bar).await?;
-            staged.commit().await?;
+            staged.commit(&url.name).await?;
         } else {
             local::drain(download, &local::stdout()?, &self.bar).await?;
         }
@@ -165,13 +173,12 @@ impl Copier {
             Local(path) => spawn_blocking(|| File::open(path)).await??,
             _ => local::stdin()?,
         };
-        // What is in /proc says that it is empty, and standard input may have been read from.
-        let metadata = file.metadata()?;
-        if !metadata.is_file() || metadata.len() == 0 {
+        if is_stream(&file)? {
             local::widen_pipe(&file);
             let pipe = ReaderSource::new(tokio::fs::File::from_std(file), None);
             return self.send(pipe, url, stored).await;
         }
+        // Standard input may have been read from.
         let source = FileSource::rest_of(file)?;
         if self.extras.part.is_some() {
             return self.send(source, url, stored).await;
@@ -226,6 +233,14 @@ impl Copier {
         };
         (Metered { source, size, bar: &self.bar, shown: 0 }, options)
     }
+}
+
+/// Whether `file` has no size to go by. What is in /proc says that it is empty even after it has given
+/// a byte, unlike a file that has only just been made.
+fn is_stream(file: &File) -> io::Result<bool> {
+    let is_empty = || file.metadata().map(|it| it.len() == 0);
+    Ok(!file.metadata()?.is_file()
+        || is_empty()? && !matches!(file.read_at(&mut [0], 0), Ok(0)) && is_empty()?)
 }
 
 /// A source that moves a progress bar, and that may be told its size.

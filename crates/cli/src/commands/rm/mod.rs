@@ -34,6 +34,7 @@ pub(crate) struct Args {
     all_versions: bool,
     /// With -r, print what would be removed, and remove nothing
     #[arg(short = 'n', long, requires = "recursive")]
+    #[arg(conflicts_with_all = ["version", "if_version", "idempotency_key"])]
     dry_run: bool,
     #[command(flatten)]
     patterns: Patterns,

@@ -31,7 +31,7 @@ pub(super) async fn remove_all(client: &Client, args: &Args) -> anyhow::Result<(
     let list = |prefix, exact| {
         client.list_versions(&url.bucket, VersionOptions { prefix, exact, ..Default::default() })
     };
-    let entries = url.covered(args.recursive, |name, is_folder| list(name, !is_folder));
+    let entries = url.covered(client, args.recursive, |name, is_folder| list(name, !is_folder));
     let entries = entries.try_filter(|entry| {
         future::ready(
             patterns.admit(entry.name.strip_prefix(&folder.name).unwrap_or(url.base_name())),

@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use futures::stream;
 use keelhaul_client::ErrorKind;
 use serde_json::json;
+use tokio::task::block_in_place;
 
 use self::side::{Inventory, Item, Side};
 use super::cp::{self, Copier, Pair};
@@ -100,6 +101,9 @@ impl Synchronizer {
                 extras.push(name.clone());
             }
         }
+        // On a drive that ignores case, a file still answers to the name that it had in another.
+        let mut unlisted: HashSet<_> = extras.iter().map(|it| it.to_lowercase()).collect();
+        wanted.keys().for_each(|name| _ = unlisted.remove(&name.to_lowercase()));
         let pairs = wanted.into_iter().map(move |(name, item)| {
             let old = found.get(&name).copied();
             (name, item, old)
@@ -113,7 +117,8 @@ impl Synchronizer {
                 bail!("nothing is deleted, since {folder} cannot be listed, and may hold {name}");
             }
         }
-        self.each(extras, Self::remove).await
+        let extras = extras.into_iter().map(|name| (unlisted.contains(&name.to_lowercase()), name));
+        self.each(extras, Self::remove_extra).await
     }
 
     /// Lists both sides in full first, so that a list that fails cannot pass for a short one.
@@ -132,11 +137,15 @@ impl Synchronizer {
         }
         let unseen = wanted.iter().filter(|(_, item)| item.size().is_none());
         let unseen = unseen.map(|(name, _)| name.clone()).collect();
-        // Other tools mark a folder with an empty object. On a disk, files make their folders.
+        // Other tools mark a folder with an empty object. On a disk, files make their folders, and a
+        // bucket needs none.
+        let is_to_bucket = matches!(&self.dest, Side::Store(url) if url.name.is_empty());
         let has_disk = [&self.source, &self.dest].iter().any(|it| matches!(it, Side::Disk(_)));
+        let needs_none = |name: &str| has_disk || is_to_bucket && name.is_empty();
         for inventory in [&mut wanted, &mut found] {
-            inventory
-                .retain(|name, item| patterns.admit(name) && !(has_disk && item.is_marker(name)));
+            inventory.retain(|name, item| {
+                patterns.admit(name) && !(needs_none(name) && item.is_marker(name))
+            });
         }
         Ok(Stock { wanted, found, unseen })
     }
@@ -168,9 +177,25 @@ impl Synchronizer {
         }
         if !self.args.dry_run {
             self.dest.expect_no_detour(&name).with_context(|| source.to_string())?;
+            if let Location::Local(path) = &dest
+                && self.args.delete
+                && path.is_dir()
+            {
+                block_in_place(|| cp::local::remove_empty_folders(path));
+            }
             self.copier.copy(Pair { source, dest }).await?;
         }
         self.report("copy", &name)
+    }
+
+    async fn remove_extra(
+        self: Arc<Self>,
+        (is_unlisted, name): (bool, String),
+    ) -> anyhow::Result<()> {
+        if is_unlisted && self.source.has_after_all(&name)? {
+            return Ok(());
+        }
+        self.remove(name).await
     }
 
     async fn remove(self: Arc<Self>, name: String) -> anyhow::Result<()> {

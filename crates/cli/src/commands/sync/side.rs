@@ -1,8 +1,8 @@
 //! One side of a sync: a folder on a disk, or in a bucket.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use futures::{TryStreamExt, future};
@@ -10,6 +10,7 @@ use keelhaul_client::{Client, DeleteOptions, Entry};
 use tokio::task::{block_in_place, spawn_blocking};
 
 use crate::commands::cp::local;
+use crate::remote::walk::{Found, Walk};
 use crate::remote::{Location, Patterns, Url};
 
 pub(super) enum Side {
@@ -79,6 +80,19 @@ impl Side {
         Location::expect_no_detour(root, name)
     }
 
+    /// Whether a file is called `name`, though the list lacked it. A list of objects misses none that
+    /// exists throughout, but the reading of a folder can.
+    pub(super) fn has_after_all(&self, name: &str) -> anyhow::Result<bool> {
+        use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound};
+        let Ok(Location::Local(path)) = self.locate(name) else { return Ok(false) };
+        match block_in_place(|| path.metadata()) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory | InvalidFilename) => {
+                Ok(false)
+            }
+            found => Ok(!local::is_draft(&path) && !found.context(Location::Local(path))?.is_dir()),
+        }
+    }
+
     /// Removes `name`, and on a disk, the folders that this leaves empty.
     pub(super) async fn remove(&self, client: &Client, name: &str) -> anyhow::Result<()> {
         match self {
@@ -131,23 +145,16 @@ async fn list(client: &Client, folder: &Url) -> anyhow::Result<Inventory> {
     entries.try_filter_map(item).try_collect().await.with_context(|| folder.clone())
 }
 
-async fn walk(root: PathBuf, patterns: Patterns, follow_links: bool) -> anyhow::Result<Inventory> {
+async fn walk(root: PathBuf, patterns: Patterns, is_source: bool) -> anyhow::Result<Inventory> {
     let walk = move || {
         ensure!(root.is_dir(), "{} is not a folder", Location::Local(root));
         let mut inventory = Inventory::new();
-        for entry in patterns.walk(&root, follow_links) {
-            let (item, path) = match entry {
-                // A root that is a link to a folder.
-                Ok(entry) if entry.depth() == 0 => continue,
-                Ok(entry) if entry.file_type().is_file() => {
-                    (Item::File { size: entry.metadata()?.len() }, entry.into_path())
-                }
-                Ok(entry) => (Item::Special, entry.into_path()),
+        for entry in Walk::new(&root, &patterns, is_source) {
+            let (path, item) = match entry? {
+                (path, _) if is_source && local::is_draft(&path) => continue,
+                (path, Found::File { size }) => (path, Item::File { size }),
                 // A link to nowhere fails alone, and only if the patterns choose it.
-                Err(error) => match error.path().filter(|it| it.is_symlink() && !it.exists()) {
-                    Some(link) => (Item::Special, link.to_owned()),
-                    None => return Err(error.into()),
-                },
+                (path, Found::Special | Found::LinkToNowhere(_)) => (path, Item::Special),
             };
             let name = path.strip_prefix(&root)?;
             match name.to_str() {

@@ -1,0 +1,16 @@
+# `mv` and `sync --delete` lost files on a drive that ignores case
+
+**Found by** an independent test of the command.
+
+**How it showed.** On exFAT, `C0001.MP4` and `C0001.mp4` were moved to one file. After `Reel1` had become `reel1`, a sync copied each file and then deleted it.
+
+**Cause.** Different names were taken for different files.
+
+**Fix.** A download replaces a file only if its folders list the very name that the object has. Comparing inodes would not do, since exfat-fuse
+gives each spelling its own. A sync could remove the old spelling first, but would then delete before its copies had succeeded. So it fails, and names the file.
+
+**Cost.** A download that replaces a file lists its folder, once for the command. Renames take turns.
+
+**Test.** `a_drive_that_ignores_case_keeps_the_file_of_another_name`.
+
+**Topic:** In the clients and commands.

@@ -1,0 +1,15 @@
+# Some patterns chose other names than they said
+
+**Found by** an independent test of the command.
+
+**How it showed.** `rm -r --exclude 'master.mov{,.md5}'` removed the master, and `--include 'takes/**/'` removed a file in `takes`.
+
+**Cause.** globset drops an empty alternative by default, and `takes/**/**` is `takes/**`. Three more exclusions spared nothing: `./masters`,
+`{tmp/,logs/}`, and `caf?.mov` for `café.mov`, since globset matches bytes.
+
+**Fix.** Each means what it says, but for a first or last slash inside braces, which is refused. For characters, globset's regex is compiled as
+Unicode. The `glob` crate matches characters, but has no braces or escapes.
+
+**Test.** `patterns_match_as_in_gitignore`.
+
+**Topic:** In the clients and commands.

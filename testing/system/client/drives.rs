@@ -1,0 +1,94 @@
+//! The commands on file systems that behave unlike ext4. These need root.
+
+use std::fs;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use keelhaul_lab::isolated;
+
+use crate::shell::Shell;
+
+const EXFAT: &str = "mkfs.exfat image && mount -t exfat-fuse -o loop image drive";
+const BTRFS: &str = "mkfs.btrfs image && mount -o loop image drive";
+
+/// Runs `test` with the folder `drive`, which `mount` makes of the file `image`.
+fn with_drive(mount: &str, test: fn(&Shell)) {
+    isolated(|| {
+        let shell = Shell::new();
+        let run = |line: &str| {
+            Command::new("sh").args(["-c", line]).current_dir(&shell.folder).output().unwrap()
+        };
+        let made = run(&format!("mkdir drive && truncate -s 200M image && {mount}"));
+        assert!(made.status.success(), "{made:?}");
+        scopeguard::defer! { run("umount drive"); }
+        test(&shell);
+    });
+}
+
+#[test]
+fn a_drive_that_ignores_case_keeps_the_file_of_another_name() {
+    with_drive(EXFAT, |shell| {
+        for names in [["a.MP4", "a.mp4"], ["Reel/1", "reel/1"]] {
+            names.iter().for_each(|name| shell.write(&format!("in/{name}"), name));
+            shell.ok("mv -r in kh://farm");
+            shell.fails("mv -r kh://farm drive", 1, "another case");
+            shell.fails("mv -r kh://farm drive", 1, "another case");
+            let left = shell.names("ls -r kh://farm");
+            let moved = fs::read_to_string(shell.path("drive").join(names[0])).unwrap();
+            assert!(left.len() == 1 && left[0] != moved, "{left:?}");
+
+            let before = shell.tree("drive");
+            shell.fails("sync kh://farm drive --delete", 1, "another case");
+            assert_eq!(shell.tree("drive"), before);
+            shell.ok(&format!("mv kh://farm/{} kh://farm/{moved}", left[0]));
+            shell.ok("mv -r kh://farm drive");
+            assert_eq!(fs::read_to_string(shell.path("drive").join(moved)).unwrap(), left[0]);
+        }
+    });
+}
+
+#[test]
+fn a_name_whose_case_has_changed_on_such_a_drive_is_deleted_from_the_store() {
+    with_drive(EXFAT, |shell| {
+        shell.write("drive/take", "frames");
+        shell.ok("cp drive/take kh://farm/TAKE");
+        assert_eq!(shell.ok("sync drive kh://farm --delete"), "copy take\ndelete TAKE\n");
+    });
+}
+
+#[test]
+fn a_file_that_is_replaced_while_its_folder_is_read_is_neither_deleted_nor_left_out() {
+    with_drive(BTRFS, |shell| {
+        (0..5000).for_each(|number| shell.write(&format!("drive/{number}.ts"), ""));
+        shell.write("drive/index", "playlist");
+        let is_over = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            scopeguard::defer! { is_over.store(true, Ordering::Relaxed); }
+            scope.spawn(|| {
+                while !is_over.load(Ordering::Relaxed) {
+                    shell.write("drive/next", "playlist");
+                    fs::rename(shell.path("drive/next"), shell.path("drive/index")).unwrap();
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            });
+            shell.write("index", "playlist");
+            shell.ok("cp index kh://farm/");
+            for _ in 0..20 {
+                assert_eq!(shell.ok("sync drive kh://farm --delete --include index"), "");
+            }
+        });
+
+        // The file is replaced once, just as the command opens its folder.
+        use rustix::fs::inotify::{CreateFlags, WatchFlags, add_watch, init};
+        for _ in 0..20 {
+            shell.write("drive/next", "playlist");
+            let events = init(CreateFlags::CLOEXEC).unwrap();
+            add_watch(&events, shell.path("drive"), WatchFlags::OPEN).unwrap();
+            let copy = shell.spawn("sync drive kh://farm/new --include index --dry-run");
+            rustix::io::read(&events, &mut [0; 512]).unwrap();
+            fs::rename(shell.path("drive/next"), shell.path("drive/index")).unwrap();
+            assert_eq!(copy.wait_with_output().unwrap().stdout, b"copy index\n");
+        }
+    });
+}
