@@ -6,10 +6,11 @@
 
 **Cause.** Different names were taken for different files.
 
-**Fix.** A download replaces a file only if its folders list the very name that the object has. Comparing inodes would not do, since exfat-fuse
+**Fix.** A download uses a file or a folder only if the drive lists it by the very name that the object has. A first fix looked only when it
+replaced a file. `Reel/1` could then land in `reel/`, and pass for `reel/1`: the test met that by chance. Comparing inodes would not do, since exfat-fuse
 gives each spelling its own. A sync could remove the old spelling first, but would then delete before its copies had succeeded. So it fails, and names the file.
 
-**Cost.** A download that replaces a file lists its folder, once for the command. Renames take turns.
+**Cost.** A download that replaces a file, or enters a folder that exists, lists the folder above, once for the command. Renames take turns.
 
 **Test.** `a_drive_that_ignores_case_keeps_the_file_of_another_name`.
 

@@ -45,6 +45,10 @@ fn a_drive_that_ignores_case_keeps_the_file_of_another_name() {
             shell.ok("mv -r kh://farm drive");
             assert_eq!(fs::read_to_string(shell.path("drive").join(moved)).unwrap(), left[0]);
         }
+        // It would pass for the file of `day/1` there.
+        shell.write("drive/day/0", "frames");
+        shell.ok("cp drive/day/0 kh://farm/Day/1");
+        shell.fails("mv -r kh://farm drive", 1, "another case");
     });
 }
 

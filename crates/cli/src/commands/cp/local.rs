@@ -32,7 +32,15 @@ pub(super) enum Staged<'a> {
 }
 
 impl<'a> Staged<'a> {
-    pub(super) fn create(dest: &'a Path, may_replace: bool) -> anyhow::Result<Self> {
+    pub(super) async fn create(
+        dest: &'a Path,
+        object: &str,
+        may_replace: bool,
+    ) -> anyhow::Result<Self> {
+        let mut spellings = Spellings::lock().await;
+        for changed in block_in_place(move || spellings.make_way(dest, object))? {
+            super::folders::sync(changed).await?;
+        }
         block_in_place(|| {
             let old_mode = match fs::metadata(dest) {
                 Ok(_) if !may_replace => return Err(exists()),
@@ -41,7 +49,6 @@ impl<'a> Staged<'a> {
                 Err(_) => None,
             };
             let folder = files::folder_of(dest);
-            files::create_folder(folder)?;
             let mut builder = tempfile::Builder::new();
             let permissions = Permissions::from_mode(old_mode.unwrap_or(0o666));
             builder.prefix(DRAFT.0).suffix(DRAFT.1).permissions(permissions.clone());

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::ensure;
 use keelhaul_node::files;
@@ -17,7 +17,7 @@ use crate::remote::{Location, walk};
 /// How many folders' names are kept, beside those on the way to the latest file.
 const MAX_FOLDERS: usize = 64;
 
-/// The names in the folders where files were replaced lately.
+/// The names in the folders that downloads have used lately.
 pub(super) struct Spellings(BTreeMap<PathBuf, BTreeSet<OsString>>);
 
 impl Spellings {
@@ -27,18 +27,32 @@ impl Spellings {
         SPELLINGS.lock().await
     }
 
-    /// Fails if `dest` exists, and the drive spells a part that it has from `object` in another way.
-    pub(super) fn expect_own(&mut self, dest: &Path, object: &str) -> anyhow::Result<()> {
-        if !dest.try_exists()? {
-            return Ok(());
+    /// Makes the folders that `dest` lacks, and returns those that have got a new name.
+    pub(super) fn make_way<'a>(
+        &mut self,
+        dest: &'a Path,
+        object: &str,
+    ) -> anyhow::Result<Vec<&'a Path>> {
+        self.expect_own(dest, object)?;
+        let is_missing = |it: &&Path| !it.as_os_str().is_empty() && !it.exists();
+        let missing = Vec::from_iter(dest.ancestors().skip(1).take_while(is_missing));
+        fs::create_dir_all(files::folder_of(dest))?;
+        for folder in &missing {
+            let names = self.0.entry(files::folder_of(folder).into()).or_default();
+            names.extend(folder.file_name().map(OsString::from));
         }
+        Ok(missing.into_iter().map(files::folder_of).collect())
+    }
+
+    /// Fails if the drive has another spelling of a part of `dest` that comes from `object`.
+    pub(super) fn expect_own(&mut self, dest: &Path, object: &str) -> anyhow::Result<()> {
         if self.0.len() > MAX_FOLDERS {
             self.0.retain(|folder, _| dest.starts_with(folder));
         }
         let parts = dest.ancestors().zip(object.rsplit('/').map(OsStr::new));
         for (path, part) in parts.take_while(|(path, part)| path.file_name() == Some(part)) {
             ensure!(
-                self.lists(files::folder_of(path), part)?,
+                !path.try_exists()? || self.lists(files::folder_of(path), part)?,
                 "the drive takes {} for a name that it has in another case or spelling: \
                  rename or remove that",
                 Location::Local(path.into())

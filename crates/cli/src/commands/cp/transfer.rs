@@ -155,7 +155,7 @@ impl Copier {
         let object = download.info().clone();
         self.bar.inc_length(object.size);
         if let Local(path) = dest {
-            let staged = Staged::create(path, may_replace)?;
+            let staged = Staged::create(path, &url.name, may_replace).await?;
             staged.fill(download, &self.bar).await?;
             staged.commit(&url.name).await?;
         } else {
