@@ -37,6 +37,9 @@ var (
 	ErrCannotResume = errors.New("the upload's checkpoint is gone, and its source cannot be read again")
 	// ErrFileChanged means that an upload's source changed while it was being read.
 	ErrFileChanged = errors.New("the file changed while it was being read")
+	// ErrSourceSpent means that an earlier upload to the same name took bytes from this very reader,
+	// and failed. What is left is not the whole body, so the repeat needs a new reader.
+	ErrSourceSpent = errors.New("an upload that failed has read from this source, which cannot seek: make a new one")
 )
 
 var errEndlessPage = fmt.Errorf("%w: an empty page has more after it", ErrCorrupt)

@@ -61,7 +61,7 @@ func (w watchedFile) expectUnchanged(ctx context.Context, sent checksum.Prefix, 
 	if hasMoved && !w.isSlice {
 		return ErrFileChanged
 	}
-	if w.before.Size() == 0 { // so says what is in /proc, which is made anew for each reader
+	if w.before.Size() == 0 && now.Size() == 0 { // so says what is in /proc, which is made anew for each reader
 		return nil
 	}
 	var found checksum.Prefix

@@ -112,6 +112,17 @@ func (s *seekable) fill(u *upload, most int) (piece, error) {
 	return next, nil
 }
 
+// copyOnce gives the whole body to w, for an upload that keeps what it has sent.
+func (s *seekable) copyOnce(ctx context.Context, w io.Writer) error {
+	if err := s.rewind(); err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.MultiWriter(w, &s.read), s.file); err != nil {
+		return err
+	}
+	return s.expectWhole(ctx)
+}
+
 // expectWhole fails unless the end of the file, which has been reached, is the end of the body.
 func (s *seekable) expectWhole(ctx context.Context) error {
 	if s.read.Size < s.length {

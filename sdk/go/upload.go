@@ -35,7 +35,8 @@ type PutOptions struct {
 // readers see the old one, or none.
 //
 // A body that can seek is read again if an attempt fails, and is not saved if it gets shorter, or is
-// a file that changes. Any other is treated as by Create.
+// a file that changes. After an error it is back where it was, so the call can be made again. So is a
+// bytes.Buffer. Any other is treated as by Create, and a repeat with it fails with ErrSourceSpent.
 func (c *Client) Put(ctx context.Context, bucket, name string, body io.Reader, options *PutOptions) (ObjectInfo, error) {
 	return c.newUpload(ctx, bucket, name, options).from(body)
 }
@@ -100,23 +101,6 @@ func (c *Client) newUpload(ctx context.Context, bucket, name string, options *Pu
 	return &upload{operation: c.begin(ctx, "put", bucket, name, request).writing(put.Key), put: put}
 }
 
-// from runs the upload, with whichever kind of source body can be.
-func (u *upload) from(body io.Reader) (ObjectInfo, error) {
-	// If it were read again, it might give other bytes than followers have seen (O-160).
-	if u.put.Live == 0 {
-		if file := newSeekable(body, u.client.memory); file != nil {
-			defer file.release()
-			return u.run(file)
-		}
-	}
-	w := newWriter(u)
-	if _, err := io.Copy(w, body); err != nil {
-		return ObjectInfo{}, w.abort(fmt.Errorf("reading the source: %w", err))
-	}
-	err := w.Close()
-	return w.Info(), err
-}
-
 func (u *upload) run(body source) (ObjectInfo, error) {
 	if u.isUnbound() {
 		if err := u.client.bindPut(u.ctx, u.bucket, u.name, u.key, u.began); err != nil {
@@ -164,6 +148,9 @@ func (u *upload) attempt(body source, resume, startOver bool) error {
 	}
 	u.put.Salt, u.put.Resume, u.put.StartOver = rand.Uint64(), resume && whole == nil, startOver
 	if whole != nil {
+		if err := ended(u.ctx); err != nil {
+			return err
+		}
 		u.small = true
 		err = u.open(mux.Opening{Body: whole.bind(u.put.Salt), Trailer: whole.trailer(), Small: true})
 	} else {
@@ -203,11 +190,11 @@ func (u *upload) send(body source) error {
 			return err
 		}
 		u.advance(&u.sent, next.through.Size)
-		// The stream hears of a cancel a moment late, and END would commit.
-		if err := u.ctx.Err(); err != nil {
-			return err
-		}
 		if next.last {
+			// The stream hears of a cancel a moment late, and END would commit.
+			if err := ended(u.ctx); err != nil {
+				return err
+			}
 			u.stream.End(next.trailer())
 			return nil
 		}

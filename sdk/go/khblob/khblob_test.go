@@ -19,7 +19,9 @@ import (
 	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
-func TestMain(m *testing.M) { new(testcluster.Cluster).Main(m) }
+var cluster testcluster.Cluster
+
+func TestMain(m *testing.M) { cluster.Main(m) }
 
 type harness struct {
 	client *keelhaul.Client

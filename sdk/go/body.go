@@ -1,0 +1,53 @@
+package keelhaul
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+)
+
+// from runs the upload. If that fails, it sees to it that a repeat sends the same bytes, or none.
+func (u *upload) from(body io.Reader) (info ObjectInfo, err error) {
+	if buffer, ok := body.(*bytes.Buffer); ok {
+		if info, err = u.from(bytes.NewReader(buffer.Bytes())); err == nil {
+			buffer.Next(buffer.Len())
+		}
+		return info, err
+	}
+	to := destination{u.bucket, u.name, u.put.Part.GetNumber()}
+	if spent.has(body, to) {
+		return ObjectInfo{}, u.fail(ErrSourceSpent)
+	}
+	file := newSeekable(body, u.client.memory)
+	if file == nil {
+		var taken int64
+		info, err = u.through(func(w *Writer) (err error) {
+			taken, err = io.Copy(w, body)
+			return err
+		})
+		if err != nil && taken > 0 {
+			spent.add(body, to)
+		}
+		return info, err
+	}
+	defer file.release()
+	if u.put.Live == 0 {
+		info, err = u.run(file)
+	} else { // another attempt must send the very bytes that followers have seen (O-160)
+		info, err = u.through(func(w *Writer) error { return file.copyOnce(u.ctx, w) })
+	}
+	if err != nil && file.seekOrigin() != nil {
+		spent.add(body, to)
+	}
+	return info, err
+}
+
+// through runs the upload as a Writer, which is committed if fill succeeds.
+func (u *upload) through(fill func(*Writer) error) (ObjectInfo, error) {
+	w := newWriter(u)
+	if err := fill(w); err != nil {
+		return ObjectInfo{}, w.abort(fmt.Errorf("reading the source: %w", err))
+	}
+	err := w.Close()
+	return w.Info(), err
+}

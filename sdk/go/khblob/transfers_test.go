@@ -1,0 +1,47 @@
+package khblob
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"gocloud.dev/blob"
+
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestTheTransfersOfTheSharedTable(t *testing.T) {
+	h := newHarness(t)
+	b := OpenBucket(h.client, h.bucket)
+	objects := testcluster.Objects{
+		Put: func(name string, data []byte) { must(0, b.WriteAll(t.Context(), name, data, nil)) },
+		Get: func(name string) []byte { return must(b.ReadAll(t.Context(), name)) },
+	}
+	testcluster.TryUploads(t, objects, map[string]testcluster.Upload{
+		"Upload": func(ctx context.Context, name string, body io.Reader) error {
+			return b.Upload(ctx, name, body, &blob.WriterOptions{ContentType: "video/mp2t"})
+		},
+	})
+
+	var isDown atomic.Bool
+	config := must(keelhaul.LoadConfig(""))
+	relay := cluster.Relay(t, config.Gateways[0], func(bool, *frame.Frame) bool { return !isDown.Load() })
+	config.Gateways, config.NoDiscovery, config.Timeout = []string{relay}, true, 10*time.Second
+	far := must(keelhaul.New(config))
+	defer far.Close()
+	open := func(name string) io.ReadCloser {
+		return must(OpenBucket(far, h.bucket).NewReader(t.Context(), name, nil))
+	}
+	testcluster.TryReads(t, objects, open, func(name string) { must(0, b.Delete(t.Context(), name)) }, isDown.Store)
+}

@@ -1,0 +1,61 @@
+package keelhaul_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
+)
+
+func (s store) objects() testcluster.Objects {
+	return testcluster.Objects{
+		Put: func(name string, data []byte) { s.put(name, data) },
+		Get: func(name string) []byte {
+			data, _, err := s.GetBytes(s.t.Context(), s.bucket, name, nil)
+			return must(data, err)
+		},
+	}
+}
+
+func TestP2cTheUploadsOfTheSharedTable(t *testing.T) {
+	s := newStore(t)
+	testcluster.TryUploads(t, s.objects(), map[string]testcluster.Upload{
+		"plain": func(ctx context.Context, name string, body io.Reader) error {
+			return errorOf(s.Put(ctx, s.bucket, name, body, nil))
+		},
+		"live": func(ctx context.Context, name string, body io.Reader) error {
+			return errorOf(s.Put(ctx, s.bucket, name, body, &keelhaul.PutOptions{Live: true}))
+		},
+		"part": func(ctx context.Context, name string, body io.Reader) error {
+			upload := must(s.CreateMultipart(ctx, s.bucket, name, nil))
+			if _, err := upload.PutPart(ctx, 1, body, nil); err != nil {
+				return err
+			}
+			return errorOf(upload.Finish(t.Context(), 1, nil))
+		},
+	})
+}
+
+func TestP4dTheReadsOfTheSharedTable(t *testing.T) {
+	var isDown atomic.Bool
+	s := newStore(t)
+	far := s.with(through(t, func(bool, *frame.Frame) bool { return !isDown.Load() }), func(c *keelhaul.Config) { c.Timeout = 10 * time.Second })
+	open := func(name string) io.ReadCloser { return must(far.Get(t.Context(), s.bucket, name, nil)) }
+	testcluster.TryReads(t, s.objects(), open, func(name string) { must(s.Delete(t.Context(), s.bucket, name, nil)) }, isDown.Store)
+}
+
+func TestABufferIsDrainedOnlyByAPutThatSucceeds(t *testing.T) {
+	s, body := newStore(t), bytes.NewBufferString("whole")
+	s.put("a", []byte("old"))
+	expectFailure(t, errorOf(s.Put(t.Context(), s.bucket, "a", body, &keelhaul.PutOptions{If: keelhaul.IfAbsent()})), keelhaul.ErrConditionFailed)
+	must(s.Put(t.Context(), s.bucket, "a", body, nil))
+	if s.expect("a", []byte("whole")); body.Len() > 0 {
+		t.Error("the buffer was not drained")
+	}
+}
