@@ -391,17 +391,23 @@
 - [A transaction of fsspec's `filecache` failed, and took effect](bugs/fsspec-caches-transaction-fails-and-takes-effect.md).
 - [One call of fsspec's `cat_ranges` gave bytes of two versions](bugs/fsspec-cat-ranges-mixes-two-versions.md).
 - [A compressed write through fsspec ended cleanly, and saved nothing](bugs/fsspec-compressed-write-saves-nothing.md).
+- [fsspec's constructors and caches dropped conditions and versions](bugs/fsspec-drops-keywords-in-constructors-and-caches.md).
 - [fsspec's exclusive open behind a cache replaced an object](bugs/fsspec-exclusive-open-behind-a-cache-replaces-an-object.md).
 - [fsspec's exclusive open called the resend of a saved write a failure](bugs/fsspec-exclusive-open-ignores-its-keys-result.md).
+- [One open fsspec file gave bytes of two versions](bugs/fsspec-file-mixes-two-versions.md).
 - [fsspec's `glob` left out folders that it could not list](bugs/fsspec-glob-is-short-after-an-outage.md).
 - [fsspec ignored conditions, keys, versions and modes](bugs/fsspec-ignores-keywords.md).
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bugs/fsspec-leaves-files-out.md).
+- [fsspec's `get`, `copy` and `mv` left objects out](bugs/fsspec-leaves-out-names-that-are-no-paths.md).
 - [An fsspec mapping took a key for a pattern](bugs/fsspec-mapping-takes-a-key-for-a-pattern.md).
 - [A mapping from `fsspec.get_mapper` took an outage for an absence](bugs/fsspec-mapping-takes-an-outage-for-an-absence.md).
 - [fsspec's `mv` copied several sources onto one name, and deleted them all](bugs/fsspec-mv-destroys-sources-with-one-name.md).
 - [`fs.open(path, version=V)` ended at the size of the current version](bugs/fsspec-pinned-version-is-cut-short.md).
 - [fsspec's `put` with a depth or a pattern left files out](bugs/fsspec-put-with-a-depth-leaves-files-out.md).
+- [A wrapper's close saved half of a failed job](bugs/fsspec-saves-on-a-wrappers-close.md).
 - [fsspec took a name with brackets for a pattern](bugs/fsspec-takes-a-name-for-a-pattern.md).
+- [An fsspec transaction took in other threads' writes](bugs/fsspec-transaction-is-shared-by-all-threads.md).
+- [An fsspec write went on after its call had ended](bugs/fsspec-write-outlasts-its-call.md).
 - [One call of `get_ranges` gave bytes of two versions](bugs/get-ranges-mixes-two-versions.md).
 - [The Go CDK's `Open` took an error for an absence](bugs/go-cdk-open-takes-an-error-for-an-absence.md).
 - [The Go CDK's `Open` took an object for the folder of its name](bugs/go-cdk-open-takes-an-object-for-a-folder.md).
@@ -409,11 +415,13 @@
 - [The Go CDK's `Upload` replaced a good object with a partial one](bugs/go-cdk-upload-saves-a-partial-object.md).
 - [Running Go clients never used a gateway that had been added](bugs/go-clients-never-use-a-new-gateway.md).
 - [Go's `Put` saved a prefix of a file that shrank](bugs/go-put-saves-a-file-that-shrinks.md).
+- [Go saved part of an upload whose context had ended](bugs/go-saves-part-of-a-cancelled-upload.md).
 - [A slow upload from a file was refused as too old](bugs/go-slow-file-outlives-its-key.md).
 - [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
 - [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [`mv` to a pipe removed its source](bugs/mv-into-a-pipe.md).
+- [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
 - [`mv` of two objects kept only one, if one name in DEST was a link to the other](bugs/mv-lands-two-objects-on-one-file.md).
 - [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).
 - [`mv` removed a file that had just taken its source's name](bugs/mv-removes-a-file-that-took-the-name.md).
@@ -433,10 +441,13 @@
 - [A Python child that was forked during a transfer could hang for good](bugs/python-forked-child-hangs.md).
 - [Python's `get_file` kept the setuid bit of the file that it replaced](bugs/python-get-file-keeps-the-setuid-bit.md).
 - [Python's `put_file` saved a file in `/proc` as empty](bugs/python-put-file-saves-a-proc-file-as-empty.md).
+- [Python's reader skipped bytes after a read that failed](bugs/python-reader-skips-bytes-after-a-failure.md).
 - [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
+- [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).
+- [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).

@@ -2,7 +2,7 @@
 
 `commit()`, or the clean end of the writer's own `with` block, saves an upload. `close()` never does:
 inside that block it ends the writing, and anywhere else it aborts and raises. fsspec's files still
-save on `close()`, since their libraries give no other sign, and keep the checks that refuse one.
+save on `close()`, since their libraries give no other sign, but [only on the job's own](bugs/fsspec-saves-on-a-wrappers-close.md), and keep the checks that refuse one.
 
 **Status:** in force. It replaces [a `close()` that looked for an exception](replaced/python-close-looks-for-an-exception.md).
 
@@ -32,7 +32,6 @@ They can only refuse. Each was taken out in turn, and each time a test found a g
 | A `with` block is ending by an exception | One opcode | An earlier exception that the block raises again |
 | A finalizer is running | Callers' names | `atexit`, `__del__`, and so `zip://` |
 | The close is from another job | A context variable | A failing job that has a pool close its file |
-| A wrapper has set an exception aside | The heap, rarely | A wrapper in Python that fails in the last flush |
 | A signal's handler is running | The heap, rarely | A handler that closes the job's file |
 
 The writer's own block heeds all but the fifth, because `ExitStack.close()` ends a block as if it had gone well, from

@@ -1,6 +1,6 @@
 # A Python writer saves after an exception that it cannot see
 
-**Status:** mended for the writer, whose [`close()` no longer saves](../python-close.md). For fsspec's files, which must save on `close()`, it is a limit, and this is its proof.
+**Status:** mended for the writer, whose [`close()` no longer saves](../python-close.md). For fsspec's files it was taken for a limit, by the argument below, until [a wrapper's close stopped saving](fsspec-saves-on-a-wrappers-close.md).
 
 **How it showed.** A wrapper between a `TextIOWrapper` and the writer raises during the last flush. The
 `TextIOWrapper` sets that exception aside, and closes what is under it. Three other cases have been mended: [a close from another
@@ -48,7 +48,6 @@ choice. To give that up would end this bug, and with it every save through a lib
 and at the close, since the class that is set aside has one more. That did tell the twins apart. But it refused a sound job
 that imported `csv`, and passed a failed one that had let go of a reference to `ValueError`. Neither was kept.
 
-**Test.** `test_p2_c_an_exception_that_native_code_hides_saves_nothing` found the old object replaced. The limit has
-`test_the_limit_is_an_exception_that_native_code_raises_and_hides`, which will tell if it ever ends.
+**Test.** `test_p2_c_an_exception_that_native_code_hides_saves_nothing` found the old object replaced.
 
 **Topic:** In the clients and commands.

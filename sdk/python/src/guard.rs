@@ -1,14 +1,15 @@
-//! Aborts an upload when a method of its writer ends with an exception.
+//! Aborts a transfer when a method of its file ends with an exception.
 //!
 //! A signal's handler can raise as a Python function is entered, before any `try`. If that is the
 //! `write` of a wrapper's last flush, the wrapper sets the exception aside and closes the writer all
 //! the same, which would save all but those bytes. Only code that is not Python sees every exception.
+//! Likewise a reader's wrapper drops the bytes that it has gathered, and would read on past them.
 
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyTuple, PyType};
 
-/// A decorator for the methods of `Writer`.
+/// A decorator for the methods of writers and readers.
 #[pyclass(frozen, module = "keelhaul._native")]
 pub(crate) struct AbortsOnError(Py<PyAny>);
 
@@ -40,13 +41,15 @@ impl AbortsOnError {
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = arguments.py();
         self.0.bind(py).call(arguments, keywords).or_else(|error| {
-            let writer = arguments.get_item(0)?;
-            if writer.getattr("_failure")?.is_none() {
-                writer.setattr("_failure", error.value(py))?;
+            let file = arguments.get_item(0)?;
+            if file.getattr("_failure")?.is_none() {
+                file.setattr("_failure", error.value(py))?;
             }
             // This runs no Python code, so a second signal cannot keep it from happening.
-            writer.getattr("_upload")?.call_method0("close")?;
-            writer.call_method0("abort")?;
+            if let Some(upload) = file.getattr_opt("_upload")? {
+                upload.call_method0("close")?;
+            }
+            file.call_method0("abort")?;
             Err(error)
         })
     }

@@ -22,8 +22,8 @@ import pytest
 from conftest import TIMEOUT_S, fail_unseen
 
 
-def open_file(bucket, name):
-    return fsspec.filesystem("kh").open(f"{bucket}/{name}", "wb")
+def open_file(bucket, name, mode="wb"):
+    return fsspec.filesystem("kh").open(f"{bucket}/{name}", mode)
 
 
 def test_p2_c_a_close_in_a_finally_aborts(old):
@@ -190,7 +190,7 @@ def test_p2_c_a_signals_handler_is_not_taken_for_a_job_with_the_same_decorator(c
 def test_a_signal_that_was_queued_does_not_abort_a_job(client, bucket):
     queued = []
     earlier = signal.signal(signal.SIGUSR1, lambda *arguments: queued.append(arguments))
-    with io.TextIOWrapper(open_file(bucket, "a")):
+    with open_file(bucket, "a", "w"):
         signal.raise_signal(signal.SIGUSR1)
         signal.raise_signal(signal.SIGUSR1)
         signal.signal(signal.SIGUSR1, earlier)
@@ -200,10 +200,10 @@ def test_a_signal_that_was_queued_does_not_abort_a_job(client, bucket):
 
 def test_a_signals_handler_can_still_save(client, bucket):
     def dump():
-        with io.TextIOWrapper(open_file(bucket, "own")) as file:
+        with open_file(bucket, "own", "w") as file:
             file.write("state")
 
-    with io.TextIOWrapper(open_file(bucket, "went on")):
+    with open_file(bucket, "went on", "w"):
         for act in [open_file(bucket, "commit").commit, dump]:
             with on_signal(act):
                 signal.raise_signal(signal.SIGUSR1)
@@ -224,10 +224,10 @@ def test_p2_c_an_exception_that_a_wrapper_sets_aside_aborts(client, old):
 
     kept = []
     file = io.TextIOWrapper(Failing(open_file(*old)))
-    with pytest.raises(RuntimeError, match="wrapper has failed"), file:
+    with pytest.raises(RuntimeError, match="a wrapper closes"), file:
         file.write("fails")
     # An exception that has been handled is no failure, even if it is kept.
-    with io.TextIOWrapper(Failing(open_file(old[0], "sound"))) as file:
+    with open_file(old[0], "sound") as sound, io.TextIOWrapper(Failing(sound)) as file:
         with contextlib.suppress(ZeroDivisionError):
             file.buffer.write(b"fails")
         file.write("recovers")
@@ -243,7 +243,7 @@ def test_a_retry_that_gave_up_does_not_abort_a_job_that_carried_on(client, bucke
         raise TimeoutError
 
     kept = []
-    with io.TextIOWrapper(open_file(bucket, "a")) as file:
+    with open_file(bucket, "a", "w") as file:
         with contextlib.suppress(TimeoutError):
             attempt()
         file.write("whole")
@@ -253,7 +253,7 @@ def test_a_retry_that_gave_up_does_not_abort_a_job_that_carried_on(client, bucke
 def test_a_close_does_not_search_the_heap_for_each_error_that_was_kept(client, bucket, monkeypatch):
     sought, kept, search = [], [], gc.get_referrers
     monkeypatch.setattr(gc, "get_referrers", lambda *held: sought.extend(held) or search(*held))
-    with io.TextIOWrapper(open_file(bucket, "a")):
+    with open_file(bucket, "a", "w"):
         for _ in range(100):
             try:
                 json.loads("")
@@ -326,7 +326,7 @@ def test_a_tasks_exception_does_not_abort_a_writer_that_its_thread_has_opened(cl
 
 def test_a_stack_can_still_save(client, bucket):
     with contextlib.ExitStack() as stack:
-        stack.enter_context(io.TextIOWrapper(open_file(bucket, "excused")))
+        stack.enter_context(open_file(bucket, "excused", "w"))
         stack.enter_context(contextlib.suppress(ZeroDivisionError))
         stack.enter_context(encoder())
     with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
@@ -356,7 +356,11 @@ def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(
 
     # Each has a frame of its own. What earlier interrupts leave behind would give a shared one more
     # steps at each round, and the rounds might never end.
-    def closes(file):
+    def closes():
+        file = open_file(bucket, str(point), "w")
+        file.write("head")
+        file.flush()
+        file.write("tail")
         with pytest.raises(ValueError) as _kept_so_that_the_heap_is_searched:
             json.loads("")
         sys.settrace(interrupt)
@@ -369,13 +373,9 @@ def test_p2_c_ctrl_c_at_any_point_of_a_wrappers_close_saves_all_or_nothing(
             sys.settrace(None)
 
     for point in itertools.count():
-        file, steps = io.TextIOWrapper(open_file(bucket, str(point))), itertools.count()
-        seen = set()
-        file.write("head")
-        file.flush()
-        file.write("tail")
+        steps, seen = itertools.count(), set()
         # A finalizer may have swallowed the interrupt, and then there are more points to try.
-        if closes(file) and next(steps) <= point:
+        if closes() and next(steps) <= point:
             break
     assert point > 10 and {it.info.size for it in client.list(bucket)} == {8}
 
@@ -432,8 +432,22 @@ def test_p2_c_ctrl_c_at_any_point_of_fsspecs_own_close_saves_all_or_nothing(clie
     assert point > 5 and {it.info.size for it in client.list(bucket)} == {8}
 
 
-def test_the_limit_is_an_exception_that_native_code_raises_and_hides(client, bucket):
-    """It leaves no trace, so the file is told just the same as after a job that has ended well."""
-    with pytest.raises(ValueError):
-        fail_unseen(open_file(bucket, "a"))
-    assert client.get(bucket, "a") == b"half"
+def test_p2_c_an_exception_that_native_code_raises_and_hides_saves_nothing(old):
+    with pytest.raises(RuntimeError, match="with fs.open"):
+        fail_unseen(open_file(*old))
+    for opened in [open_file(*old), fsspec.open("kh://{}/{}".format(*old), "wb")]:
+        with pytest.raises(ValueError), opened as file:
+            fail_unseen(file)
+
+
+@pytest.mark.parametrize("wrap", [io.TextIOWrapper, io.BufferedWriter])
+def test_a_wrappers_close_leaves_the_saving_to_a_block(client, old, wrap):
+    bucket = old[0]
+    with pytest.raises(RuntimeError, match="with fs.open"):
+        wrap(open_file(*old)).close()
+    for opened in [open_file(bucket, "own"), fsspec.open(f"kh://{bucket}/url", "wb")]:
+        with opened as file:
+            wrap(file).close()
+    with fsspec.filesystem("kh").transaction:
+        wrap(open_file(bucket, "deferred")).close()
+    assert [it.name for it in client.list(bucket)] == ["deferred", "old", "own", "url"]

@@ -1,6 +1,10 @@
 """pandas, pyarrow and DuckDB, writing as their users do."""
 
+import contextlib
+import gc
 import uuid
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
 
 import duckdb
 import fsspec
@@ -8,8 +12,10 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.dataset as ds
+import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
+from conftest import TIMEOUT_S
 
 ROWS = 300_000
 TABLE = pa.table({"n": range(1000), "part": [it % 8 for it in range(1000)]})
@@ -121,3 +127,86 @@ def test_a_job_that_opens_and_closes_through_one_helper_is_not_taken_for_duckdb(
 
     retried(retried(fs.open, f"{bucket}/a", "wb").close)
     assert fs.find(bucket) == [f"{bucket}/a"]
+
+
+@needs_pandas
+@pytest.mark.parametrize(
+    "name",
+    [
+        "a.csv.bz2",
+        "a.csv.xz",
+        "a.csv.tar",
+        "a.json.gz",
+        "a.feather",
+        "a.orc",
+        "a.pickle",
+        "a.stata",
+    ],
+)
+def test_pandas_replaces_an_object_in_its_other_formats(fs, bucket, name):
+    url, kind = f"kh://{bucket}/{name}", name.split(".")[1]
+    for rows, block in [(3, contextlib.nullcontext()), (4, fs.transaction)]:
+        fs.pipe(url, b"old")
+        with block:
+            getattr(pd.DataFrame({"n": range(rows)}), f"to_{kind}")(url)
+        assert list(getattr(pd, f"read_{kind}")(url)["n"]) == list(range(rows))
+
+
+@pytest.mark.parametrize("how", [{"compression": "gzip"}, {"buffer_size": 65536}])
+@pytest.mark.filterwarnings("ignore")
+def test_p2_c_an_arrow_stream_that_a_failed_job_has_dropped_is_not_saved(fs, old, how):
+    path, arrows = "/".join(old), pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs))
+    arrows.open_output_stream(path, **how).write(b"half")
+    pa.output_stream(fs.open(path, "wb"), **how).write(b"half")
+    gc.collect()
+    with fs.open(f"{path}-2", "wb") as file, pa.output_stream(file, **how) as stream:
+        stream.write(b"whole")
+    with fs.transaction, arrows.open_output_stream(f"{path}-3", **how) as stream:
+        stream.write(b"whole")
+    for name in [f"{path}-2", f"{path}-3"]:
+        assert fs.open(name, compression=how.get("compression")).read() == b"whole"
+
+
+@pytest.mark.parametrize(
+    ("target", "name", "how"),
+    [
+        ("a", "a", "use_tmp_file false"),
+        ("a", "a/data_0.csv", "per_thread_output, overwrite_or_ignore"),
+    ],
+)
+def test_p2_c_a_failed_copy_straight_onto_an_object_leaves_it(
+    fs, database, bucket, target, name, how
+):
+    fs.pipe(f"{bucket}/{name}", b"old")
+    failing = f"select if(n = {ROWS - 1}, error('half way'), n) from t"
+    with contextlib.suppress(RuntimeError), fs.transaction, pytest.raises(duckdb.Error):
+        database.execute(f"copy ({failing}) to 'kh://{bucket}/{target}' (format csv, {how})")
+    assert fs.cat(fs.find(bucket)) == {f"{bucket}/{name}": b"old"}
+
+
+def test_a_copy_that_was_refused_succeeds_in_a_transaction(fs, database, bucket):
+    copy = f"copy (from range(9)) to 'kh://{bucket}/a.parquet'"
+    with contextlib.suppress(Exception):
+        database.execute(copy)
+    with fs.transaction:
+        database.execute(copy)
+    assert fs.find(bucket) == [f"{bucket}/a.parquet"]
+
+
+def test_duckdb_writes_in_the_transaction_of_its_own_caller(fs, database, bucket):
+    def export(name):
+        copy = f"copy (select n, n % 3 p from t) to 'kh://{bucket}/{name}' (partition_by p, append)"
+        with contextlib.nullcontext() if name == "bare" else fs.transaction:
+            together.wait()
+            try:
+                database.cursor().execute(copy)
+            finally:
+                together.wait()
+            assert name != "failed"
+
+    together = Barrier(3, timeout=TIMEOUT_S)
+    with ThreadPoolExecutor(3) as pool:
+        sound, failed, bare = [pool.submit(export, it) for it in ["sound", "failed", "bare"]]
+    sound.result()
+    assert isinstance(failed.exception(), AssertionError) and "transaction" in str(bare.exception())
+    assert fs.ls(bucket, detail=False) == [f"{bucket}/sound"] and len(fs.find(bucket)) == 3

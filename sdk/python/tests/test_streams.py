@@ -5,6 +5,7 @@ import contextlib
 import gzip
 import io
 import itertools
+import mmap
 import signal
 import subprocess
 import sys
@@ -214,3 +215,54 @@ def test_a_thousand_tasks_share_a_client(bucket):
             await asyncio.gather(*(round_trip(client, str(number)) for number in range(1000)))
 
     asyncio.run(main())
+
+
+def test_an_mmap_is_put_whole_wherever_its_position_is(client, bucket):
+    frame = mmap.mmap(-1, 4)
+    frame.write(b"full")
+    assert (
+        client.put(bucket, "a", frame).size
+        == client.begin_upload(bucket, "b").put(1, frame).size
+        == 4
+    )
+
+
+def test_threads_share_a_writer(client, bucket):
+    def pause(frame, *_):
+        frame.f_trace_opcodes = True
+        time.sleep(0.0001)
+        return pause
+
+    def work(mine):
+        sys.settrace(pause)
+        for record in mine:
+            writer.write(record)
+
+    records = [b"%030000d\n" % it for it in range(400)]
+    with client.writer(bucket, "a") as writer, ThreadPoolExecutor(4) as pool:
+        list(pool.map(work, [records[it::4] for it in range(4)]))
+    assert sorted(int(it[-9:]) for it in client.get(bucket, "a").split()) == list(range(400))
+
+
+def test_a_write_that_races_with_a_commit_is_saved_or_refused(client, bucket):
+    async def main():
+        writer = keelhaul.AsyncClient().writer(bucket, "a")
+        return await asyncio.gather(writer.commit(), writer.write(b"late"), return_exceptions=True)
+
+    written, late = asyncio.run(main())
+    assert written.size == 0 and isinstance(late, ValueError)
+
+
+@pytest.mark.parametrize("run", [lambda it: it, asyncio.shield])
+@pytest.mark.parametrize("error", [ZeroDivisionError, asyncio.CancelledError])
+def test_p2_c_an_async_stack_that_is_closed_by_hand_is_no_clean_end(old, error, run):
+    async def main():
+        stack = contextlib.AsyncExitStack()
+        try:
+            await stack.enter_async_context(keelhaul.AsyncClient().writer(*old))
+            raise error
+        finally:
+            await run(stack.aclose())
+
+    with pytest.raises((error, RuntimeError)):
+        asyncio.run(main())

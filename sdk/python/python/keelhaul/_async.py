@@ -61,7 +61,7 @@ class AsyncClient(_core.BaseClient):
         if not isinstance(data, AsyncIterable):
             call = self._pool.put((bucket, name), _core.frozen(data), Options(**options))
             return _core.written(await run(call))
-        return await save_all(self.writer(bucket, name, **options), data)
+        return await save_all(self.writer(bucket, name, **options), data, (bucket, name, 0))
 
     async def put_file(
         self, bucket: str, name: str, path: StrPath, **options: Unpack[WriteOptions]

@@ -1,5 +1,6 @@
 """Objects as asyncio streams."""
 
+import asyncio
 from collections.abc import AsyncIterable, Coroutine, Generator
 from typing import Any, Generic, Self, TypeVar
 
@@ -7,6 +8,8 @@ from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
 from ._follow import AsyncFollower
 from ._loop import result_of, run
+from ._sources import Destination, once
+from ._vetoes import Vetoes
 
 
 class AsyncReader:
@@ -78,7 +81,7 @@ class _Opening(Generic[_Opened]):
 
 
 class AsyncWriter:
-    """An upload, for one task at a time. The end of its `async with` block commits it.
+    """An upload, which tasks can share. The clean end of its `async with` block commits it.
 
     An exception or a cancellation, in a write or in the block, aborts it. So does dropping it.
     """
@@ -89,23 +92,30 @@ class AsyncWriter:
     def __init__(self, upload: _native.Upload, live: bool = False):
         self._upload, self._gatherer = upload, _core.Gatherer(live)
         self._is_open, self._was_given_up = True, False
+        self._turn, self._vetoes, self._entered_by = asyncio.Lock(), Vetoes(), 0
 
     async def write(self, data: Buffer) -> int:
-        if not self._is_open:
-            raise ValueError("write to a closed upload")
-        data = _core.frozen(data)
-        await self._send(self._gatherer.add(data))
+        try:
+            data = _core.frozen(data)
+            async with self._turn:
+                if not self._is_open:
+                    raise ValueError("write to a closed upload")
+                await self._send(self._gatherer.add(data))
+        except BaseException:
+            self._close()
+            raise
         return len(data)
 
     async def commit(self) -> Written:
         """Ends the body, and waits until the object is durable."""
-        if self.written is None:
-            await self._send(self._gatherer.take())
-            try:
-                self.written = _core.written(await run(self._upload.finish()))
-            finally:
-                self._close()
-        return self.written
+        try:
+            async with self._turn:
+                if self.written is None:
+                    await self._send(self._gatherer.take())
+                    self.written = _core.written(await run(self._upload.finish()))
+                return self.written
+        finally:
+            self._close()
 
     def abort(self) -> None:
         """Closes it without saving. After a commit, it does nothing."""
@@ -113,29 +123,38 @@ class AsyncWriter:
         self._close()
 
     async def __aenter__(self) -> Self:
+        self._entered_by = id(asyncio.current_task())
         return self
 
     async def __aexit__(self, kind: object, *_: object) -> None:
-        # After a failed write that the block has swallowed, this commit raises.
-        if kind is None and not self._was_given_up:
-            await self.commit()
-        self._close()
+        try:
+            # After a failed write that the block has swallowed, this commit raises.
+            if kind is None and not self._was_given_up and self.written is None:
+                self._expect_clean_end()
+                await self.commit()
+        finally:
+            self._close()
+
+    def _expect_clean_end(self) -> None:
+        """`AsyncExitStack.aclose` ends a block as if it had gone well, whatever has happened."""
+        if (veto := self._vetoes.find()) is None and self._entered_by != id(asyncio.current_task()):
+            veto = RuntimeError("another task cannot tell whether the job has ended well")
+        if veto is not None:
+            veto.add_note("An upload was closed meanwhile, and is aborted. commit() would save it.")
+            raise veto
 
     async def _send(self, piece: bytes) -> None:
-        try:
-            if piece:
-                await run(self._upload.write(piece))
-        except BaseException:
-            self._close()
-            raise
+        if piece:
+            await run(self._upload.write(piece))
 
     def _close(self) -> None:
         self._is_open = False
         self._upload.close()
 
 
-async def save_all(writer: AsyncWriter, pieces: AsyncIterable[Buffer]) -> Written:
+async def save_all(writer: AsyncWriter, source: AsyncIterable[Buffer], to: Destination) -> Written:
     async with writer:
-        async for piece in pieces:
-            await writer.write(piece)
-        return await writer.commit()
+        with once(source, to):
+            async for piece in source:
+                await writer.write(piece)
+            return await writer.commit()

@@ -1,22 +1,36 @@
 """Objects as blocking binary files."""
 
-import inspect
 import io
-import os
+import threading
 import warnings
-import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from types import TracebackType
 from typing import IO, Any, NoReturn, Self
 
 from . import _core, _native
 from ._core import PIECE_BYTES, Buffer, ObjectInfo, Written
+from ._sources import Destination, repeatable
 from ._vetoes import Vetoes
 
 _BUFFER_BYTES = 32 << 10
 
 
-class _RawReader(io.RawIOBase):
+class KeepsFailing:
+    """A wrapper drops what it has gathered when a read fails, so no later read may go on from there.
+
+    `AbortsOnError` notes the failure. Only a seek to a place that the caller names can end it.
+    """
+
+    _failure: BaseException | None = None
+
+    def _expect_place(self) -> None:
+        if isinstance(self._failure, Exception):
+            raise self._failure
+        if self._failure is not None:
+            raise ValueError("a read was interrupted, and bytes may have been lost")
+
+
+class _RawReader(KeepsFailing, io.RawIOBase):
     def __init__(self, pool: _native.Client, at: tuple[str, str], download: _native.Download):
         self._pool, self._at = pool, at
         self._download: _native.Download | None = download
@@ -30,17 +44,21 @@ class _RawReader(io.RawIOBase):
         return True
 
     def tell(self) -> int:
+        self._expect_place()
         return self._position
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        if whence == io.SEEK_CUR:
+            self._expect_place()
         position = offset + (0, self._position, self.info.size)[whence]
         if position < 0:
             raise ValueError("negative seek position")
         if position != self._position:
-            self._hang_up()
-        self._position = position
+            self.abort()
+        self._position, self._failure = position, None
         return position
 
+    @_native.AbortsOnError
     def readinto(self, buffer: Any) -> int:
         view = memoryview(buffer).cast("B")
         # A large read takes the GIL once, and not for each batch that arrives.
@@ -49,29 +67,26 @@ class _RawReader(io.RawIOBase):
         view[: len(piece)] = piece
         return len(piece)
 
+    @_native.AbortsOnError
     def readall(self) -> bytes:
         return self._next(lambda download: download.read_fully(_core.ALL_BYTES))
 
     def close(self) -> None:
-        self._hang_up()
+        self.abort()
         super().close()
 
     def _next(self, read: "Callable[[_native.Download], _native.Call[bytes]]") -> bytes:
+        self._expect_place()
         if self._position >= self.info.size:
             return b""
         if self._download is None:
             reopen = self._pool.get(self._at, self._position, None, self.info.version, 0)
             self._download = reopen.wait()
-        try:
-            piece = read(self._download).wait()
-        except BaseException:
-            # The piece may have been taken and lost, so a later read starts from our position.
-            self._hang_up()
-            raise
+        piece = read(self._download).wait()
         self._position += len(piece)
         return piece
 
-    def _hang_up(self) -> None:
+    def abort(self) -> None:
         if self._download is not None:
             self._download.close()
         self._download = None
@@ -80,7 +95,8 @@ class _RawReader(io.RawIOBase):
 class Reader(io.BufferedReader):
     """One version of an object, as a seekable file. Only verified bytes come out of it.
 
-    It may be read as slowly as you like, and holds back no other stream meanwhile.
+    It may be read as slowly as you like, and holds back no other stream meanwhile. Once a read has
+    failed, so does every other, until a `seek` from the start or the end.
     """
 
     info: ObjectInfo
@@ -95,6 +111,7 @@ class Writer(io.BufferedIOBase):
     """An upload, as a file. Only `commit()`, or the clean end of its own `with` block, saves it.
 
     An exception, whether in a write or in the `with` block, aborts it. So does dropping it.
+    Threads can share it, and the bytes of each write stay together.
     """
 
     written: Written | None = None
@@ -104,6 +121,7 @@ class Writer(io.BufferedIOBase):
         self._upload, self._gatherer, self._size = upload, _core.Gatherer(live), 0
         self._failure: BaseException | None = None
         self._is_entered, self._has_ended, self._vetoes = False, False, Vetoes()
+        self._turn, self._is_writing = threading.RLock(), False
 
     def writable(self) -> bool:
         return True
@@ -113,22 +131,25 @@ class Writer(io.BufferedIOBase):
 
     @_native.AbortsOnError
     def write(self, data: Buffer, /) -> int:
-        if self.closed:
-            raise ValueError("write to a closed upload")
         data = _core.frozen(data)
-        self._send(data)
-        self._size += len(data)
+        with self._turn:
+            if self.closed:
+                raise ValueError("write to a closed upload")
+            self._expect_whole_writes()
+            self._is_writing = True
+            self._send(data)
+            self._size, self._is_writing = self._size + len(data), False
         return len(data)
 
     @_native.AbortsOnError
     def commit(self) -> Written:
         """Ends the body, and waits until the object is durable."""
-        if self.written is None:
-            if rest := self._gatherer.take():
-                self._upload.write(rest).wait()
-            self.written = _core.written(self._upload.finish().wait())
-            self.abort()
-        return self.written
+        with self._turn:
+            if self.written is None:
+                self._expect_whole_writes()
+                self.written = self._finish()
+                self.abort()
+            return self.written
 
     def abort(self) -> None:
         """Closes it without saving. After a commit, it does nothing."""
@@ -178,6 +199,16 @@ class Writer(io.BufferedIOBase):
         if piece := self._gatherer.add(data):
             self._upload.write(piece).wait()
 
+    def _finish(self) -> Written:
+        if rest := self._gatherer.take():
+            self._upload.write(rest).wait()
+        return _core.written(self._upload.finish().wait())
+
+    def _expect_whole_writes(self) -> None:
+        """Another thread's may just have failed, or a signal's handler may have interrupted ours."""
+        if self._is_writing and not self._has_ended:
+            raise RuntimeError("an earlier write has not ended")
+
     def _on_close(self) -> None:
         if not self._is_entered:
             self._refuse(RuntimeError("close() does not save: use commit(), or `with writer`"))
@@ -205,37 +236,8 @@ class Writer(io.BufferedIOBase):
             raise self._failure
 
 
-def save_all(writer: Writer, file: IO[bytes]) -> Written:
-    with writer:
-        for piece in _pieces(file):
+def save_all(writer: Writer, file: IO[bytes], to: Destination) -> Written:
+    with writer, repeatable(file, to) as pieces:
+        for piece in pieces:
             writer.write(piece)
         return writer.commit()
-
-
-def _pieces(file: IO[bytes]) -> Iterator[bytes]:
-    """What is left in `file`. If its bytes are on a disk, they are read twice and must agree."""
-    stamp = _stamp(file)
-    origin, checksum = file.tell() if stamp else 0, 0
-    # Not `while piece`: a file that would block gives None, and that is not its end.
-    while (piece := file.read(PIECE_BYTES)) != b"":
-        yield piece
-        checksum = zlib.crc32(piece, checksum) if stamp else 0
-    if stamp:
-        end, again = file.tell(), 0
-        # Not through `file`, whose buffer may still hold what it has read.
-        for at in range(origin, end, PIECE_BYTES):
-            again = zlib.crc32(os.pread(file.fileno(), min(PIECE_BYTES, end - at), at), again)
-        if again != checksum or _stamp(file) != stamp:
-            raise OSError("the file changed while it was being read")
-
-
-def _stamp(file: IO[bytes]) -> tuple[int, int] | None:
-    """Its size and time, unless it is a pipe or a decoder, or is in /proc and says it is empty."""
-    # A decoder may pass on every other attribute of its file, and `tempfile` wraps even this one.
-    reader: Any = getattr(inspect.unwrap(file.read), "__self__", None)
-    raw = reader.raw if type(reader) in (io.BufferedReader, io.BufferedRandom) else reader
-    if type(raw) is not io.FileIO or not raw.seekable():
-        return None
-    file.flush()
-    found = os.fstat(raw.fileno())
-    return (found.st_size, found.st_mtime_ns) if found.st_size else None

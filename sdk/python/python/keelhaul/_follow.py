@@ -5,8 +5,8 @@ from typing import Any, Self
 
 from . import _core, _native
 from ._core import PIECE_BYTES, ObjectInfo, RawInfo
+from ._files import KeepsFailing
 from ._loop import run
-from .errors import Error
 
 
 class _Following:
@@ -23,22 +23,20 @@ class _Following:
         return piece
 
 
-class _RawFollower(_Following, io.RawIOBase):
+class _RawFollower(_Following, KeepsFailing, io.RawIOBase):
     def readable(self) -> bool:
         return True
 
+    @_native.AbortsOnError
     def readinto(self, buffer: Any) -> int:
+        self._expect_place()
         view = memoryview(buffer).cast("B")
-        try:
-            piece = self._unpack(self._follow.read(min(len(view), PIECE_BYTES)).wait())
-        except Error:
-            raise
-        except BaseException:
-            # A piece may have been taken and lost, so no later read may succeed.
-            self._follow.close()
-            raise
+        piece = self._unpack(self._follow.read(min(len(view), PIECE_BYTES)).wait())
         view[: len(piece)] = piece
         return len(piece)
+
+    def abort(self) -> None:
+        self._follow.close()
 
     def close(self) -> None:
         self._follow.close()

@@ -1,25 +1,27 @@
 """The files that fsspec writes to. Its users end one with `close()`, so that has to save."""
 
 import sys
-import threading
-import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
-from contextvars import ContextVar
-from itertools import dropwhile
-from types import FrameType
 from typing import IO, Any
 
-from fsspec import transaction
 from fsspec.compression import compr, register_compression
 
 from . import _native
 from ._core import Written
 from ._files import Writer
+from ._fsspec_job import Job
 from ._fsspec_layers import expect_codec_is_closed_with
-from ._stack import callers, from_frame, is_in
+from ._stack import is_in
 
-_probe: ContextVar[None] = ContextVar("keelhaul_probe")
+_NATIVE = (
+    "native code, such as DuckDB, closes a file in the same way after a failure: "
+    "call it in `with fs.transaction`"
+)
+_PASSED_ON = (
+    "a wrapper closes its file in the same way after a failure: "
+    "use it inside `with fs.open(...)` or `with fs.transaction`, or call the file's commit()"
+)
 
 
 class File(Writer):
@@ -27,58 +29,77 @@ class File(Writer):
 
     def __init__(self, upload: _native.Upload):
         super().__init__(upload)
-        self._opener = _Job()
+        self._opener, self._is_wrapped = Job(), False
+        self._awaits_block, self._is_under_codec = False, False
+
+    def writable(self) -> bool:
+        # The wrappers of `io` and Arrow ask this as they take a file. Their `close` has no frame, and
+        # would pass for the job's own. fsspec's is straight on this file, and so can hide nothing.
+        asker = sys._getframe().f_back
+        self._is_wrapped |= asker is None or not is_in(asker, "fsspec")
+        return True
+
+    def close(self) -> None:
+        if self._awaits_block and not self._has_ended:
+            self._heed_vetoes()
+            self._on_close()
+        else:
+            super().close()
 
     def discard(self) -> None:
         self.abort()
 
     def _on_close(self) -> None:
-        if self._opener.is_one_native_call():
-            return self._on_native_close()
-        if not self._opener.is_current():
+        if self._is_under_codec:
+            self._stop_writing()
+        elif self._opener.is_one_native_call():
+            self._on_doubtful_close(_NATIVE)
+        elif not self._opener.is_current():
             reason = "close() cannot tell whether a job on another thread or task has ended well"
             self._refuse(RuntimeError(reason))
-        self._on_clean_end()
+        elif self._opener.is_closing(self._is_wrapped):
+            self._awaits_block = False
+            self._on_clean_end()
+        elif self._is_entered or self._opener.has_block:
+            self._awaits_block = not self._is_entered
+            self._stop_writing()
+        else:
+            self._on_doubtful_close(_PASSED_ON)
 
-    def _on_native_close(self) -> None:
-        reason = "native code, such as DuckDB, closes a file in the same way after a failure"
-        self._refuse(RuntimeError(f"{reason}: call it in `with fs.transaction`"))
+    def _on_doubtful_close(self, reason: str) -> None:
+        self._refuse(RuntimeError(reason))
 
 
 class DeferredFile(File):
     """In a transaction, which commits or discards it later."""
 
     in_doubt_at: tuple[str, str] | None = None
-    """Its bucket and name, once native code has closed it. DuckDB then removes it if it is a part."""
+    """Its bucket and name, once something else than its job has closed it. DuckDB then removes it if
+    it is a part."""
 
-    def __init__(self, upload: _native.Upload, at: tuple[str, str]):
+    def __init__(self, upload: _native.Upload, at: tuple[str, str], is_taken: Callable[[], bool]):
         super().__init__(upload)
-        self._at = at
+        self._at, self._is_taken = at, is_taken
 
-    @_native.AbortsOnError
-    def commit(self) -> Written:
+    def _finish(self) -> Written:
         # A wrapper that is still open may hold the last bytes.
         if not self.closed:
             raise ValueError("a file must be closed before its transaction is committed")
-        return super().commit()
+        return super()._finish()
 
     def _on_clean_end(self) -> None:
         self._stop_writing()
 
-    def _on_native_close(self) -> None:
+    @_native.AbortsOnError
+    def _on_doubtful_close(self, reason: str) -> None:
+        # DuckDB removes a part only if there was nothing in its place.
+        if self._is_taken():
+            raise RuntimeError(
+                f"{'/'.join(self._at)} exists, and this close may be a failed job's: write to a new "
+                "name and move that, as DuckDB does with USE_TMP_FILE, or remove the object first"
+            )
         self.in_doubt_at = self._at
         self._stop_writing()
-
-
-class Transaction(transaction.Transaction):  # type: ignore[misc]
-    """Older base classes never end if a commit fails, so no later file would be saved."""
-
-    def complete(self, commit: bool = True) -> None:
-        try:
-            super().complete(commit)
-        finally:
-            if self.fs is not None:
-                super().complete(commit=False)
 
 
 class _CompressingFile(File):
@@ -99,24 +120,29 @@ class _CompressingFile(File):
     def _send(self, data: bytes) -> None:
         self._codec.write(data)
 
-    @_native.AbortsOnError
-    def commit(self) -> Written:
+    def _finish(self) -> Written:
         self._end_codec()
-        self.written = self._file.commit()
-        self.abort()
-        return self.written
+        return self._file.commit()
+
+    def _on_clean_end(self) -> None:
+        self._hand_over(self._file._on_clean_end)
+
+    def _on_doubtful_close(self, reason: str) -> None:
+        self._hand_over(lambda: self._file._on_doubtful_close(reason))
 
     @_native.AbortsOnError
-    def _on_clean_end(self) -> None:
-        self._end_codec()
-        self._file._on_clean_end()
-        # In a transaction, the upload has yet to be committed.
-        self.written, self._has_ended = self._file.written, True
-        self._stop_writing()
+    def _hand_over(self, end: Callable[[], None]) -> None:
+        with self._turn:
+            self._expect_whole_writes()
+            self._end_codec()
+            end()
+            # In a transaction, the upload has yet to be committed.
+            self.written, self._has_ended = self._file.written, True
+            self._stop_writing()
 
     def _end_codec(self) -> None:
-        # Some codecs close what they write to, and this job has the right to end it.
-        self._file._opener = _Job()
+        # Some codecs close what they write to.
+        self._file._is_under_codec = True
         self._codec.close()
 
 
@@ -142,57 +168,3 @@ class Codec:
         for name, codec in list(compr.items()):
             if name is not None and not isinstance(codec, cls):
                 register_compression(name, cls(codec), [], force=True)
-
-
-class _Job:
-    """A thread, a task or one call in a pool: as far as one exception can be seen."""
-
-    def __init__(self) -> None:
-        self._token, self._call = _probe.set(None), _call_in_pool()
-        self._thread, frames = threading.get_ident(), _outer_callers()
-        self._places = _places(frames)
-        self._is_arrows = [it.f_code.co_name for it in frames[-1:]] == ["open_output_stream"]
-
-    def is_current(self) -> bool:
-        # Arrow passes its files among threads that run no Python job.
-        if self._is_arrows and not _outer_callers():
-            return True
-        try:
-            # Each thread and each task has a context of its own, and only that takes the token.
-            _probe.reset(self._token)
-        except ValueError:
-            return False
-        self._token = _probe.set(None)
-        return self._call == _call_in_pool()
-
-    def is_one_native_call(self) -> bool:
-        """Whether native code has both opened the file and come to close it, as DuckDB does.
-
-        It uses its own threads, which run no Python job, and that of its caller.
-        """
-        if self._is_arrows or not self._places:
-            return not self._is_arrows
-        if closer := list(dropwhile(lambda it: is_in(it, "keelhaul"), callers())):
-            return self._places == _places(closer) and self._call == _call_in_pool()
-        waiting = _places(from_frame(sys._current_frames().get(self._thread)))
-        return self._places == waiting[-len(self._places) :]
-
-
-def _outer_callers() -> list[FrameType]:
-    return list(dropwhile(lambda it: is_in(it, "keelhaul", "fsspec"), callers()))
-
-
-def _places(frames: Iterable[FrameType]) -> list[tuple[int, ...]]:
-    """To hold the frames themselves would keep a dropped file from being aborted."""
-    return [(id(it), id(it.f_code), it.f_lasti) for it in frames]
-
-
-def _call_in_pool() -> object:
-    """The standard library's pools run all of a thread's calls in one context."""
-    for frame in callers():
-        match frame.f_globals.get("__name__"), frame.f_code.co_qualname:
-            case "concurrent.futures.thread", "_WorkItem.run":
-                return weakref.ref(frame.f_locals["self"])
-            case "multiprocessing.pool", "worker":
-                return frame.f_locals.get("job"), frame.f_locals.get("i")
-    return None

@@ -9,23 +9,34 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import cache
 from glob import escape, has_magic
-from inspect import getattr_static
+from inspect import getattr_static, signature
 from itertools import dropwhile, filterfalse, takewhile
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
 import fsspec
+from fsspec.caching import MMapCache
 from fsspec.implementations import cached
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.mapping import FSMap
 from fsspec.spec import make_instance
 
+from ._fsspec_keywords import expect_storage_options, heed, refuse_ours, writing
+from ._fsspec_transactions import Transactional
 from ._stack import callers, finalizer, given_to_exit, is_in
 
 _UNVOUCHED = (
     "a cached file is saved only by `with fsspec.open(...)`: use that, or write with no cache"
 )
+
+_PASSED_ON = {"copy", "cp", "cp_file", "mv", "move", "rename", "rm", "rm_file", "delete"}
+"""A cache on top of another would run fsspec's own, whose `mv` removes what it has not copied."""
+
+_READS = {"open", "get", "cat", "cat_file", "cat_ranges", "_cat_file", "_cat_ranges"}
+_LOOKS = {"info", "ls", "exists", "lexists", "glob", "find"}
+_OF_READS = "path paths rpath lpath mode start end starts ends max_gap recursive maxdepth on_error"
+_OF_READS += " compression encoding errors newline autocommit"
 
 
 class Mapping(FSMap):  # type: ignore[misc]
@@ -78,7 +89,7 @@ class Mapping(FSMap):  # type: ignore[misc]
             raise KeyError(key) from error
 
 
-class Base:
+class Base(Transactional):
     """Our file system, or a layer on it. A layer that is built on one of these gets our class too.
 
     Each kind of layer asks for its base's `protocol` as it is built, and no registry hears of one
@@ -107,6 +118,10 @@ class _WatchedProtocol:
                 case "CachingFileSystem.__init__" | "DirFileSystem.__init__":
                     layer = frame.f_locals["self"]
                     if not isinstance(layer, Base) and _leads_to_us(frame.f_locals):
+                        known = frame.f_locals
+                        expect_storage_options(
+                            known.get("kwargs") or known.get("storage_options", {})
+                        )
                         layer.__class__ = _our_class(layer.__class__)
         return self._names
 
@@ -116,15 +131,48 @@ class _Layer(Base):
 
     def __new__(cls, *arguments: object, **options: Any) -> Any:
         if _leads_to_us(options) or cls not in _LAYERS.values():
+            makers = [vars(it)["__init__"] for it in cls.__mro__ if "__init__" in vars(it)]
+            expect_storage_options(
+                options, *(name for it in makers for name in signature(it).parameters)
+            )
             return super().__new__(cls)
         return cls.__bases__[-1](*arguments, **options, skip_instance_cache=True)
 
 
 class _Cache(_Layer):
-    """fsspec's caches take every error for an absence."""
+    """fsspec's caches take every error for an absence, and drop most keywords."""
 
     fs: Any
     info: Callable[..., dict[str, Any]]
+
+    def __getattribute__(self, name: str) -> Any:
+        if name == "_intrans":
+            return object.__getattribute__(self, name)
+        if name in _PASSED_ON:
+            return getattr(self.fs, name)
+        found = super().__getattribute__(name)
+        if name not in _READS and name not in _LOOKS:
+            return found
+
+        def read(*arguments: Any, **options: Any) -> Any:
+            # A cache has one copy of a name, of whatever version.
+            if options.get("version") is not None:
+                return getattr(self.fs, name)(*arguments, **options)
+            if name in _LOOKS:
+                refuse_ours(options)
+            elif name != "open" or "r" in options.get("mode", (*arguments, "rb", "rb")[1]):
+                heed(options, *_OF_READS.split())
+            return found(*arguments, **options)
+
+        return read
+
+    def pipe(self, path: Any, value: object = None, **options: Any) -> None:
+        for name, data in (path if isinstance(path, dict) else {path: value}).items():
+            self.pipe_file(name, data, **options)
+
+    def pipe_file(self, path: str, value: object, mode: str = "overwrite", **options: Any) -> None:
+        with self.open(path, "wb", **writing(options, mode)) as file:
+            file.write(value)
 
     def exists(self, path: str, **options: object) -> bool:
         return _type(self, path, options) is not None
@@ -147,7 +195,36 @@ def _type(cache: _Cache, path: str, options: dict[str, object]) -> object:
 
 
 class _BlockCache(_Cache, cached.CachingFileSystem):  # type: ignore[misc]
-    pass
+    """The base class adds blocks of whatever version is current to those that it has of a name."""
+
+    def _open(self, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+        while True:
+            _BlockCache._drop_if_replaced(self, path)
+            file = super()._open(path, mode, *arguments, **options)
+            if not isinstance(getattr(file, "cache", None), MMapCache):
+                return file
+            if not _BlockCache._drop_if_replaced(self, path):
+                # That one fetches by name. The file's own keeps to its version.
+                file.cache.multi_fetcher = None
+                file.uid = self._check_file(path)[0]["uid"]
+                return file
+
+    def close_and_update(self, file: Any, close: Callable[[], None]) -> None:
+        """The base class would count another version's blocks against this file's size."""
+        found = self._check_file(file.path)
+        if found and found[0]["uid"] == getattr(file, "uid", None):
+            super().close_and_update(file, close)
+        else:
+            close()
+
+    def _drop_if_replaced(self, path: str) -> bool:
+        found = self._check_file(path)
+        if not found or found[0]["blocks"] is True:
+            return False
+        if self.fs.isfile(path) and found[0]["uid"] == self.fs.ukey(path):
+            return False
+        self.pop_from_cache(path)
+        return True
 
 
 class _FileCache(_Cache, cached.WholeFileCacheFileSystem):  # type: ignore[misc]
@@ -159,7 +236,14 @@ class _SimpleCache(_Cache, cached.SimpleCacheFileSystem):  # type: ignore[misc]
 
 
 class _Folder(_Layer, DirFileSystem):  # type: ignore[misc]
-    pass
+    """Its files are opened by what is beneath it, so only a transaction there can hold them back."""
+
+    @property
+    def transaction(self) -> Any:
+        return self.fs.transaction
+
+    def start_transaction(self) -> Any:
+        return self.fs.start_transaction()
 
 
 # A subclass comes before its base.
@@ -198,6 +282,8 @@ def refuse_unsafe_layers() -> None:
                 raise ValueError(
                     "zip:// would save only when it is collected: give it an open file"
                 )
+            case "ZipFileSystem.__init__" | "TarFileSystem.__init__":
+                refuse_ours(frame.f_locals["kwargs"])
             case "WholeFileCacheFileSystem._open" | "SimpleCacheFileSystem._open":
                 # A cache may upload such a file when it is closed, though its commit is refused.
                 is_deferred = not frame.f_locals["kwargs"].get("autocommit", True)

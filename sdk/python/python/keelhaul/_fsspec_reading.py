@@ -1,12 +1,16 @@
 """How a file that fsspec has opened fetches its bytes: as one download, while it is read in order."""
 
+import errno
+import io
 import os
-from typing import cast
+from typing import Any, cast
 from weakref import WeakKeyDictionary
 
 from fsspec.caching import ReadAheadCache, register_cache
+from fsspec.spec import AbstractBufferedFile
 
 from . import _core, _native
+from ._files import KeepsFailing
 
 _MAX_PAUSED = 32
 """A download holds a slot between reads, and a program may have more files open than it has slots."""
@@ -61,3 +65,52 @@ class SmallReadCache(ReadAheadCache):  # type: ignore[misc]
 
 
 register_cache(SmallReadCache, clobber=True)
+
+
+class PinnedFile(KeepsFailing, AbstractBufferedFile):  # type: ignore[misc]
+    """Reads every range from the version that was there when it was opened."""
+
+    def __init__(
+        self,
+        fs: Any,
+        path: str,
+        mode: str,
+        block_size: object,
+        version: int | None = None,
+        **options: Any,
+    ):
+        self.details = found = fs.info(path, version=version)
+        if found["type"] != "file":
+            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+        self._ranges = Ranges(fs.client._pool, fs._split(path), found["version"], found["size"])
+        # `open_parquet_file` brings bytes that it has fetched by name, of one version or several.
+        if options.get("cache_type", "parts") == "parts":
+            options |= {"cache_type": SmallReadCache.name, "cache_options": None}
+        # The base class keeps `version` among the options that a pickled file is reopened with.
+        options |= {"version": found["version"], "size": found["size"]}
+        super().__init__(fs, path, mode, block_size, **options)
+
+    @_native.AbortsOnError
+    def read(self, length: int | None = -1) -> bytes:
+        self._expect_place()
+        return cast(bytes, super().read(length))
+
+    def tell(self) -> int:
+        self._expect_place()
+        return cast(int, super().tell())
+
+    def seek(self, loc: int, whence: int = io.SEEK_SET) -> int:
+        if whence == io.SEEK_CUR:
+            self._expect_place()
+        place, self._failure = super().seek(loc, whence), None
+        return cast(int, place)
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return self._ranges.fetch(start, end)
+
+    def abort(self) -> None:
+        self._ranges.close()
+
+    def close(self) -> None:
+        self.abort()
+        super().close()

@@ -8,6 +8,7 @@ from ._async_files import AsyncWriter
 from ._core import Buffer, Options, Part, StrPath, Written
 from ._files import Writer
 from ._loop import run
+from ._sources import is_file
 
 
 class _BaseUpload:
@@ -16,6 +17,7 @@ class _BaseUpload:
 
     def __init__(self, pool: _native.Client, at: tuple[str, str], upload_id: str):
         self._multipart, self.id = _native.Multipart(pool, at, upload_id), upload_id
+        self._at = at
 
 
 class Upload(_BaseUpload):
@@ -27,9 +29,10 @@ class Upload(_BaseUpload):
 
     def put(self, number: int, data: Buffer | IO[bytes]) -> Part:
         """Saves bytes, or all that is left in a binary file, as a part."""
-        if hasattr(data, "read"):
-            return _core.part(number, _files.save_all(self.writer(number), cast(IO[bytes], data)))
-        call = self._multipart.put(number, _core.frozen(data))
+        if is_file(data):
+            file, to = cast(IO[bytes], data), (*self._at, number)
+            return _core.part(number, _files.save_all(self.writer(number), file, to))
+        call = self._multipart.put(number, _core.frozen(cast(Buffer, data)))
         return _core.part(number, _core.written(call.wait()))
 
     def put_file(self, number: int, path: StrPath) -> Part:
@@ -65,7 +68,8 @@ class AsyncUpload(_BaseUpload):
     async def put(self, number: int, data: Buffer | AsyncIterable[Buffer]) -> Part:
         """Saves bytes, or all that an asynchronous iterable gives, as a part."""
         if isinstance(data, AsyncIterable):
-            return _core.part(number, await _async_files.save_all(self.writer(number), data))
+            to = (*self._at, number)
+            return _core.part(number, await _async_files.save_all(self.writer(number), data, to))
         call = self._multipart.put(number, _core.frozen(data))
         return _core.part(number, _core.written(await run(call)))
 

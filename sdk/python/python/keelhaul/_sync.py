@@ -20,6 +20,7 @@ from ._core import (
 from ._files import Reader, Writer, save_all
 from ._follow import Follower
 from ._parts import Upload
+from ._sources import is_file
 from ._usage import Usage, usage_from
 from ._versions import BucketSettings, Duration, Undone, UndoSummary, Version
 
@@ -48,11 +49,17 @@ class Client(_core.BaseClient):
     def put(
         self, bucket: str, name: str, data: Buffer | IO[bytes], **options: Unpack[WriteOptions]
     ) -> Written:
-        """Saves bytes, or all that is left in a binary file. One on a disk must not change."""
-        if not hasattr(data, "read"):
-            call = self._pool.put((bucket, name), _core.frozen(data), Options(**options))
+        """Saves bytes, or all that is left in a binary file. One on a disk must not change.
+
+        After an error the file is back where it was. If it cannot seek, a repeat with it is refused.
+        """
+        if not is_file(data):
+            body = _core.frozen(cast(Buffer, data))
+            call = self._pool.put((bucket, name), body, Options(**options))
             return _core.written(call.wait())
-        return save_all(self.writer(bucket, name, **options), cast(IO[bytes], data))
+        return save_all(
+            self.writer(bucket, name, **options), cast(IO[bytes], data), (bucket, name, 0)
+        )
 
     def put_file(
         self, bucket: str, name: str, path: StrPath, **options: Unpack[WriteOptions]

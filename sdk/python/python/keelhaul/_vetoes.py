@@ -6,19 +6,14 @@ is the only guard of some such case, which journal/python-close.md lists.
 """
 
 import gc
-import inspect
-import opcode
 import sys
 import threading
 from collections.abc import Sequence
 from itertools import pairwise
-from types import FrameType, TracebackType
+from types import FrameType
 from typing import TypeVar
 
 from ._stack import callers, exceptions, finalizer
-
-# The end of a `finally`, and a bare `raise`. Neither adds to the traceback.
-_RAISING_AGAIN = [bytes([opcode.opmap[it], 0]) for it in ("RERAISE", "RAISE_VARARGS")]
 
 _Kind = TypeVar("_Kind")
 
@@ -36,8 +31,6 @@ class Vetoes:
                 return error
         if self._finalizer != finalizer():
             return RuntimeError("a finalizer cannot tell whether the job has ended well")
-        if _has_set_aside_exception():
-            return RuntimeError("a wrapper has failed, and has closed its file all the same")
         if self._is_interrupted():
             return RuntimeError("a signal's handler cannot tell whether the job has ended well")
         return None
@@ -77,23 +70,6 @@ def _is_kept(arguments: object, found: object) -> bool:
     }
 
 
-def _has_set_aside_exception() -> bool:
-    """`TextIOWrapper.close` holds its flush's exception in C, while it closes what is under it.
-
-    If Python code raised that, its traceback ends in a frame that the closing one has called.
-    """
-    # That frame refers to its caller.
-    closing = [frame for inner, frame in _shared_callers() if inner.f_code.co_name == "close"]
-    # A search takes longer for each thing that it looks for, and a job may keep thousands of errors.
-    reached = {it.tb_next.tb_frame for it in _holders(TracebackType, closing) if it.tb_next}
-    left = [it for it in _holders(FrameType, closing) if it not in reached and _raised(it)]
-    traces = list(filter(_may_have_left, _holders(TracebackType, left)))
-    # It is no longer set aside once it has reached the caller, or another has taken its place.
-    later = _holders(BaseException, _holders(BaseException, traces))
-    over = {it.__context__.__traceback__ for it in later if it.__context__ is not None}
-    return not over.issuperset(traces)
-
-
 def _shared_callers() -> list[tuple[FrameType, FrameType]]:
     """The callers that something refers to, each after the frame that it has called.
 
@@ -108,17 +84,3 @@ def _shared_callers() -> list[tuple[FrameType, FrameType]]:
 
 def _holders(kind: type[_Kind], held: Sequence[object]) -> list[_Kind]:
     return [it for it in gc.get_referrers(*held) if isinstance(it, kind)] if held else []
-
-
-def _raised(ended: FrameType) -> bool:
-    """Whether a plain function ended with an exception, which its caller could have got."""
-    code = ended.f_code
-    is_resumable = code.co_flags & (inspect.CO_GENERATOR | inspect.CO_COROUTINE)
-    has_returned = opcode.opname[code.co_code[ended.f_lasti]].startswith("RETURN")
-    return not (is_resumable or has_returned or code.co_name == "__del__")
-
-
-def _may_have_left(trace: TracebackType) -> bool:
-    """Whether its function may have ended with this exception, and did not just keep it."""
-    code, last = trace.tb_frame.f_code, trace.tb_frame.f_lasti
-    return trace.tb_lasti == last or code.co_code[last : last + 2] in _RAISING_AGAIN

@@ -20,19 +20,20 @@ from typing import Any
 from fsspec import asyn
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.local import LocalFileSystem
-from fsspec.spec import AbstractBufferedFile
 from fsspec.utils import stringify_path
 
-from . import AlreadyExists, AsyncClient, BadRange, Entry, NotFound
+from . import AlreadyExists, AsyncClient, BadRange, Entry, Error, NotFound
 from . import _fsspec_layers as layers
+from . import _fsspec_transactions as transactions
 from ._core import BegunKey, Options, create_folder
-from ._fsspec_files import Codec, DeferredFile, File, Transaction
-from ._fsspec_reading import Ranges, SmallReadCache
+from ._fsspec_calls import step, wait, with_its_steps
+from ._fsspec_files import Codec, DeferredFile, File
+from ._fsspec_keywords import WRITING, expect_storage_options, heed, refuse_ours, writing
+from ._fsspec_reading import PinnedFile
 from ._loop import block_on
 from .errors import _from_kind
 
 _PROTOCOL = re.compile("^kh(://|::)")
-_WRITING = frozenset(Options.__slots__)
 
 _ON_ONE_PATH = (
     "cat_file",
@@ -47,6 +48,8 @@ _ON_ONE_PATH = (
 )
 """These await one call after another, so they need not go to fsspec's thread and back."""
 
+_WRITES = "put", "put_file", "pipe", "pipe_file", "copy", "cp_file", "rm", "rm_file", "mv", "mkdir"
+
 layers.register()
 
 
@@ -54,7 +57,6 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     """Takes the arguments of `keelhaul.Client` as its storage options."""
 
     protocol = "kh"
-    transaction_type = Transaction
 
     def __init__(
         self,
@@ -67,34 +69,42 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         timeout=None,
         **options,
     ):
+        # A subclass takes its own options before it comes here.
+        expect_storage_options(options)
         super().__init__(**options)
         tuning = {"label": label, "connections": connections, "memory": memory, "timeout": timeout}
         self.client = AsyncClient(config, profile=profile, **tuning)
         # Not methods of the class, which a cache on top of a cache would call unbound.
-        self.put = partial(layers.upload_if_whole, partial(self._wait, self._put))
-        self.put_file = partial(layers.upload_if_whole, partial(self._wait, self._put_file))
-        self.walk = self._blocking_walk
+        for name in (*_WRITES, "get", "get_file"):
+            if getattr(type(self), name) is getattr(asyn.AsyncFileSystem, name):
+                blocking = getattr(self, f"_blocking_{name}", partial(self._wait, name))
+                setattr(self, name, update_wrapper(partial(blocking), getattr(self, name)))
+        self.put = partial(layers.upload_if_whole, self.put)
+        self.put_file = partial(layers.upload_if_whole, self.put_file)
+        self.walk, self.lexists = self._blocking_walk, partial(self._wait, "exists")
         # A subclass may await anything.
         if type(self) is KeelhaulFileSystem:
             for name in _ON_ONE_PATH:
-                here = partial(self._wait_here, getattr(self, f"_{name}"))
+                here = partial(self._wait_here, name)
                 setattr(self, name, update_wrapper(here, getattr(self, name)))
             self.cat = update_wrapper(partial(self._blocking_cat), self.cat)
         Codec.register()
 
-    def _wait_here(self, call: Any, /, *arguments: object, **options: object) -> Any:
+    def _wait_here(self, name: str, /, *arguments: object, **options: Any) -> Any:
         if "timeout" in options:
-            return self._wait(call, *arguments, **options)
-        return block_on(call(*arguments, **options))
+            return self._wait(name, *arguments, **options)
+        return block_on(getattr(self, f"_{name}")(*arguments, **options))
 
     def _blocking_cat(self, path: Any, *arguments: object, **options: object) -> Any:
         """A mapping reads each key with this."""
         if isinstance(path, str) and not (has_magic(path) or arguments or options):
             return block_on(self._cat_file(path))
-        return self._wait(self._cat, path, *arguments, **options)
+        return self._wait("cat", path, *arguments, **options)
 
-    def _wait(self, call: Any, *arguments: object, **options: object) -> Any:
-        return asyn.sync(self.loop, call, *arguments, **options)
+    def _wait(self, name: str, /, *arguments: object, **options: Any) -> Any:
+        timeout = options.pop("timeout", None)
+        start = partial(getattr(self, f"_{name}"), *arguments, **options)
+        return wait(self.loop, start, timeout, is_write=name in _WRITES)
 
     @property
     def loop(self):
@@ -114,7 +124,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         return bucket, name
 
     async def _info(self, path, version=None, **options):
-        _heed(options)
+        refuse_ours(options)
         bucket, name = self._split(path)
         if version is not None:
             return _describe(bucket, Entry(name, await self._head(bucket, name, version)))
@@ -142,22 +152,25 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         except FileNotFoundError:
             return None
 
+    async def _glob(self, *arguments: object, **options: object) -> Any:
+        refuse_ours(options)
+        return await super()._glob(*arguments, **options)
+
     async def _isdir(self, path):
         return await self._type(path) == "directory"
 
-    def _in_doubt(self, path: object) -> list[DeferredFile]:
-        """What DuckDB has closed there in this transaction, and may yet remove or move."""
-        files = list(self.transaction.files) if self._intrans and isinstance(path, str) else []
-        return [it for it in files if getattr(it, "in_doubt_at", None) == self._split(path)]
-
     def _settle(self, path: object, end: Callable[[DeferredFile], object]) -> bool:
-        for file in (files := self._in_doubt(path)):
+        found = transactions.in_doubt(self, self._split(path)) if isinstance(path, str) else []
+        for transaction, file in found:
             end(file)
-            self.transaction.files.remove(file)
-        return bool(files)
+            transaction.files.remove(file)
+        return bool(found)
 
     async def _isfile(self, path):
-        return bool(self._in_doubt(path)) or await self._type(path) == "file"
+        transactions.note_look(self, self._split(path))
+        return (
+            bool(transactions.in_doubt(self, self._split(path))) or await self._type(path) == "file"
+        )
 
     async def _expand_path(
         self,
@@ -197,11 +210,13 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             raise _missing(str(path))
         return sorted(names)
 
-    async def _ls(self, path, detail=True, **_):
+    async def _ls(self, path, detail=True, **options):
+        refuse_ours(options)
         bucket, name = self._split(path)
         if bucket:
             entries = [it async for it in self.client.list(bucket, _inside(name), delimiter="/")]
-            found = [_describe(bucket, it) for it in entries if it.name != _inside(name)]
+            found = {it.name: _describe(bucket, it) for it in entries}
+            found = [info for entry, info in found.items() if entry != _inside(name)]
             if name and not entries:
                 found = [await self._info(path)]
         else:
@@ -230,6 +245,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         return super().walk(path, maxdepth, topdown, on_error, **options)
 
     async def _find(self, path, maxdepth=None, withdirs=False, detail=False, **options):
+        refuse_ours(options)
         bucket, name = self._split(path)
         if maxdepth is not None or not bucket:
             return await super()._find(path, maxdepth, withdirs, detail=detail, **options)
@@ -258,7 +274,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         return await super()._cat_ranges(paths, *arguments, heads=heads, **options)
 
     async def _cat_file(self, path, start=None, end=None, version=None, heads=(), **options):
-        _heed(options)
+        heed(options)
         bucket, name = at = self._split(path)
         if version is None and at in heads:
             heads[at] = heads[at] or asyncio.ensure_future(self.client.head(bucket, name))
@@ -275,12 +291,14 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         except BadRange:
             return b""
 
+    @with_its_steps
     async def _pipe(self, path, value=None, batch_size=None, **options):
         return await super()._pipe(path, value, batch_size, **_begun(options))
 
     async def _pipe_file(self, path, value, mode="overwrite", **options):
-        await self.client.put(*self._split(path), value, **_writing(options, mode))
+        await step(self.client.put(*self._split(path), value, **writing(options, mode)))
 
+    @with_its_steps
     async def _put(
         self,
         lpath,
@@ -312,13 +330,15 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             lpath, rpath, recursive, callback, batch_size, maxdepth, **options
         )
 
+    @with_its_steps
     async def _get(
         self, rpath, lpath, recursive=False, callback=DEFAULT_CALLBACK, maxdepth=None, **options
     ):
         expand = partial(self._expand_path, rpath, recursive, maxdepth)
         await _expect_own_places(rpath, lpath, expand, self._isfile)
-        return await super()._get(rpath, lpath, recursive, callback, maxdepth, **options)
+        return await super()._get(rpath, lpath, recursive, callback, maxdepth, taken={}, **options)
 
+    @with_its_steps
     async def _copy(
         self,
         path1,
@@ -342,21 +362,29 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
     async def _put_file(self, lpath, rpath, mode="overwrite", callback=DEFAULT_CALLBACK, **options):
         if not os.path.isdir(lpath):
-            options = _writing(options, mode)
-            written = await self.client.put_file(*self._split(rpath), lpath, **options)
+            options = writing(options, mode)
+            written = await step(self.client.put_file(*self._split(rpath), lpath, **options))
             callback.set_size(written.size)
             callback.absolute_update(written.size)
 
-    async def _get_file(self, rpath, lpath, callback=DEFAULT_CALLBACK, version=None, **options):
-        _heed(options)
+    async def _get_file(
+        self, rpath, lpath, callback=DEFAULT_CALLBACK, version=None, taken=None, **options
+    ):
+        heed(options)
         bucket, name = self._split(rpath)
+        if taken is not None:
+            # A local path makes one of `a/b`, `a//b` and `a/./b`.
+            sources = taken.setdefault(place := os.path.normpath(lpath), [])
+            sources.append(rpath)
+            if len(sources) > 1:
+                _expect_apart([(it, place) for it in list(sources) if await self._isfile(it)])
         if ".." in name.split("/") and ".." in os.fspath(lpath).split("/"):
             raise ValueError(f"the name of {rpath} is not safe to use as a path")
         if not name:
             return os.makedirs(lpath, exist_ok=True)
         create_folder(os.path.dirname(lpath))
         try:
-            info = await self.client.get_file(bucket, name, lpath, version=version)
+            info = await step(self.client.get_file(bucket, name, lpath, version=version))
         except NotFound:
             if not await self._has_entries(bucket, name):
                 raise
@@ -370,7 +398,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         bucket, name = self._split(path1)
         try:
             if name:
-                await self.client.copy(bucket, name, *self._split(path2), **_writing(options, mode))
+                how = writing(options, mode)
+                await step(self.client.copy(bucket, name, *self._split(path2), **how))
         except NotFound as error:
             # A recursive copy passes over every FileNotFoundError, as a source that has gone.
             if error.kind == "BucketNotFound":
@@ -378,13 +407,16 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             if not await self._has_entries(bucket, name):
                 raise
 
+    @with_its_steps
     async def _mv(self, path1, path2, recursive=False, maxdepth=None, mode="overwrite", **options):
         """The base class copies, and then removes all that `path1` matches: even the copies."""
-        how = _writing(options, mode)
+        how = writing(options, mode)
         # A repeat would find other sources, or none.
-        _heed(options, *_WRITING - {"idempotency_key"})
+        heed(options, *WRITING - {"idempotency_key"})
         plan = []
         await self._copy(path1, path2, recursive=recursive, maxdepth=maxdepth, only_plan=plan)
+        if not plan and not has_magic(str(path1)):
+            raise _is_folder(path1)
         plan = [(source, dest) for source, dest in dict.fromkeys(plan) if source[1]]
         found = await self._each(self._object(*source) for source, _ in plan)
         moves = [(*pair, info.version) for pair, info in zip(plan, found, strict=True) if info]
@@ -400,15 +432,35 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         for bucket, name in folders:
             if not await self._has_entries(bucket, name):
                 raise _missing(f"{bucket}/{name}")
-        await self._each(self.client.copy(*source, *dest, **how) for source, dest, _ in moves)
-        # What was written meanwhile may not have been copied.
-        await self._each(self.client.delete(*source, if_version=it) for source, _, it in moves)
-        await self._each(self._rm_marker(*folder) for folder in folders)
+            if not recursive or isinstance(path2, list):
+                raise _is_folder(f"{bucket}/{name}")
+        await self._move_each(moves, folders, how)
 
-    def mv(self, path1: Any, path2: Any, *arguments: object, **options: object) -> None:
+    async def _move_each(self, moves: list[Any], folders: list[Any], how: dict[str, Any]) -> None:
+        copied: list[tuple[str, str]] = []
+
+        async def copy(source: tuple[str, str], dest: tuple[str, str]) -> None:
+            await self.client.copy(*source, *dest, **how)
+            copied.append(dest)
+
+        async def remove(source: tuple[str, str], version: int) -> None:
+            # What was written meanwhile may not have been copied.
+            await step(self.client.delete(*source, if_version=version))
+
+        try:
+            await with_its_steps(self._each)(step(copy(source, dest)) for source, dest, _ in moves)
+            await self._each(remove(source, version) for source, _, version in moves)
+            await self._each(self._rm_marker(*folder) for folder in folders)
+        except Error as error:
+            if not copied:
+                raise
+            reason = f"the move has written this, and has then failed: {error}"
+            raise _from_kind("OutcomeUnknown", reason, "/".join(copied[0]), False) from error
+
+    def _blocking_mv(self, path1: Any, path2: Any, *arguments: object, **options: object) -> None:
         # DuckDB replaces an object by moving a file to it, once that is whole.
         self._settle(path1, DeferredFile.commit)
-        self._wait(self._mv, path1, path2, *arguments, **options)
+        self._wait("mv", path1, path2, *arguments, **options)
         self._settle(path2, DeferredFile.discard)
 
     async def _mv_file(self, path1, path2):
@@ -422,31 +474,30 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
     async def _rm_marker(self, bucket, folder):
         if (marker := await self._object(bucket, _inside(folder))) and marker.size == 0:
-            await self.client.delete(bucket, _inside(folder), if_version=marker.version)
+            await step(self.client.delete(bucket, _inside(folder), if_version=marker.version))
 
     async def _each(self, calls):
         return await asyn._run_coros_in_chunks(list(calls), self.batch_size, nofiles=True)
 
     async def _rm_file(self, path, **options):
         bucket, name = self._split(path)
-        how = _heed(options, "if_version", "idempotency_key")
-        if not name or await self.client.delete(bucket, name, **how) is None:
+        how = heed(options, "if_version", "idempotency_key")
+        if not name or await step(self.client.delete(bucket, name, **how)) is None:
             raise _missing(path)
 
+    @with_its_steps
     async def _rm(self, path, recursive=False, batch_size=None, maxdepth=None, **options):
         """Removes objects. A bucket stays, until `rmdir`."""
-        if self._settle(path, DeferredFile.discard):
-            return
         is_one = isinstance(path, str) and not recursive and not has_magic(path)
-        if _heed(options, *(["if_version", "idempotency_key"] if is_one else [])):
+        if heed(options, *(["if_version", "idempotency_key"] if is_one else [])):
             return await self._rm_file(path, **options)
 
         async def remove(path):
             bucket, name = self._split(path)
-            if name and await self.client.delete(bucket, name) is None:
+            if name and await step(self.client.delete(bucket, name)) is None:
                 if recursive:
                     # Other tools mark a folder with an empty object.
-                    await self.client.delete(bucket, _inside(name))
+                    await step(self.client.delete(bucket, _inside(name)))
                 elif not await self._has_entries(bucket, name):
                     raise _missing(path)
 
@@ -454,8 +505,13 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         removals = [remove(path) for path in paths]
         await asyn._run_coros_in_chunks(removals, batch_size or self.batch_size, nofiles=True)
 
-    async def _mkdir(self, path, create_parents=True, **_):
+    def _blocking_rm(self, path: Any, *arguments: object, **options: object) -> None:
+        if not self._settle(path, DeferredFile.discard):
+            self._wait("rm", path, *arguments, **options)
+
+    async def _mkdir(self, path, create_parents=True, **options):
         """Makes a bucket. A folder needs no making."""
+        refuse_ours(options)
         bucket, name = self._split(path)
         if not name:
             await self.client.create_bucket(bucket)
@@ -495,8 +551,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
     def _open(self, path, mode="rb", block_size=None, autocommit=True, **options):
         if mode == "rb":
-            _heed(options, "version")
-            return _File(self, path, mode, block_size or "default", **options)
+            heed(options, "version")
+            return PinnedFile(self, path, mode, block_size or "default", **options)
         if mode not in ("wb", "xb"):
             raise NotImplementedError(f"an object cannot be opened with the mode {mode!r}")
         # This tells early. The condition is what makes it safe. But only the write itself can tell
@@ -504,34 +560,22 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         if mode == "xb" and options.get("idempotency_key") is None and self.exists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
         Codec.register()
-        how = Options(**_writing(options, "create" if mode == "xb" else "overwrite"))
-        upload = self.client._pool.upload(self._split(path), None, how)
-        return File(upload) if autocommit else DeferredFile(upload, self._split(path))
-
-
-class _File(AbstractBufferedFile):
-    """Reads every range from the version that was there when it was opened."""
-
-    def __init__(self, fs, path, mode, block_size, version=None, size=None, **options):
-        self.details = fs.info(path, version=version)
-        if self.details["type"] != "file":
-            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
-        version, size = self.details["version"], self.details["size"]
-        self._ranges = Ranges(fs.client._pool, fs._split(path), version, size)
-        options.setdefault("cache_type", SmallReadCache.name)
-        # The base class keeps `version` among the options that a pickled file is reopened with.
-        super().__init__(fs, path, mode, block_size, version=version, size=size, **options)
-
-    def _fetch_range(self, start, end):
-        return self._ranges.fetch(start, end)
-
-    def close(self) -> None:
-        self._ranges.close()
-        super().close()
+        how = Options(**writing(options, "create" if mode == "xb" else "overwrite"))
+        at = self._split(path)
+        joined = transactions.for_native_thread(self, at)
+        upload = self.client._pool.upload(at, None, how)
+        if autocommit and joined is None:
+            return File(upload)
+        file = DeferredFile(upload, at, partial(self.isfile, path))
+        if joined is not None:
+            joined.files.append(file)
+        return file
 
 
 def _describe(bucket, entry):
     name, info = f"{bucket}/{entry.name}".rstrip("/"), entry.info
+    if info is not None and info.size and entry.name.endswith("/"):
+        raise ValueError(f"{bucket}/{entry.name} has bytes, but fsspec takes it for a folder")
     if info is None or entry.name.endswith("/"):
         return {"name": name, "size": 0, "type": "directory"}
     details = {"version": info.version, "checksum": info.checksum, "mtime": info.modified}
@@ -610,29 +654,18 @@ def _missing(path):
     return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
 
 
+def _is_folder(path: object) -> OSError:
+    return IsADirectoryError(
+        errno.EISDIR, "a folder moves only to one name, with recursive=True", path
+    )
+
+
 def _raise_unless_missing(error):
     if not isinstance(error, FileNotFoundError):
         raise error
-
-
-def _heed(options, *heeded):
-    """Ours, among the keywords that fsspec passes along. Fails if one of them would be ignored."""
-    ours = {
-        name: options[name] for name in _WRITING | {"version", "compression"} if name in options
-    }
-    ours = {name: value for name, value in ours.items() if value is not None and value is not False}
-    if ignored := ours.keys() - set(heeded):
-        raise ValueError(f"{' and '.join(sorted(ignored))} cannot be honoured here")
-    return ours
 
 
 def _begun(options):
     key = options.get("idempotency_key")
     is_new = isinstance(key, str) and not isinstance(key, BegunKey)
     return options | {"idempotency_key": BegunKey(key)} if is_new else options
-
-
-def _writing(options, mode):
-    if mode not in ("overwrite", "create"):
-        raise ValueError(f"an object cannot be written with the mode {mode!r}")
-    return _heed(options, *_WRITING) | ({"if_absent": True} if mode == "create" else {})

@@ -1,0 +1,220 @@
+"""What a call is given is heeded or refused, and what it does is over when it ends."""
+
+import asyncio
+import inspect
+import io
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import fsspec.parquet
+import keelhaul
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import TIMEOUT_S
+
+LAYERS = ["", "simplecache::", "filecache::", "blockcache::", "simplecache::filecache::"]
+
+
+@pytest.fixture
+def fs(cluster):
+    return fsspec.filesystem("kh")
+
+
+def test_another_threads_write_is_not_in_a_transaction(fs, bucket):
+    def own_transaction():
+        with fs.transaction:
+            fs.write_text(f"{bucket}/own", "")
+
+    with ThreadPoolExecutor(1) as pool, pytest.raises(ZeroDivisionError), fs.transaction:
+        fs.write_text(f"{bucket}/discarded", "")
+        pool.submit(fs.write_text, f"{bucket}/bare", "").result()
+        assert fs.exists(f"{bucket}/bare")
+        pool.submit(own_transaction).result()
+        raise ZeroDivisionError
+    assert fs.find(bucket) == [f"{bucket}/bare", f"{bucket}/own"]
+
+
+def test_nor_is_another_tasks(fs, bucket):
+    async def deferring():
+        with fs.transaction:
+            fs.write_text(f"{bucket}/deferred", "")
+            await asyncio.sleep(0)
+            assert fs.find(bucket) == [f"{bucket}/bare"]
+
+    async def bare():
+        fs.write_text(f"{bucket}/bare", "")
+
+    async def main():
+        await asyncio.gather(deferring(), bare())
+
+    asyncio.run(main())
+    assert fs.exists(f"{bucket}/deferred")
+
+
+def test_a_transaction_within_another_is_refused_and_drops_nothing(fs, bucket):
+    folder = fsspec.filesystem("dir", path=bucket, fs=fs)
+    with folder.transaction:
+        folder.write_text("a", "")
+        with pytest.raises(RuntimeError, match="already"), fs.transaction:
+            pass
+        assert fs.find(bucket) == []
+    assert fs.find(bucket) == [f"{bucket}/a"]
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+@pytest.mark.parametrize(
+    "keyword", ["if_absent", "if_version", "idempotency_key", "version", "profil"]
+)
+def test_a_storage_option_that_would_be_ignored_is_refused(old, layer, keyword):
+    with pytest.raises(ValueError, match=keyword):
+        fsspec.open("{}kh://{}/{}".format(layer, *old), "wb", **{keyword: 1})
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+@pytest.mark.parametrize("keyword", ["if_version", "if_verison", "version"])
+def test_every_method_heeds_or_refuses_a_keyword(fs, old, tmp_path, layer, keyword):
+    """No such version exists, so each call must fail."""
+    path, local = "/".join(old), tmp_path / "local"
+    local.write_text("new")
+    values = {"path": path, "path1": path, "path2": path, "rpath": path, "lpath": str(local)}
+    values |= {"value": b"new", "paths": [path], "starts": [0], "ends": [1]}
+    fs.pipe(source := f"{path}-source", b"new")
+    values["path1"] = source
+    refusals = (TypeError, ValueError, keelhaul.ConditionFailed, FileNotFoundError)
+    # fsspec cannot write text behind two caches.
+    refusals += (RuntimeError,) if layer.count("::") == 2 else ()
+    # These are about names or folders, and not about an object.
+    passed_over = {"expand_path", "mkdir", "makedir", "mkdirs", "sign", "tree", "get_mapper"}
+    for name, method in inspect.getmembers(fsspec.AbstractFileSystem, inspect.isfunction):
+        parameters = inspect.signature(method).parameters
+        if name.startswith("_") or name in passed_over or "kwargs" not in parameters:
+            continue
+        arguments = [values[it] for it in parameters if it in values]
+        arguments = [path, "new"] if name == "write_text" else arguments
+        layered, _ = fsspec.url_to_fs(f"{layer}kh://{path}", skip_instance_cache=True)
+        with pytest.raises(refusals):
+            found = getattr(layered, name)(*arguments, **{keyword: 999})
+            if found is False or (inspect.isgenerator(found) and not list(found)):
+                raise FileNotFoundError
+            # fsspec's own methods pass all their keywords on to those that only describe.
+            if keyword == "if_verison" and not isinstance(found, bytes | str | io.IOBase | None):
+                raise ValueError
+            if name == "cat_ranges" and isinstance(found[0], Exception):
+                raise found[0]
+            pytest.fail(f"{name} has ignored it")
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+def test_a_version_is_read_behind_a_cache(client, bucket, layer):
+    cached, path = fsspec.url_to_fs(f"{layer}kh://{bucket}/a")
+    first = {"version": client.put(bucket, "a", b"first").version}
+    client.put(bucket, "a", b"newer")
+    assert cached.open(path, **first).read() == cached.cat_file(path, **first) == b"first"
+    assert cached.cat_file(path) == b"newer"
+
+
+def test_p4_e_a_block_cache_does_not_mix_versions(fs, bucket, tmp_path):
+    cached = fsspec.filesystem("blockcache", fs=fs, cache_storage=str(tmp_path))
+    fs.pipe(path := f"{bucket}/a", b"A" * 9000)
+    with cached.open(path, block_size=1000) as first:
+        first.read(1)
+        fs.pipe(path, b"B" * 20_000)
+        with cached.open(path, block_size=1000) as second:
+            assert second.read(12_000) == b"B" * 12_000
+        assert first.read() == b"A" * 8999
+    with cached.open(path, block_size=1000) as third:
+        assert third.read() == b"B" * 20_000
+
+
+def test_p4_e_a_parquet_file_that_is_fetched_ahead_is_of_one_version(fs, bucket):
+    def write(value):
+        table = pa.table({name: [value] * 200_000 for name in "abc"})
+        how = {"compression": "none", "use_dictionary": False, "row_group_size": 20_000}
+        pq.write_table(table, f"{bucket}/a", filesystem=fs, **how)
+
+    def overtaken(*arguments, **options):
+        found = fs.cat_ranges(*arguments, **options)
+        write(2)
+        return found
+
+    write(1)
+    own = fsspec.filesystem("kh", skip_instance_cache=True)
+    own.cat_ranges = overtaken
+    with fsspec.parquet.open_parquet_file(
+        f"{bucket}/a", fs=own, columns=["a"], engine="pyarrow"
+    ) as file:
+        assert len(pq.ParquetFile(file).read(columns=["a"])["a"].unique()) == 1
+
+
+@pytest.mark.parametrize("odd", ["in//x", "in/./x", "in/y/"])
+def test_a_get_does_not_leave_out_a_name_that_is_no_path(client, fs, bucket, tmp_path, odd):
+    for name in ["in/x", odd]:
+        client.put(bucket, name, b"bytes")
+    with pytest.raises(ValueError, match=odd):
+        fs.get(f"{bucket}/in", str(tmp_path), recursive=True)
+
+
+def test_a_move_of_a_folder_needs_recursive(fs, bucket):
+    fs.pipe(f"{bucket}/in/a", b"")
+    for source in [f"{bucket}/in", [f"{bucket}/in"]]:
+        with pytest.raises(IsADirectoryError):
+            fs.mv(source, f"{bucket}/out")
+
+
+def test_a_move_that_has_written_does_not_fail_for_certain(client, bucket):
+    async def overtaken(*arguments, **options):
+        await copy(*arguments, **options)
+        client.put(bucket, "a", b"newer")
+
+    fs = fsspec.filesystem("kh", skip_instance_cache=True)
+    copy, fs.client.copy = fs.client.copy, overtaken
+    fs.pipe(f"{bucket}/a", b"first")
+    with pytest.raises(keelhaul.OutcomeUnknown):
+        fs.mv(f"{bucket}/a", f"{bucket}/b")
+    assert fs.cat(fs.find(bucket)) == {f"{bucket}/a": b"newer", f"{bucket}/b": b"first"}
+
+
+@pytest.mark.parametrize("by_signal", [False, True])
+@pytest.mark.parametrize("method", ["put", "pipe", "pipe_file", "copy", "mv", "rm", "rm_file"])
+def test_a_write_does_not_outlast_its_call(client, old, tmp_path, method, by_signal):
+    async def endless(*_, **__):
+        running.append(method)
+        try:
+            if by_signal:
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            await asyncio.sleep(TIMEOUT_S)
+        finally:
+            running.clear()
+
+    fs, path, running = fsspec.filesystem("kh", skip_instance_cache=True), "/".join(old), []
+    fs.client.put = fs.client.put_file = fs.client.copy = fs.client.delete = endless
+    arguments = {"put": [os.devnull, path], "pipe": [path, b""], "pipe_file": [path, b""]}
+    arguments |= {"copy": [path, f"{path}2"], "mv": [path, f"{path}2"]}
+    earlier = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt if by_signal else keelhaul.OutcomeUnknown):
+            getattr(fs, method)(
+                *arguments.get(method, [path]), timeout=TIMEOUT_S if by_signal else 0.2
+            )
+    finally:
+        signal.signal(signal.SIGUSR1, earlier)
+    assert not running
+
+
+def test_a_call_that_fails_first_learns_how_its_other_writes_have_ended(bucket):
+    async def put(_bucket, name, _data):
+        if name == "refused":
+            await has_begun.wait()
+            raise keelhaul.PermissionDenied
+        has_begun.set()
+        await asyncio.sleep(0.2)
+        raise keelhaul.OutcomeUnknown
+
+    fs, has_begun = fsspec.filesystem("kh", skip_instance_cache=True), asyncio.Event()
+    fs.client.put = put
+    with pytest.raises(keelhaul.OutcomeUnknown):
+        fs.pipe({f"{bucket}/slow": b"", f"{bucket}/refused": b""})
