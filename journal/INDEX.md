@@ -255,6 +255,7 @@
 ### In gateways and the S3 front
 
 - [A stranger at a metrics port could take all of a node's memory](bugs/abandoned-scrapes-fill-memory.md).
+- [A change of a bucket's settings stayed half made, or undid a later one](bugs/change-of-settings-was-left-half-made.md).
 - [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
 - [A download that had to be decoded waited for credit that was never given back](bugs/decoding-waits-for-unanswered-take-backs.md).
@@ -268,6 +269,7 @@
 - [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
 - [An `Idempotency-Key` was unknown at another front](bugs/idempotency-key-unknown-at-another-front.md).
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
+- [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
 - [Overtaken uploads froze a gateway for all tenants](bugs/overtaken-uploads-freeze-a-gateway.md).

@@ -129,6 +129,9 @@ type CompleteOptions struct {
 	Key Key
 	// Metadata, unless it is nil, takes the place of the upload's.
 	Metadata *Metadata
+
+	// allParts fails the completion if the upload has any other part.
+	allParts bool
 }
 
 // Complete makes the object of these parts, whose numbers must rise, and ends the upload. It fails
@@ -141,6 +144,7 @@ func (m *Multipart) Complete(ctx context.Context, parts []Part, options *Complet
 func (m *Multipart) complete(ctx context.Context, parts []Part, options *CompleteOptions, keyIsOld bool) (ObjectInfo, error) {
 	const verb = "complete multipart"
 	complete := &pb.CompleteMultipart{Bucket: m.bucket, Name: m.name, Id: m.id, Key: options.Key.wire(), Condition: options.If.wire}
+	complete.AllParts = options.allParts
 	if options.Metadata != nil {
 		complete.Metadata = options.Metadata.wire()
 	}
@@ -208,7 +212,7 @@ func (m *Multipart) Finish(ctx context.Context, count int, options *FinishOption
 	if len(parts) < count {
 		return ObjectInfo{}, mismatch(len(parts)+1, "not saved yet")
 	}
-	return m.Complete(ctx, parts, &CompleteOptions{If: condition, Key: key})
+	return m.Complete(ctx, parts, &CompleteOptions{If: condition, Key: key, allParts: true})
 }
 
 // AbortOptions may be nil.

@@ -19,19 +19,31 @@ type BucketSettings struct {
 	// KeepOld is 0 if what is written now will not be kept.
 	KeepOld time.Duration
 	Locked  bool
+	// Pending, unless it is nil, is a change that is under way. It may hold for some names already.
+	Pending *BucketSettings
 }
 
 // BucketSettings takes any right in the bucket.
 func (c *Client) BucketSettings(ctx context.Context, bucket string) (BucketSettings, error) {
 	wire, err := c.configure(ctx, &pb.ConfigureBucket{Bucket: bucket})
-	versioning := wire.GetVersioning()
-	if err != nil || versioning.GetSuspended() {
+	if err != nil {
 		return BucketSettings{}, err
 	}
-	if versioning.GetKeepMs() > uint64(Forever.Milliseconds()) {
-		return BucketSettings{Forever, versioning.Locked}, nil
+	settings := settingsOf(wire.Versioning)
+	if wire.PendingVersioning != nil {
+		settings.Pending = new(settingsOf(wire.PendingVersioning))
 	}
-	return BucketSettings{time.Duration(versioning.GetKeepMs()) * time.Millisecond, versioning.GetLocked()}, nil
+	return settings, nil
+}
+
+func settingsOf(versioning *pb.Versioning) BucketSettings {
+	if versioning.GetSuspended() {
+		return BucketSettings{}
+	}
+	if versioning.GetKeepMs() > uint64(Forever.Milliseconds()) {
+		return BucketSettings{KeepOld: Forever, Locked: versioning.Locked}
+	}
+	return BucketSettings{KeepOld: time.Duration(versioning.GetKeepMs()) * time.Millisecond, Locked: versioning.GetLocked()}
 }
 
 // KeepOptions may be nil.
@@ -64,13 +76,13 @@ func (c *Client) KeepOld(ctx context.Context, bucket string, keep time.Duration,
 		_, err = c.configure(ctx, &pb.ConfigureBucket{Bucket: bucket, Revision: &settings.Revision, Change: change})
 		return err
 	}
-	return untilUnopposed(round)
+	return c.untilUnopposed(round)
 }
 
 // AddFeed has a bucket record its changes for Watch, if it does not yet. The feed has every write that
 // begins after this returns, and lasts as long as the bucket (O-107).
 func (c *Client) AddFeed(ctx context.Context, bucket string) error {
-	return untilUnopposed(func() error {
+	return c.untilUnopposed(func() error {
 		settings, err := c.configure(ctx, &pb.ConfigureBucket{Bucket: bucket})
 		if err != nil {
 			return err
@@ -81,18 +93,14 @@ func (c *Client) AddFeed(ctx context.Context, bucket string) error {
 	})
 }
 
-// untilUnopposed repeats a change of settings. Each round that fails is another change that has
-// succeeded, or this one's lost attempt.
-func untilUnopposed(round func() error) error {
-	for isInDoubt := false; ; {
+// untilUnopposed repeats a change of settings until no other comes between its read and its commit
+// (O-120). After an attempt in doubt it does not, since the other may have been made to take that back.
+func (c *Client) untilUnopposed(round func() error) error {
+	for began := time.Now(); ; {
 		err := round()
 		failure, ok := errors.AsType[*Error](err)
-		if !ok {
+		if !ok || failure.Unknown || !errors.Is(failure.Err, ErrConditionFailed) || time.Since(began) >= c.config.Timeout {
 			return err
-		}
-		isInDoubt = isInDoubt || failure.Unknown
-		if failure.Unknown = isInDoubt; !errors.Is(failure.Err, ErrConditionFailed) {
-			return failure
 		}
 	}
 }

@@ -4,9 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use keelhaul_model::units::Time;
+use keelhaul_model::units::Lifetime;
 
-use crate::{Client, Error, ErrorKind, Result, Versioning};
+use crate::Versioning;
 
 /// How long a version is kept once it has been replaced or deleted. As text, it is `off`, `forever`
 /// or a time such as `30d`.
@@ -18,30 +18,6 @@ pub enum KeepOld {
     For(Duration),
     /// Until it is removed.
     Forever,
-}
-
-impl Client {
-    /// Sets how long a bucket keeps old versions, and returns once that is in force everywhere.
-    ///
-    /// A `lock` is for good: the time can then only rise, and nobody can remove a version sooner.
-    pub async fn keep_old(&self, bucket: &str, time: KeepOld, lock: bool) -> Result<()> {
-        let keep_ms = match time {
-            KeepOld::For(time) => time.as_millis().try_into().unwrap_or(Versioning::FOREVER),
-            KeepOld::Forever => Versioning::FOREVER,
-            KeepOld::Off if lock => {
-                return Err(Error::new(ErrorKind::Invalid, "a lock needs versions to be kept"));
-            }
-            KeepOld::Off if self.bucket_settings(bucket).await?.versioning.is_none() => {
-                return Ok(());
-            }
-            KeepOld::Off => return self.set_versioning(bucket, |it| it.suspended = true).await,
-        };
-        let change = |it: &mut Versioning| {
-            (it.keep_ms, it.suspended) = (keep_ms, false);
-            it.locked |= lock;
-        };
-        self.set_versioning(bucket, change).await
-    }
 }
 
 impl From<&Versioning> for KeepOld {
@@ -62,8 +38,10 @@ impl FromStr for KeepOld {
         match (&*text.trim().to_ascii_lowercase(), text.parse()) {
             ("off", _) => Ok(Self::Off),
             ("forever", _) => Ok(Self::Forever),
-            (_, Ok(Time(Duration::ZERO))) => Err("0 could mean off or forever; write which".into()),
-            (_, Ok(Time(time))) => Ok(Self::For(time)),
+            (_, Ok(Lifetime(Duration::ZERO))) => {
+                Err("0 could mean off or forever; write which".into())
+            }
+            (_, Ok(Lifetime(time))) => Ok(Self::For(time)),
             (_, Err(error)) => Err(format!("expected off, forever or a time; {error}")),
         }
     }
@@ -73,7 +51,7 @@ impl fmt::Display for KeepOld {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Off => f.pad("off"),
-            Self::For(time) => Time(*time).fmt(f),
+            Self::For(time) => Lifetime(*time).fmt(f),
             Self::Forever => f.pad("forever"),
         }
     }

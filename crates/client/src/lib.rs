@@ -39,6 +39,7 @@
 //! - Dropping an operation cancels it. An upload that had not reached its end is never saved.
 
 mod access_log;
+mod bucket_change;
 mod client;
 mod config;
 mod doubt;
@@ -59,6 +60,7 @@ mod profile;
 mod proxied;
 mod requests;
 mod retry;
+mod revision;
 mod settings;
 mod source;
 #[cfg(feature = "object_store")]
@@ -72,6 +74,7 @@ mod versions;
 mod watch;
 
 pub use access_log::{LogTo, ReportRefusal, Via};
+pub use bucket_change::BucketChange;
 pub use client::{Builder, Client};
 pub use config::{Config, parse_secret_toml};
 pub use download::{Chunk, Download, Follow, Sink};

@@ -218,9 +218,25 @@ impl Client {
     /// Makes a change to the revocations, the tenants' limits or the expiry rules, if one is given,
     /// and gives them all. It takes an admin token, and may safely be repeated.
     pub async fn admin_policy(&self, change: Option<Change>) -> Result<Policy> {
+        let round = || async {
+            let policy = self.send_policy(None, None).await?;
+            match &change {
+                None => Ok(policy),
+                change => self.send_policy(change.clone(), Some(policy.revision)).await,
+            }
+        };
+        match change {
+            // It names the restore that it is for.
+            Some(Change::ResumeCollection(_)) => self.send_policy(change, None).await,
+            _ => self.until_unopposed(round).await,
+        }
+    }
+
+    async fn send_policy(&self, change: Option<Change>, revision: Option<u64>) -> Result<Policy> {
         let begin = if change.is_some() { Operation::change } else { Operation::read };
         let change = PolicyChange { change }.encode_to_vec();
-        let request = |_| Request::AdminPolicy(object::AdminPolicy { change: change.clone() });
+        let request =
+            |_| Request::AdminPolicy(object::AdminPolicy { change: change.clone(), revision });
         begin(self).call(request, Reply::Body, |_| None).await
     }
 

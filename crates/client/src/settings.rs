@@ -10,7 +10,7 @@ pub use keelhaul_model::object::{BucketSettings, LifecycleRule, RevokedUrl, Vers
 
 use crate::operation::Operation;
 use crate::requests::Reply;
-use crate::{Client, ErrorKind, Result};
+use crate::{Client, Result};
 
 impl Client {
     /// Reads a bucket's settings. It takes any grant on the bucket.
@@ -67,32 +67,37 @@ impl Client {
         self.change_by(bucket, |_| change.clone()).await
     }
 
-    /// Each round that fails is another change that has succeeded, or this one's lost attempt.
     async fn change_by(
         &self,
         bucket: &str,
         change: impl Fn(BucketSettings) -> Change,
     ) -> Result<()> {
-        let mut is_in_doubt = false;
-        loop {
-            let round = async {
-                let settings = self.bucket_settings(bucket).await?;
-                let (bucket, revision) = (bucket.to_owned(), Some(settings.revision));
-                let change = Some(change(settings));
-                self.configure(ConfigureBucket { bucket, revision, change }).await
+        self.change_all(bucket, |settings| Ok(vec![change(settings)])).await
+    }
+
+    /// Makes in one commit the `changes` that the present settings call for.
+    pub(crate) async fn change_all(
+        &self,
+        bucket: &str,
+        changes: impl Fn(BucketSettings) -> Result<Vec<Change>>,
+    ) -> Result<()> {
+        let of = |change| ConfigureBucket { change: Some(change), ..ConfigureBucket::default() };
+        let round = || async {
+            let settings = self.bucket_settings(bucket).await?;
+            let (bucket, revision) = (bucket.to_owned(), Some(settings.revision));
+            let mut together = Vec::from_iter(changes(settings)?.into_iter().map(of));
+            let request = match together.len() {
+                0 => return Ok(()),
+                1 => together.remove(0),
+                _ => ConfigureBucket { together, ..ConfigureBucket::default() },
             };
-            match round.await {
-                Err(error) if error.cause_kind() == ErrorKind::ConditionFailed => {
-                    is_in_doubt |= error.is_outcome_unknown();
-                }
-                Err(error) if is_in_doubt => return Err(error.in_doubt()),
-                result => return result.map(drop),
-            }
-        }
+            self.configure(ConfigureBucket { bucket, revision, ..request }).await.map(drop)
+        };
+        self.until_unopposed(round).await
     }
 
     async fn configure(&self, request: ConfigureBucket) -> Result<BucketSettings> {
-        let begin = if request.change.is_some() { Operation::change } else { Operation::read };
+        let begin = if request.revision.is_some() { Operation::change } else { Operation::read };
         let request = |_| Request::ConfigureBucket(request.clone());
         begin(self).call(request, Reply::Body, |_| None).await
     }

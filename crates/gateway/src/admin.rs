@@ -99,7 +99,7 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
             }
             _ => Vec::new(),
         };
-        let policy = policy::change(catalog, change.clone(), author).await?;
+        let policy = policy::change(catalog, (change.clone(), request.revision), author).await?;
         is_committed = !matches!(change, None | Some(Change::PrepareResumption(_)));
         if let Some(entry) = revocation {
             revoking::tell_every_gateway(call, entry).await?;

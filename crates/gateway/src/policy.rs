@@ -31,9 +31,11 @@ pub(crate) const CLOCK_SLACK_SECONDS: u64 = 86_400;
 const LONGEST_MAINTENANCE_MS: u64 = 86_400_000;
 
 /// Makes `change`, if there is one, and gives the policy in force.
+///
+/// A change for an earlier `revision` is never made. It succeeds only if the policy is as it wants it.
 pub(crate) async fn change(
     catalog: &Catalog,
-    change: Option<Change>,
+    (change, revision): (Option<Change>, Option<u64>),
     author: &VerifiedToken,
 ) -> Result<Policy, Error> {
     let changed = |mut map: ClusterMap| {
@@ -41,7 +43,14 @@ pub(crate) async fn change(
         if map.policy.revocations.iter().any(|entry| author.is_revoked_by(entry)) {
             return ready(Err(unauthenticated(Rejected::Revoked)));
         }
+        let before = map.clone();
         let applied = change.clone().map_or(Ok(()), |it| apply(it, &mut map));
+        if revision.is_none_or(|it| it == before.policy.revision) {
+            let only_asks = matches!(change, None | Some(Change::PrepareResumption(_)));
+            map.policy.revision += u64::from(!only_asks);
+        } else if map != before {
+            return ready(Err(Error::new(ErrorKind::ConditionFailed, "the policy has changed")));
+        }
         ready(applied.map(|()| map))
     };
     let mut policy = edit(catalog, MAX_POLICY_BYTES, changed).await?;
@@ -94,6 +103,7 @@ fn policy_of(map: &ClusterMap) -> Policy {
         expiry_rules: map.policy.expiry_rules.clone(),
         maintenance: map.policy.maintenance.clone(),
         resumption: None,
+        revision: map.policy.revision,
     }
 }
 
@@ -102,6 +112,9 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
         Change::Revoke(entry) => {
             if entry.token_id.is_empty() == entry.subject.is_empty() {
                 return Err(invalid("a revocation names either a token or a subject"));
+            }
+            if map.policy.revocations.contains(&entry) {
+                return Ok(());
             }
             let past = (now_ms() / 1000).saturating_sub(CLOCK_SLACK_SECONDS);
             let is_over = |old: &Revocation| old.expires.is_some_and(|expires| expires < past);
@@ -121,8 +134,9 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
         Change::Expire(rule) => {
             validate::bucket_name(&rule.bucket)?;
             validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)?;
+            // An owner's rule has an id, and holds beside the operator's.
             let place = |it: &ExpiryRule| {
-                (it.tenant.clone(), it.bucket.clone(), it.prefix.clone(), it.target)
+                (it.tenant.clone(), it.bucket.clone(), it.prefix.clone(), it.target, it.id.clone())
             };
             map.policy.expiry_rules.retain(|old| place(old) != place(&rule));
             if rule.after_ms > 0 {
@@ -177,6 +191,10 @@ fn announce(
 fn set_quota(map: &mut ClusterMap, rule: QuotaRule) -> Result<(), Error> {
     if rule.tenant.is_empty() {
         return Err(invalid("a quota needs a tenant"));
+    } else if rule.tenant.contains("://") && rule.quota.unwrap_or_default() != Quota::default() {
+        return Err(invalid(
+            "that is a URL: a quota takes the names of a tenant and of its bucket",
+        ));
     } else if !rule.bucket.is_empty() {
         validate::bucket_name(&rule.bucket)?;
     }

@@ -1,16 +1,17 @@
-//! A bucket's settings (O-120 to O-123).
+//! A bucket's settings (O-120 to O-124).
 //!
 //! They are one record in the root shard. The cluster map has a copy of each lifecycle rule, where
 //! the keeper finds it beside the operator's own. A rule is in force only while it is in both. So
 //! the record's commit is what makes a change, and a copy that a crash leaves behind does nothing.
+//! What must follow that commit is done here, and by the keeper if this gateway cannot.
 
 use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Catalog};
-use keelhaul_model::cluster::{ClusterMap, ExpiryRule, ExpiryTarget};
+use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
 use keelhaul_model::object::configure_bucket::{Change, Document};
-use keelhaul_model::object::{ConfigureBucket, LifecycleRule, Versioning};
+use keelhaul_model::object::{BucketSettings, ConfigureBucket, LifecycleRule, Versioning};
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
 use keelhaul_queue::{Permit, overloaded};
@@ -38,56 +39,54 @@ pub(crate) const MAX_TENANT_RULE_BYTES: usize = MAX_POLICY_BYTES / 4;
 /// it succeeds only if the map has not changed meanwhile. However many gateways try, tenants thus
 /// change the map at most once in this time, and lose every race with a keeper or an operator.
 /// Shorter lets them change rules faster, and has every node fetch the map more often.
-pub(crate) const MAP_EDIT_SPACING: Duration = Duration::from_millis(100);
+const MAP_EDIT_SPACING: Duration = Duration::from_millis(100);
 
 /// A gateway that has changed lifecycle rules rests for this long before its next change. It would
 /// otherwise begin its wait first, and win, every time. In this time any other's attempt fits.
 const TURN_REST: Duration = Duration::from_millis(250);
 
 pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answer {
-    let bucket = authorize(call, &request)?;
-    let catalog = call.catalog();
-    match (request.revision, request.change.clone()) {
-        (None, None) => send_settings(call, &catalog, bucket).await,
-        (Some(revision), Some(change)) => {
-            call.hold(WORKING_BYTES)?;
-            let is_of_rules = match change {
-                Change::Lifecycle(_) => true,
-                Change::LogTo(ref to) => log::check(call, bucket, to).await.map(|()| true)?,
-                Change::Versioning(next) => {
-                    next.keep_ms != Versioning::FOREVER || has_rules(&catalog, bucket).await?
-                }
-                _ => false,
-            };
-            let permit = if is_of_rules { Some(queue_for_lifecycle(call).await?) } else { None };
-            let is_of_versioning = matches!(change, Change::Versioning(_));
-            let is_of_log = matches!(change, Change::LogTo(_));
-            let is_of_feed = matches!(change, Change::Feed(_));
-            commit(&catalog, bucket, revision, change).await?;
-            let rest = async {
-                if is_of_versioning {
-                    catalog.buckets().spread_versioning(bucket).await?;
-                } else if is_of_feed {
-                    catalog.buckets().add_feed(bucket).await?;
-                }
-                if is_of_log {
-                    log::copy_to_map(&catalog, bucket).await?;
-                } else if permit.is_some() {
-                    copy_rules_to_map(&catalog, bucket, &[]).await?;
-                }
-                tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
-                if is_of_log {
-                    log::await_every_gateway(call).await?;
-                }
-                send_settings(call, &catalog, bucket).await
-            };
-            rest.await.map_err(policy::after_commit)
-        }
-        (None, Some(_)) => Err(invalid("a change needs a revision")),
-        (Some(_), None) => {
-            Err(Error::new(ErrorKind::Unsupported, "this gateway does not know that change"))
+    let together = request.together.into_iter().map(|it| it.change);
+    let changes: Option<Vec<_>> = request.change.map(Some).into_iter().chain(together).collect();
+    let changes = changes.filter(|it| !it.is_empty() || request.revision.is_none());
+    let unknown = || Error::new(ErrorKind::Unsupported, "this gateway does not know that change");
+    let (changes, catalog) = (changes.ok_or_else(unknown)?, &call.catalog());
+    let bucket = authorize(call, &request.bucket, &changes)?;
+    if changes.is_empty() {
+        return send_settings(call, catalog, bucket).await;
+    }
+    let revision = request.revision.ok_or_else(|| invalid("a change needs a revision"))?;
+    call.hold(WORKING_BYTES)?;
+    let (mut is_of_map, mut is_of_log, mut is_of_ranges) = (false, false, false);
+    for change in &changes {
+        match change {
+            Change::Lifecycle(_) => is_of_map = true,
+            Change::LogTo(to) => log::check(call, bucket, to).await.map(|()| is_of_log = true)?,
+            Change::Versioning(next) => {
+                is_of_ranges = true;
+                is_of_map |=
+                    next.keep_ms != Versioning::FOREVER || has_rules(catalog, bucket).await?;
+            }
+            Change::Feed(_) => is_of_ranges = true,
+            Change::Document(_) | Change::RevokeUrl(_) => {}
         }
     }
+    let permit = if is_of_map || is_of_log { Some(queue_for_lifecycle(call).await?) } else { None };
+    commit(catalog, bucket, revision, changes).await?;
+    let rest = async {
+        if is_of_ranges {
+            catalog.buckets().finish_pending(bucket).await?;
+        }
+        if permit.is_some() {
+            copy_to_map(catalog, bucket, &[]).await?;
+        }
+        tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
+        if is_of_log {
+            log::await_every_gateway(call).await?;
+        }
+        send_settings(call, catalog, bucket).await
+    };
+    rest.await.map_err(policy::after_commit)
 }
 
 async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>) -> Answer {
@@ -95,17 +94,8 @@ async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>
         let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
         settings.encrypted_disks = call.gateway.encrypted_disks;
-        // An operator's rule for the same prefix takes the place of the owner's.
-        let is_replaced = |it: &ExpiryRule| {
-            it.target() == ExpiryTarget::Objects && !map.policy.expiry_rules.contains(it)
-        };
-        settings.lifecycle.retain_mut(|rule| {
-            if bucket.entries_for(rule).iter().any(is_replaced) {
-                rule.after_ms = 0;
-            }
-            !bucket.entries_for(rule).is_empty()
-        });
-        settings.log_to = log::in_force(&map, bucket);
+        let wanted = std::mem::replace(&mut settings.log_to, bucket.log_in(&map));
+        settings.pending_log_to = (wanted != settings.log_to).then(|| wanted.unwrap_or_default());
         Ok(settings.encode_to_vec())
     })
     .await
@@ -113,19 +103,27 @@ async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>
 
 /// A change may not do what its author could not: a document can publish objects, and a lifecycle
 /// rule or a shorter time of keeping deletes them.
-fn authorize<'a>(call: Call<'a>, request: &'a ConfigureBucket) -> Result<BucketName<'a>, Error> {
-    let (session, name) = (call.session, &*request.bucket);
-    let verbs: &[Verb] = match request.change {
-        None => &[],
-        Some(Change::RevokeUrl(_) | Change::Feed(_)) => &[Verb::Manage],
-        Some(Change::Document(_) | Change::LogTo(_)) => &[Verb::Manage, Verb::Read, Verb::List],
-        Some(Change::Lifecycle(_) | Change::Versioning(_)) => &[Verb::Manage, Verb::Delete],
+fn authorize<'a>(
+    call: Call<'a>,
+    name: &'a str,
+    changes: &[Change],
+) -> Result<BucketName<'a>, Error> {
+    let session = call.session;
+    let verbs = |change: &Change| -> &'static [Verb] {
+        match change {
+            Change::RevokeUrl(_) | Change::Feed(_) => &[Verb::Manage],
+            Change::Document(_) | Change::LogTo(_) => &[Verb::Manage, Verb::Read, Verb::List],
+            Change::Lifecycle(_) | Change::Versioning(_) => &[Verb::Manage, Verb::Delete],
+        }
     };
     validate::bucket_name(name)?;
     if !session.pass.claims.sees_bucket(name) {
         return Err(Error::new(ErrorKind::Forbidden, format!("the token has no grant on {name}")));
     }
-    verbs.iter().try_for_each(|verb| session.bucket(*verb, name, "").map(drop))?;
+    changes
+        .iter()
+        .flat_map(verbs)
+        .try_for_each(|verb| session.bucket(*verb, name, "").map(drop))?;
     Ok(BucketName { tenant: &session.pass.claims.tenant, name })
 }
 
@@ -151,30 +149,47 @@ async fn end_turn(permit: Option<Permit>) {
 /// Takes a deleted bucket's lifecycle rules and log out of the map. That is a change like any other.
 pub(crate) async fn forget_rules(call: Call<'_>, bucket: BucketName<'_>) -> Result<(), Error> {
     let catalog = call.catalog();
-    if has_rules(&catalog, bucket).await? || log::in_force(&*catalog.map().await, bucket).is_some()
-    {
+    if has_rules(&catalog, bucket).await? || bucket.log_in(&*catalog.map().await).is_some() {
         let permit = queue_for_lifecycle(call).await?;
-        log::copy_to_map(&catalog, bucket).await?;
-        copy_rules_to_map(&catalog, bucket, &[]).await?;
+        copy_to_map(&catalog, bucket, &[]).await?;
         end_turn(Some(permit)).await;
     }
     Ok(())
 }
 
 /// The commit is its last step, so an error means what it says.
+///
+/// A request for an earlier revision changes nothing. It goes on only if the settings are as it wants
+/// them, as they are for the repeat of one that was committed.
 async fn commit(
     catalog: &Catalog,
     bucket: BucketName<'_>,
     revision: u64,
-    change: Change,
+    changes: Vec<Change>,
 ) -> Result<(), Error> {
-    let mut settings = catalog.buckets().settings(bucket).await?;
-    if settings.revision != revision {
-        return Err(Error::new(ErrorKind::ConditionFailed, "the settings have changed"));
+    let before = catalog.buckets().settings(bucket).await?;
+    let is_of_rules =
+        changes.iter().any(|it| matches!(it, Change::Lifecycle(_) | Change::Versioning(_)));
+    let mut settings = before.clone();
+    let applied = changes.into_iter().try_for_each(|change| apply(change, &mut settings));
+    if before.revision != revision {
+        if applied.is_err() || settings != before {
+            return Err(Error::new(ErrorKind::ConditionFailed, "the settings have changed"));
+        }
+        return Ok(catalog.confirm_map().await?);
     }
+    applied?;
     let past = (now_ms() / 1000).saturating_sub(policy::CLOCK_SLACK_SECONDS);
-    settings.revoked_urls.retain(|url| url.expires >= past);
-    let is_of_rules = matches!(change, Change::Lifecycle(_) | Change::Versioning(_));
+    settings.revoked_urls.retain(|url| url.expires >= past || !before.revoked_urls.contains(url));
+    validate::at_most("the settings", settings.encoded_len(), MAX_RECORD_BYTES)?;
+    if is_of_rules {
+        settings.lifecycle.iter().try_for_each(|rule| check_rule(bucket, rule))?;
+        copy_to_map(catalog, bucket, &bucket.expiry_rules(&settings)).await?;
+    }
+    Ok(catalog.buckets().replace_settings(bucket, settings).await?)
+}
+
+fn apply(change: Change, settings: &mut BucketSettings) -> Result<(), Error> {
     match change {
         Change::Lifecycle(it) => settings.lifecycle = it.rules,
         Change::Versioning(next) => {
@@ -183,8 +198,9 @@ async fn commit(
                 return Err(Error::new(ErrorKind::Forbidden, reason));
             } else if next.keep_ms == 0 {
                 return Err(invalid("versioning needs a time for which to keep versions"));
+            } else if next != present {
+                settings.pending_versioning = Some(next);
             }
-            settings.pending_versioning = Some(next);
         }
         Change::Document(Document { name, content }) if content.is_empty() => {
             settings.documents.remove(&name);
@@ -193,18 +209,12 @@ async fn commit(
             _ = settings.documents.insert(name, content)
         }
         Change::LogTo(to) => settings.log_to = log::changed(settings.log_to.take(), to),
-        // The feed is in the bucket's own record. The new revision ties the request to this bucket.
-        Change::Feed(true) => {}
+        Change::Feed(true) => settings.pending_feed = !settings.feed,
         Change::Feed(false) => return Err(invalid("a feed ends only with its bucket")),
         Change::RevokeUrl(url) if settings.revoked_urls.contains(&url) => {}
         Change::RevokeUrl(url) => settings.revoked_urls.push(url),
     }
-    validate::at_most("the settings", settings.encoded_len(), MAX_RECORD_BYTES)?;
-    if is_of_rules {
-        settings.lifecycle.iter().try_for_each(|rule| check_rule(bucket, rule))?;
-        copy_rules_to_map(catalog, bucket, &bucket.expiry_rules(&settings)).await?;
-    }
-    Ok(catalog.buckets().replace_settings(bucket, settings).await?)
+    Ok(())
 }
 
 fn check_rule(bucket: BucketName<'_>, rule: &LifecycleRule) -> Result<(), Error> {
@@ -214,27 +224,26 @@ fn check_rule(bucket: BucketName<'_>, rule: &LifecycleRule) -> Result<(), Error>
     validate::at_most("the prefix", rule.prefix.len(), MAX_NAME_BYTES)
 }
 
-/// Makes the map's lifecycle rules for the bucket those of its settings, and those that are
-/// `proposed` for it. It may be repeated at any time.
-async fn copy_rules_to_map(
+/// Gives the map the log and the rules of the bucket's settings, and the rules that are `proposed` for
+/// them. It may be repeated at any time.
+async fn copy_to_map(
     catalog: &Catalog,
     bucket: BucketName<'_>,
     proposed: &[ExpiryRule],
 ) -> Result<(), Error> {
     let edit = |mut map: ClusterMap| async move {
         // Read after the map, so that a later change of both makes this edit begin again.
-        let mut current = catalog.buckets().expiry_rules(bucket).await?;
-        let (before, rules) = (map.policy.expiry_rules.clone(), &mut map.policy.expiry_rules);
-        rules.retain(|rule| !is_lifecycle_of(bucket, rule));
-        rules.extend_from_slice(proposed);
+        let settings = catalog.buckets().settings_if_any(bucket).await?;
         if !proposed.is_empty() {
-            let own = rules.iter().filter(|it| it.tenant == bucket.tenant && !it.id.is_empty());
-            let bytes = own.map(Message::encoded_len).sum();
+            let is_of_tenant = |it: &&ExpiryRule| it.tenant == bucket.tenant && !it.id.is_empty();
+            let others =
+                map.policy.expiry_rules.iter().filter(|it| is_of_tenant(it) && !bucket.owns(it));
+            let bytes = others.chain(proposed).map(Message::encoded_len).sum();
             validate::at_most("the tenant's lifecycle rules", bytes, MAX_TENANT_RULE_BYTES)?;
         }
-        current.retain(|rule| !rules.contains(rule));
-        rules.append(&mut current);
-        if *rules != before {
+        let before = map.policy.clone();
+        bucket.copy(&settings, proposed, &mut map);
+        if map.policy != before {
             sleep(MAP_EDIT_SPACING).await;
         }
         Ok(map)
@@ -243,10 +252,5 @@ async fn copy_rules_to_map(
 }
 
 async fn has_rules(catalog: &Catalog, bucket: BucketName<'_>) -> Result<bool, Error> {
-    let map = catalog.refresh_map().await?;
-    Ok(map.policy.expiry_rules.iter().any(|rule| is_lifecycle_of(bucket, rule)))
-}
-
-fn is_lifecycle_of(bucket: BucketName<'_>, rule: &ExpiryRule) -> bool {
-    !rule.id.is_empty() && (&*rule.tenant, &*rule.bucket) == (bucket.tenant, bucket.name)
+    Ok(catalog.refresh_map().await?.policy.expiry_rules.iter().any(|rule| bucket.owns(rule)))
 }

@@ -13,20 +13,23 @@ const MAX_ROUTE_BYTES: usize = 256;
 /// mirror that is dead or cut off shows as well as one that is slow.
 pub(crate) async fn find(catalog: &Catalog) -> Result<(Vec<MirrorReport>, u64), Error> {
     let (mut worst, mut rows) = (Vec::new(), 0);
-    let scan = catalog.buckets().each_settings(|tenant, settings| {
-        // A row of settings may be a hundred times as large as most rows.
-        rows += 100;
-        for mirror in Report::all_in(&settings) {
-            let at = worst
-                .partition_point(|it: &MirrorReport| it.mirror.lag_seconds >= mirror.lag_seconds);
-            let route = mirror.route[..mirror.route.floor_char_boundary(MAX_ROUTE_BYTES)].into();
-            worst.insert(
-                at,
-                MirrorReport { tenant: tenant.into(), mirror: Report { route, ..mirror } },
-            );
-            worst.truncate(MAX_MIRRORS);
-        }
-    });
+    let scan =
+        catalog.buckets().each_settings(|keelhaul_catalog::BucketName { tenant, .. }, settings| {
+            // A row of settings may be a hundred times as large as most rows.
+            rows += 100;
+            for mirror in Report::all_in(&settings) {
+                let at = worst.partition_point(|it: &MirrorReport| {
+                    it.mirror.lag_seconds >= mirror.lag_seconds
+                });
+                let route =
+                    mirror.route[..mirror.route.floor_char_boundary(MAX_ROUTE_BYTES)].into();
+                worst.insert(
+                    at,
+                    MirrorReport { tenant: tenant.into(), mirror: Report { route, ..mirror } },
+                );
+                worst.truncate(MAX_MIRRORS);
+            }
+        });
     scan.await?;
     Ok((worst, rows))
 }

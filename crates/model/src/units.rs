@@ -22,6 +22,11 @@ pub struct Length(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub Duration);
 
+/// A [`Time`] after which something is deleted. Whoever writes `3m` there may well mean months, so
+/// minutes by themselves are `"3min"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lifetime(pub Duration);
+
 /// Bytes a second, such as `"50KB/s"`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Rate(pub u64);
@@ -151,6 +156,13 @@ fn time(mut text: &str) -> Result<u64, Cause> {
     }
 }
 
+fn lifetime(text: &str) -> Result<u64, Cause> {
+    match split_number(text)? {
+        (_, "m") => Err("m could be minutes or months; write min, or a number of days"),
+        _ => time(text),
+    }
+}
+
 fn is_of_number(character: char) -> bool {
     character.is_ascii_digit() || character == '.'
 }
@@ -234,6 +246,15 @@ written_as_text!(
     |text| time(text).map(Duration::from_nanos).map(Time),
     // In days at most, as lifecycle rules and earlier releases have it.
     |time| print(time.0.as_nanos().try_into().unwrap_or(u64::MAX), &NANOSECONDS[1..], "0s")
+);
+written_as_text!(
+    Lifetime,
+    "a time, such as \"30d\"",
+    |text| lifetime(text).map(Duration::from_nanos).map(Lifetime),
+    |time| match Time(time.0).to_string() {
+        text if text.ends_with('m') => text + "in",
+        text => text,
+    }
 );
 written_as_text!(Rate, "a rate, such as \"50MB/s\"", |text| rate(text).map(Rate), |rate| {
     print(rate.0, BYTES, "0B") + "/s"

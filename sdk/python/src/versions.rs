@@ -35,18 +35,20 @@ pub(crate) fn keep_old(
     })
 }
 
-/// The time to keep in milliseconds, with 0 for off and `None` for ever, and whether it is locked.
+/// The time to keep in milliseconds, with 0 for off and `None` for ever, and whether it is locked. Then
+/// the same two of any pending change.
 #[pyfunction]
 pub(crate) fn bucket_settings(py: Python, client: &Client, bucket: String) -> PyResult<Call> {
     let client = client.pool(py)?;
     Call::new(py, format!("kh://{bucket}"), async move {
-        let versioning = client.bucket_settings(&bucket).await?.versioning.unwrap_or_default();
-        let keep_ms = match KeepOld::from(&versioning) {
-            KeepOld::Off => Some(0),
-            KeepOld::For(_) => Some(versioning.keep_ms),
-            KeepOld::Forever => None,
+        let describe = |versioning: client::Versioning| match KeepOld::from(&versioning) {
+            KeepOld::Off => (Some(0), versioning.locked),
+            KeepOld::For(_) => (Some(versioning.keep_ms), versioning.locked),
+            KeepOld::Forever => (None, versioning.locked),
         };
-        Ok((keep_ms, versioning.locked))
+        let settings = client.bucket_settings(&bucket).await?;
+        let (keep_ms, locked) = describe(settings.versioning.unwrap_or_default());
+        Ok((keep_ms, locked, settings.pending_versioning.map(describe)))
     })
 }
 

@@ -11,6 +11,7 @@ mod records;
 mod restore;
 mod revoking;
 mod rotation;
+mod settings;
 mod tokens;
 
 /// How many passes the keepers have made of a job.

@@ -173,3 +173,14 @@ fn a_backup_of_the_second_format_restores_whole() {
         assert_retained(cluster);
     });
 }
+
+#[test]
+fn o_124_a_change_of_the_second_format_is_finished_and_a_cancelled_rule_stays_so() {
+    opens_whole("195dfb0a-configured", |cluster, _, _| {
+        let show = || cluster.run(&["bucket", "show", "kh://halved", "--json"]);
+        cluster.wait_status("it is in force", |_| show().contains(r#""keep_old":"30d""#));
+        cluster.run(&["bucket", "set", "kh://takes", "--keep-old=1h"]);
+        assert!(!cluster.run(&["admin", "policy"]).contains("expires  kh://takes"));
+        assert_eq!(cluster.run(&["cat", "kh://takes/kept"]), "frames");
+    });
+}

@@ -15,6 +15,7 @@ pub(crate) mod indexes;
 pub(crate) mod leadership;
 pub(crate) mod list;
 pub(crate) mod live;
+mod map_copies;
 pub(crate) mod multipart;
 pub(crate) mod objects;
 mod pinned;

@@ -21,7 +21,7 @@ async fn configure(gateway: &Gateway, versioning: Versioning) {
     let mut settings = gateway.buckets().settings(BUCKET).await.unwrap();
     settings.pending_versioning = Some(versioning);
     gateway.buckets().replace_settings(BUCKET, settings).await.unwrap();
-    gateway.buckets().spread_versioning(BUCKET).await.unwrap();
+    gateway.buckets().finish_pending(BUCKET).await.unwrap();
 }
 
 /// Each entry's name and id, with `x` for a marker and `*` for the latest.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use clap::ArgGroup;
-use keelhaul_client::{Client, KeepOld, Versioning};
+use keelhaul_client::{BucketChange, BucketSettings, Client, KeepOld, LogTo};
 use keelhaul_model::mirror::Report;
 use keelhaul_model::units::Time;
 use serde_json::json;
@@ -50,13 +50,12 @@ enum Command {
     },
 }
 
-/// A folder, or none for `off`.
-#[derive(Clone)]
-struct LogTo(Option<Url>);
-
 fn parse_log_to(text: &str) -> anyhow::Result<LogTo> {
-    let is_off = text.trim().eq_ignore_ascii_case("off");
-    Ok(LogTo(if is_off { None } else { Some(text.parse::<Url>()?.folder()) }))
+    if text.trim().eq_ignore_ascii_case("off") {
+        return Ok(LogTo::default());
+    }
+    let Url { bucket, name: prefix } = text.parse::<Url>()?.folder();
+    Ok(LogTo { bucket, prefix, since_ms: 0 })
 }
 
 pub(crate) async fn run(Args { command, cluster }: Args) -> anyhow::Result<()> {
@@ -65,52 +64,21 @@ pub(crate) async fn run(Args { command, cluster }: Args) -> anyhow::Result<()> {
     let client = cluster.connect()?;
     let done = match command {
         Command::Set { keep_old, lock, feed, ref log_to, .. } => {
-            let all = async {
-                if let Some(LogTo(to)) = log_to {
-                    client
-                        .log_to(&url.bucket, to.as_ref().map(|it| (&*it.bucket, &*it.name)))
-                        .await?;
-                }
-                if feed {
-                    client.add_feed(&url.bucket).await?;
-                }
-                if keep_old.is_some() || lock {
-                    set(&client, &url.bucket, keep_old, lock).await?;
-                }
-                Ok(())
-            };
-            all.await
+            let log_to = log_to.clone();
+            let change = BucketChange { keep_old, lock, feed, log_to };
+            client.change_bucket(&url.bucket, change).await.map_err(Into::into)
         }
         Command::Show { json, .. } => show(&client, &url.bucket, json).await,
     };
     done.with_context(|| url.clone())
 }
 
-async fn set(
-    client: &Client,
-    bucket: &str,
-    time: Option<KeepOld>,
-    lock: bool,
-) -> anyhow::Result<()> {
-    let time = match time {
-        Some(time) => time,
-        None => match KeepOld::from(&versioning(client, bucket).await?) {
-            KeepOld::Off => bail!("it keeps no old versions, so --lock needs --keep-old"),
-            KeepOld::Forever => {
-                bail!("nothing could ever be removed: if you mean that, add --keep-old forever")
-            }
-            time => time,
-        },
-    };
-    Ok(client.keep_old(bucket, time, lock).await?)
-}
-
 async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
     let settings = client.bucket_settings(bucket).await?;
     let versioning = settings.versioning.unwrap_or_default();
     let mirrors = Report::all_in(&settings);
-    let log_to = settings.log_to.map(|to| format!("kh://{}/{}", to.bucket, to.prefix));
-    let feed = client.list_buckets().await?.iter().any(|it| it.name == bucket && it.feed);
+    let (feed, log_to, pending) =
+        (settings.feed, settings.log_to.as_ref().map(place), pending(&settings));
     let (keep_old, locked) = (KeepOld::from(&versioning).to_string(), versioning.locked);
     let retention = versioning.retention_ms.map(|ms| Time(Duration::from_millis(ms)).to_string());
     if json {
@@ -122,6 +90,7 @@ async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
             "s3_retention": retention,
             "log_to": log_to,
             "mirrors": mirrors,
+            "pending": pending,
         }))?);
     }
     let field = |name: &str, value: &str| output::line(format!("{name:<13} {value}"));
@@ -130,10 +99,23 @@ async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
     field("keep old", &keep_old)?;
     field("locked", yes_or_no(locked))?;
     log_to.map_or(Ok(()), |url| field("log to", &url))?;
+    pending.iter().try_for_each(|it| field("pending", it))?;
     mirrors.iter().try_for_each(|it| field("mirror", &it.to_string()))?;
     Ok(retention.map_or(Ok(()), |time| field("S3 retention", &time))?)
 }
 
-async fn versioning(client: &Client, bucket: &str) -> keelhaul_client::Result<Versioning> {
-    Ok(client.bucket_settings(bucket).await?.versioning.unwrap_or_default())
+/// The options of `bucket set` whose changes are under way.
+fn pending(settings: &BucketSettings) -> Vec<String> {
+    let mut options = Vec::new();
+    if let Some(next) = settings.pending_versioning {
+        options.push(format!("--keep-old={}", KeepOld::from(&next)));
+        options.extend(next.locked.then(|| "--lock".into()));
+    }
+    options.extend(settings.pending_feed.then(|| "--feed".into()));
+    options.extend(settings.pending_log_to.iter().map(|to| format!("--log-to={}", place(to))));
+    options
+}
+
+fn place(to: &LogTo) -> String {
+    if to.bucket.is_empty() { "off".into() } else { format!("kh://{}/{}", to.bucket, to.prefix) }
 }

@@ -10,7 +10,7 @@ use keelhaul_model::cluster::{
     ExpiryRule, ExpiryTarget, Maintenance, Policy, PrepareResumption, QuotaRule, Revocation,
     TenantLimits,
 };
-use keelhaul_model::units::{Size, Time};
+use keelhaul_model::units::{Lifetime, Size, Time};
 use keelhaul_node::token::Claims;
 
 use super::token;
@@ -81,7 +81,7 @@ pub(crate) enum Command {
         url: Url,
         /// Such as 12h or 7d
         #[arg(long, value_name = "TIME", required_unless_present = "never")]
-        after: Option<Time>,
+        after: Option<Lifetime>,
         /// Remove the rule
         #[arg(long, conflicts_with = "after")]
         never: bool,
@@ -124,7 +124,11 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
                 after.map_or(0, |time| time.0.as_millis().try_into().unwrap_or(u64::MAX));
             ensure!(never || after_ms > 0, "--after must be at least 1ms");
             let tenant = tenant.unwrap_or_else(own_tenant);
-            Change::Expire(ExpiryRule { tenant, bucket, prefix, after_ms, ..Default::default() })
+            let rule = ExpiryRule { tenant, bucket, prefix, after_ms, ..Default::default() };
+            if never {
+                check_removal(&rule, client.admin_policy(None).await?)?;
+            }
+            Change::Expire(rule)
         }
         Command::ResumeCollection => {
             let seen = prepare_resumption(client).await?.resumption;
@@ -135,6 +139,43 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
     };
     client.admin_policy(Some(change)).await?;
     Ok(())
+}
+
+/// Fails unless an operator has set a rule for exactly that prefix. It names the bucket's other rules,
+/// since they go on deleting.
+fn check_removal(
+    rule: &ExpiryRule,
+    Policy { expiry_rules: mut others, .. }: Policy,
+) -> anyhow::Result<()> {
+    others.retain(|it| {
+        (&it.tenant, &it.bucket, it.target) == (&rule.tenant, &rule.bucket, rule.target)
+            && !it.disabled
+    });
+    let removed = others.extract_if(.., |it| it.prefix == rule.prefix && it.id.is_empty()).count();
+    let overlaps = |it: &&ExpiryRule| {
+        it.prefix.starts_with(&rule.prefix) || rule.prefix.starts_with(&it.prefix)
+    };
+    for other in others.iter().filter(|it| removed == 0 || overlaps(it)) {
+        let whose = if other.id.is_empty() { "" } else { ", by a lifecycle rule of its owner's" };
+        eprintln!("keelhaul: it still expires {}{whose}", describe(other));
+    }
+    ensure!(
+        removed > 0,
+        "`admin expire` has set no rule for exactly that prefix, so nothing has changed"
+    );
+    Ok(())
+}
+
+fn describe(rule: &ExpiryRule) -> String {
+    let what = match rule.target() {
+        ExpiryTarget::Objects => "",
+        ExpiryTarget::OldVersions => "old versions in ",
+        ExpiryTarget::Uploads => "unfinished uploads in ",
+        ExpiryTarget::Markers => "lone delete markers in ",
+    };
+    let url = Url { bucket: rule.bucket.clone(), name: rule.prefix.clone() };
+    let after = Lifetime(Duration::from_millis(rule.after_ms));
+    format!("{what}{url} of {} after {after}", rule.tenant)
 }
 
 /// It is refused until the keeper has audited a restored catalog, which a small one has just after
@@ -181,17 +222,8 @@ fn show(policy: &Policy) -> anyhow::Result<()> {
             rule.subject()
         ))?;
     }
-    let in_force = policy.expiry_rules.iter().filter(|rule| !rule.disabled).cloned();
-    for rule in in_force {
-        let what = match rule.target() {
-            ExpiryTarget::Objects => "",
-            ExpiryTarget::OldVersions => "old versions in ",
-            ExpiryTarget::Uploads => "unfinished uploads in ",
-            ExpiryTarget::Markers => "lone delete markers in ",
-        };
-        let ExpiryRule { tenant, bucket, prefix, after_ms, .. } = rule;
-        let (url, after) = (Url { bucket, name: prefix }, Time::millis(after_ms));
-        output::line(format!("expires  {what}{url} of {tenant} after {after}"))?;
+    for rule in policy.expiry_rules.iter().filter(|rule| !rule.disabled) {
+        output::line(format!("expires  {}", describe(rule)))?;
     }
     for Maintenance { nodes, until_ms, .. } in &policy.maintenance {
         let left = (until_ms / 1000).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());

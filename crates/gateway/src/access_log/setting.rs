@@ -3,19 +3,17 @@
 //! The bucket's settings put changes in order, and gateways go by a copy in the cluster map.
 
 use bytes::Bytes;
-use keelhaul_catalog::{BucketName, Catalog};
+use keelhaul_catalog::BucketName;
 use keelhaul_model::cluster::node_request::{FetchMap, Operation};
-use keelhaul_model::cluster::{AccessLog, ClusterMap};
 use keelhaul_model::object::{LogTo, ReportRefusal};
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
 use prost::Message;
-use tokio::time::sleep;
 
 use crate::call::{Answer, Call};
-use crate::settings::{MAP_EDIT_SPACING, MAX_POLICY_BYTES, MAX_TENANT_RULE_BYTES};
+use crate::revoking;
+use crate::settings::{MAX_POLICY_BYTES, MAX_TENANT_RULE_BYTES};
 use crate::validate::{self, invalid};
-use crate::{policy, revoking};
 
 /// It leaves room in a name for the bucket's, the times and the gateway's.
 const MAX_PREFIX_BYTES: usize = 512;
@@ -34,9 +32,14 @@ pub(crate) async fn check(call: Call<'_>, bucket: BucketName<'_>, to: &LogTo) ->
         ..error.into()
     })?;
     let map = call.gateway.maps.borrow().clone();
-    let others = map.policy.access_logs.iter().filter(|it| !is_of(bucket, it));
+    let others = map.policy.access_logs.iter().filter(|it| !bucket.has_log(it));
     let bytes: usize =
         others.filter(|it| it.tenant == bucket.tenant).map(Message::encoded_len).sum();
+    if bucket.log_in(&map).is_none() {
+        // With room for the names of the tenant and the bucket, and for the time.
+        let policy_bytes = map.policy.encoded_len() + to.encoded_len() + bucket.tenant.len() + 128;
+        validate::at_most("the policy", policy_bytes, MAX_POLICY_BYTES)?;
+    }
     validate::at_most("the tenant's list of logs", bytes + to.encoded_len(), MAX_TENANT_RULE_BYTES)
 }
 
@@ -44,29 +47,6 @@ pub(crate) async fn check(call: Call<'_>, bucket: BucketName<'_>, to: &LogTo) ->
 pub(crate) fn changed(present: Option<LogTo>, wanted: LogTo) -> Option<LogTo> {
     let same = present.filter(|it| (&it.bucket, &it.prefix) == (&wanted.bucket, &wanted.prefix));
     same.or(Some(LogTo { since_ms: now_ms(), ..wanted })).filter(|it| !it.bucket.is_empty())
-}
-
-pub(crate) fn in_force(map: &ClusterMap, bucket: BucketName<'_>) -> Option<LogTo> {
-    map.policy.access_logs.iter().find(|it| is_of(bucket, it))?.to.clone()
-}
-
-/// Makes the map's rule for the bucket that of its settings. It may be repeated at any time.
-pub(crate) async fn copy_to_map(catalog: &Catalog, bucket: BucketName<'_>) -> Result<(), Error> {
-    let edit = |mut map: ClusterMap| async move {
-        // Read after the map, so that a later change of both makes this edit begin again.
-        let to = match catalog.buckets().settings(bucket).await {
-            Err(keelhaul_catalog::Error::BucketNotFound) => None,
-            settings => settings?.log_to,
-        };
-        if to != in_force(&map, bucket) {
-            map.policy.access_logs.retain(|it| !is_of(bucket, it));
-            let (tenant, bucket) = (bucket.tenant.into(), bucket.name.into());
-            map.policy.access_logs.extend(to.is_some().then_some(AccessLog { tenant, bucket, to }));
-            sleep(MAP_EDIT_SPACING).await;
-        }
-        Ok(map)
-    };
-    policy::edit(catalog, MAX_POLICY_BYTES, edit).await.map(drop)
 }
 
 /// Succeeds once every gateway logs as the map says.
@@ -83,8 +63,4 @@ pub(crate) fn report_refusal(call: Call<'_>, report: &ReportRefusal) -> Answer {
         true => Ok(Bytes::new()),
         false => Err(ErrorKind::Forbidden.into()),
     }
-}
-
-fn is_of(bucket: BucketName<'_>, rule: &AccessLog) -> bool {
-    (&*rule.tenant, &*rule.bucket) == (bucket.tenant, bucket.name)
 }

@@ -14,6 +14,7 @@ mod plan_basis;
 mod progress;
 mod repair;
 mod reshard;
+mod settings;
 mod sweep;
 mod usage;
 mod watch;
@@ -57,6 +58,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, usage::Census),
         run(keeper, usage::Quotas),
         run(keeper, mirrors::Mirrors),
+        run(keeper, settings::FinishSettings::default()),
         run(keeper, collect::TrimFeeds),
         run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep::default()),

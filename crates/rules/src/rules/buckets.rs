@@ -113,12 +113,10 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     }
     decide(view, &name, &key, DELETE_BUCKET, Outcome::Done);
     view.remove(Space::Bucket.key(&name));
-    // A later bucket of this name is private and expires nothing. Revoked URLs stay so.
-    if let Some(mut settings) = view.get::<BucketSettings>(&Space::Settings.key(&name))? {
-        settings.documents.clear();
-        settings.lifecycle.clear();
-        (settings.versioning, settings.pending_versioning) = (None, None);
-        settings.revision = settings.revision.saturating_add(1);
+    // A later bucket of this name has none of these settings, but revoked URLs stay so.
+    if let Some(old) = view.get::<BucketSettings>(&Space::Settings.key(&name))? {
+        let (revision, revoked_urls) = (old.revision.saturating_add(1), old.revoked_urls);
+        let settings = BucketSettings { revision, revoked_urls, ..BucketSettings::default() };
         view.put(Space::Settings.key(&name), &settings);
     }
     let generation = marked.generation.saturating_add(1);

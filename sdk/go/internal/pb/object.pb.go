@@ -1206,7 +1206,11 @@ type ObjectInfo struct {
 	// It cannot be removed for this long after it was written (O-136).
 	RetentionMs uint64 `protobuf:"varint,9,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// The id of the version that a Set made it from with no change, or 0.
-	RestoredFrom  uint64 `protobuf:"varint,10,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	RestoredFrom uint64 `protobuf:"varint,10,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	// The date on which its retention ends, if a Retention has named one. It is only shown.
+	RetainUntilMs uint64 `protobuf:"varint,11,opt,name=retain_until_ms,json=retainUntilMs,proto3" json:"retain_until_ms,omitempty"`
+	// Only in the answer to a Copy: the id of the version that was copied, if that is `versioned`.
+	CopiedFrom    uint64 `protobuf:"varint,12,opt,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1315,75 @@ func (x *ObjectInfo) GetRestoredFrom() uint64 {
 	return 0
 }
 
+func (x *ObjectInfo) GetRetainUntilMs() uint64 {
+	if x != nil {
+		return x.RetainUntilMs
+	}
+	return 0
+}
+
+func (x *ObjectInfo) GetCopiedFrom() uint64 {
+	if x != nil {
+		return x.CopiedFrom
+	}
+	return 0
+}
+
+// A date before which a version is not to be removed (O-138).
+type Retention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Unix milliseconds.
+	UntilMs uint64 `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// How far off that is, as the client reckons. This is what the shard counts. 0 if it has passed.
+	LeftMs        uint64 `protobuf:"varint,2,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_object_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Retention) GetUntilMs() uint64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Retention) GetLeftMs() uint64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
 // Stores the stream's body. The client ends it with PutEnd; the answer is Written.
 type Put struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1331,14 +1404,15 @@ type Put struct {
 	// only if they send the same bytes (O-160).
 	Live uint64 `protobuf:"fixed64,10,opt,name=live,proto3" json:"live,omitempty"`
 	// Store the body as a part of a multipart upload. Condition and metadata must be empty.
-	Part          *PartId `protobuf:"bytes,15,opt,name=part,proto3" json:"part,omitempty"`
+	Part          *PartId    `protobuf:"bytes,15,opt,name=part,proto3" json:"part,omitempty"`
+	Retention     *Retention `protobuf:"bytes,16,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_object_proto_msgTypes[9]
+	mi := &file_object_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1424,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[9]
+	mi := &file_object_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1437,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{9}
+	return file_object_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Put) GetBucket() string {
@@ -1443,6 +1517,13 @@ func (x *Put) GetPart() *PartId {
 	return nil
 }
 
+func (x *Put) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 // The HEAD of a Put that resumes: where the body goes on.
 type PutStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1456,7 +1537,7 @@ type PutStart struct {
 
 func (x *PutStart) Reset() {
 	*x = PutStart{}
-	mi := &file_object_proto_msgTypes[10]
+	mi := &file_object_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1549,7 @@ func (x *PutStart) String() string {
 func (*PutStart) ProtoMessage() {}
 
 func (x *PutStart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[10]
+	mi := &file_object_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1562,7 @@ func (x *PutStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutStart.ProtoReflect.Descriptor instead.
 func (*PutStart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{10}
+	return file_object_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutStart) GetSaved() *Progress {
@@ -1512,7 +1593,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_object_proto_msgTypes[11]
+	mi := &file_object_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1605,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[11]
+	mi := &file_object_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1618,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{11}
+	return file_object_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetSize() uint64 {
@@ -1571,7 +1652,7 @@ type CheckpointWanted struct {
 
 func (x *CheckpointWanted) Reset() {
 	*x = CheckpointWanted{}
-	mi := &file_object_proto_msgTypes[12]
+	mi := &file_object_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1664,7 @@ func (x *CheckpointWanted) String() string {
 func (*CheckpointWanted) ProtoMessage() {}
 
 func (x *CheckpointWanted) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[12]
+	mi := &file_object_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1677,7 @@ func (x *CheckpointWanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointWanted.ProtoReflect.Descriptor instead.
 func (*CheckpointWanted) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{12}
+	return file_object_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointWanted) GetSize() uint64 {
@@ -1618,7 +1699,7 @@ type PutEnd struct {
 
 func (x *PutEnd) Reset() {
 	*x = PutEnd{}
-	mi := &file_object_proto_msgTypes[13]
+	mi := &file_object_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1711,7 @@ func (x *PutEnd) String() string {
 func (*PutEnd) ProtoMessage() {}
 
 func (x *PutEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[13]
+	mi := &file_object_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1724,7 @@ func (x *PutEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutEnd.ProtoReflect.Descriptor instead.
 func (*PutEnd) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{13}
+	return file_object_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutEnd) GetSize() uint64 {
@@ -1681,7 +1762,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_object_proto_msgTypes[14]
+	mi := &file_object_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1774,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[14]
+	mi := &file_object_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1787,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{14}
+	return file_object_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Written) GetVersion() uint64 {
@@ -1759,7 +1840,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_object_proto_msgTypes[15]
+	mi := &file_object_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1852,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[15]
+	mi := &file_object_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1865,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{15}
+	return file_object_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Range) GetKind() isRange_Kind {
@@ -1864,7 +1945,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_object_proto_msgTypes[16]
+	mi := &file_object_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1957,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[16]
+	mi := &file_object_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1970,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{16}
+	return file_object_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Get) GetBucket() string {
@@ -1958,7 +2039,7 @@ type GetStart struct {
 
 func (x *GetStart) Reset() {
 	*x = GetStart{}
-	mi := &file_object_proto_msgTypes[17]
+	mi := &file_object_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2051,7 @@ func (x *GetStart) String() string {
 func (*GetStart) ProtoMessage() {}
 
 func (x *GetStart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[17]
+	mi := &file_object_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2064,7 @@ func (x *GetStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStart.ProtoReflect.Descriptor instead.
 func (*GetStart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{17}
+	return file_object_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStart) GetObject() *ObjectInfo {
@@ -2039,7 +2120,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2132,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2145,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{18}
+	return file_object_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Follow) GetBucket() string {
@@ -2118,7 +2199,7 @@ type FollowStart struct {
 
 func (x *FollowStart) Reset() {
 	*x = FollowStart{}
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2211,7 @@ func (x *FollowStart) String() string {
 func (*FollowStart) ProtoMessage() {}
 
 func (x *FollowStart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2224,7 @@ func (x *FollowStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowStart.ProtoReflect.Descriptor instead.
 func (*FollowStart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{19}
+	return file_object_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FollowStart) GetUpload() []byte {
@@ -2188,7 +2269,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2281,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2294,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{20}
+	return file_object_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Head) GetBucket() string {
@@ -2255,7 +2336,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2348,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2361,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{21}
+	return file_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Probe) GetBucket() string {
@@ -2308,7 +2389,7 @@ type Probed struct {
 
 func (x *Probed) Reset() {
 	*x = Probed{}
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2401,7 @@ func (x *Probed) String() string {
 func (*Probed) ProtoMessage() {}
 
 func (x *Probed) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2414,7 @@ func (x *Probed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probed.ProtoReflect.Descriptor instead.
 func (*Probed) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22}
+	return file_object_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Probed) GetObject() *ObjectInfo {
@@ -2365,7 +2446,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2458,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2471,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Delete) GetBucket() string {
@@ -2441,7 +2522,7 @@ type Deleted struct {
 
 func (x *Deleted) Reset() {
 	*x = Deleted{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2534,7 @@ func (x *Deleted) String() string {
 func (*Deleted) ProtoMessage() {}
 
 func (x *Deleted) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2547,7 @@ func (x *Deleted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deleted.ProtoReflect.Descriptor instead.
 func (*Deleted) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Deleted) GetVersion() uint64 {
@@ -2496,14 +2577,16 @@ type Set struct {
 	// As in Copy.
 	BasedOn *uint64 `protobuf:"varint,6,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
 	// Stands for `edit` when attempts are compared (O-71).
-	Purpose       *uint64 `protobuf:"fixed64,7,opt,name=purpose,proto3,oneof" json:"purpose,omitempty"`
+	Purpose *uint64 `protobuf:"fixed64,7,opt,name=purpose,proto3,oneof" json:"purpose,omitempty"`
+	// For the new version, or with `Edit.in_place`, in place of an earlier date.
+	Retention     *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2598,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2611,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Set) GetBucket() string {
@@ -2580,6 +2663,13 @@ func (x *Set) GetPurpose() uint64 {
 	return 0
 }
 
+func (x *Set) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 // What a Set does.
 type Edit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2607,7 +2697,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2709,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2722,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Edit) GetVersionId() uint64 {
@@ -2711,7 +2801,7 @@ type RemoveVersion struct {
 
 func (x *RemoveVersion) Reset() {
 	*x = RemoveVersion{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2813,7 @@ func (x *RemoveVersion) String() string {
 func (*RemoveVersion) ProtoMessage() {}
 
 func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2826,7 @@ func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveVersion.ProtoReflect.Descriptor instead.
 func (*RemoveVersion) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveVersion) GetBucket() string {
@@ -2777,7 +2867,7 @@ type VersionRemoved struct {
 
 func (x *VersionRemoved) Reset() {
 	*x = VersionRemoved{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2879,7 @@ func (x *VersionRemoved) String() string {
 func (*VersionRemoved) ProtoMessage() {}
 
 func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2892,7 @@ func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRemoved.ProtoReflect.Descriptor instead.
 func (*VersionRemoved) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VersionRemoved) GetFound() bool {
@@ -2834,7 +2924,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2936,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2949,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListVersions) GetList() *List {
@@ -2897,7 +2987,7 @@ type VersionEntry struct {
 
 func (x *VersionEntry) Reset() {
 	*x = VersionEntry{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2999,7 @@ func (x *VersionEntry) String() string {
 func (*VersionEntry) ProtoMessage() {}
 
 func (x *VersionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3012,7 @@ func (x *VersionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionEntry.ProtoReflect.Descriptor instead.
 func (*VersionEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VersionEntry) GetName() string {
@@ -2967,7 +3057,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3069,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3082,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VersionPage) GetEntries() []*VersionEntry {
@@ -3035,7 +3125,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3137,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3150,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *List) GetBucket() string {
@@ -3117,7 +3207,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3219,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3232,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPage) GetEntries() []*ListPage_Entry {
@@ -3180,7 +3270,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3282,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3295,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Watch) GetBucket() string {
@@ -3291,7 +3381,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3393,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3406,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Change) GetName() string {
@@ -3375,7 +3465,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3477,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3490,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -3443,14 +3533,15 @@ type Copy struct {
 	// Stands for `metadata` and `source_condition` when attempts are compared (O-71).
 	Purpose *uint64 `protobuf:"fixed64,11,opt,name=purpose,proto3,oneof" json:"purpose,omitempty"`
 	// As `version_id` in Get.
-	SourceVersionId *uint64 `protobuf:"varint,12,opt,name=source_version_id,json=sourceVersionId,proto3,oneof" json:"source_version_id,omitempty"`
+	SourceVersionId *uint64    `protobuf:"varint,12,opt,name=source_version_id,json=sourceVersionId,proto3,oneof" json:"source_version_id,omitempty"`
+	Retention       *Retention `protobuf:"bytes,13,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3553,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3566,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Copy) GetBucket() string {
@@ -3562,6 +3653,13 @@ func (x *Copy) GetSourceVersionId() uint64 {
 	return 0
 }
 
+func (x *Copy) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 // Begins a multipart upload. The answer is MultipartCreated.
 type CreateMultipart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3573,14 +3671,17 @@ type CreateMultipart struct {
 	// Returned with the upload, for whoever writes its parts.
 	Tag *Tag `protobuf:"bytes,5,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The upload stands in for a Put that has this key, and is kept only as long as a checkpoint.
-	ForPut        bool `protobuf:"varint,6,opt,name=for_put,json=forPut,proto3" json:"for_put,omitempty"`
+	ForPut bool `protobuf:"varint,6,opt,name=for_put,json=forPut,proto3" json:"for_put,omitempty"`
+	// These two hold for whichever completion ends the upload, beside its own.
+	Condition     *Condition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
+	Retention     *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateMultipart) Reset() {
 	*x = CreateMultipart{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3693,7 @@ func (x *CreateMultipart) String() string {
 func (*CreateMultipart) ProtoMessage() {}
 
 func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3706,7 @@ func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMultipart.ProtoReflect.Descriptor instead.
 func (*CreateMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateMultipart) GetBucket() string {
@@ -3650,6 +3751,20 @@ func (x *CreateMultipart) GetForPut() bool {
 	return false
 }
 
+func (x *CreateMultipart) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *CreateMultipart) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 type MultipartCreated struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes. With `for_put`, empty if the key has a result or a checkpoint: send the Put.
@@ -3660,7 +3775,7 @@ type MultipartCreated struct {
 
 func (x *MultipartCreated) Reset() {
 	*x = MultipartCreated{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3787,7 @@ func (x *MultipartCreated) String() string {
 func (*MultipartCreated) ProtoMessage() {}
 
 func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3800,7 @@ func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartCreated.ProtoReflect.Descriptor instead.
 func (*MultipartCreated) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MultipartCreated) GetId() []byte {
@@ -3707,7 +3822,7 @@ type PartId struct {
 
 func (x *PartId) Reset() {
 	*x = PartId{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3834,7 @@ func (x *PartId) String() string {
 func (*PartId) ProtoMessage() {}
 
 func (x *PartId) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3847,7 @@ func (x *PartId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartId.ProtoReflect.Descriptor instead.
 func (*PartId) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartId) GetMultipart() []byte {
@@ -3765,14 +3880,17 @@ type CompleteMultipart struct {
 	Whole *Progress `protobuf:"bytes,8,opt,name=whole,proto3" json:"whole,omitempty"`
 	Tag   *Tag      `protobuf:"bytes,9,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The version of this same object that some parts were copied from. No other is replaced.
-	BasedOn       *uint64 `protobuf:"varint,10,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
+	BasedOn *uint64 `protobuf:"varint,10,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
+	// The upload must have no other part (O-65).
+	AllParts      bool       `protobuf:"varint,11,opt,name=all_parts,json=allParts,proto3" json:"all_parts,omitempty"`
+	Retention     *Retention `protobuf:"bytes,12,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteMultipart) Reset() {
 	*x = CompleteMultipart{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3902,7 @@ func (x *CompleteMultipart) String() string {
 func (*CompleteMultipart) ProtoMessage() {}
 
 func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3915,7 @@ func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMultipart.ProtoReflect.Descriptor instead.
 func (*CompleteMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CompleteMultipart) GetBucket() string {
@@ -3870,6 +3988,20 @@ func (x *CompleteMultipart) GetBasedOn() uint64 {
 	return 0
 }
 
+func (x *CompleteMultipart) GetAllParts() bool {
+	if x != nil {
+		return x.AllParts
+	}
+	return false
+}
+
+func (x *CompleteMultipart) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 // Ends a multipart upload, and frees its parts. The answer is empty.
 type AbortMultipart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3883,7 +4015,7 @@ type AbortMultipart struct {
 
 func (x *AbortMultipart) Reset() {
 	*x = AbortMultipart{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +4027,7 @@ func (x *AbortMultipart) String() string {
 func (*AbortMultipart) ProtoMessage() {}
 
 func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +4040,7 @@ func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMultipart.ProtoReflect.Descriptor instead.
 func (*AbortMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AbortMultipart) GetBucket() string {
@@ -3955,7 +4087,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4099,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4112,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListParts) GetBucket() string {
@@ -4032,7 +4164,7 @@ type PartInfo struct {
 
 func (x *PartInfo) Reset() {
 	*x = PartInfo{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4176,7 @@ func (x *PartInfo) String() string {
 func (*PartInfo) ProtoMessage() {}
 
 func (x *PartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4189,7 @@ func (x *PartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartInfo.ProtoReflect.Descriptor instead.
 func (*PartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PartInfo) GetNumber() uint32 {
@@ -4107,7 +4239,7 @@ type PartPage struct {
 
 func (x *PartPage) Reset() {
 	*x = PartPage{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4251,7 @@ func (x *PartPage) String() string {
 func (*PartPage) ProtoMessage() {}
 
 func (x *PartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4264,7 @@ func (x *PartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartPage.ProtoReflect.Descriptor instead.
 func (*PartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PartPage) GetUpload() *MultipartInfo {
@@ -4158,18 +4290,20 @@ func (x *PartPage) GetMore() bool {
 
 // A multipart upload that has not ended.
 type MultipartInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	CreatedMs     uint64                 `protobuf:"varint,3,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	Tag           *Tag                   `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id        []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	CreatedMs uint64                 `protobuf:"varint,3,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	Tag       *Tag                   `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The `version` that the object had when the upload began, or 0 if there was none. Absent if unknown.
+	BegunOn       *uint64 `protobuf:"varint,5,opt,name=begun_on,json=begunOn,proto3,oneof" json:"begun_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MultipartInfo) Reset() {
 	*x = MultipartInfo{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4181,7 +4315,7 @@ func (x *MultipartInfo) String() string {
 func (*MultipartInfo) ProtoMessage() {}
 
 func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4194,7 +4328,7 @@ func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartInfo.ProtoReflect.Descriptor instead.
 func (*MultipartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MultipartInfo) GetName() string {
@@ -4225,6 +4359,13 @@ func (x *MultipartInfo) GetTag() *Tag {
 	return nil
 }
 
+func (x *MultipartInfo) GetBegunOn() uint64 {
+	if x != nil && x.BegunOn != nil {
+		return *x.BegunOn
+	}
+	return 0
+}
+
 // Reads one page of a bucket's multipart uploads, in order of name and then of id. The body is a
 // MultipartPage; the answer is empty.
 type ListMultiparts struct {
@@ -4240,7 +4381,7 @@ type ListMultiparts struct {
 
 func (x *ListMultiparts) Reset() {
 	*x = ListMultiparts{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4393,7 @@ func (x *ListMultiparts) String() string {
 func (*ListMultiparts) ProtoMessage() {}
 
 func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4406,7 @@ func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultiparts.ProtoReflect.Descriptor instead.
 func (*ListMultiparts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListMultiparts) GetBucket() string {
@@ -4308,7 +4449,7 @@ type MultipartPage struct {
 
 func (x *MultipartPage) Reset() {
 	*x = MultipartPage{}
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4461,7 @@ func (x *MultipartPage) String() string {
 func (*MultipartPage) ProtoMessage() {}
 
 func (x *MultipartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4474,7 @@ func (x *MultipartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartPage.ProtoReflect.Descriptor instead.
 func (*MultipartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MultipartPage) GetUploads() []*MultipartInfo {
@@ -4364,7 +4505,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4376,7 +4517,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4389,7 +4530,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{49}
+	return file_object_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CreateBucket) GetBucket() string {
@@ -4425,7 +4566,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4437,7 +4578,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4450,7 +4591,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{50}
+	return file_object_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DeleteBucket) GetBucket() string {
@@ -4477,7 +4618,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4630,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4643,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{51}
+	return file_object_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListBuckets) GetStartAfter() string {
@@ -4524,7 +4665,7 @@ type BucketInfo struct {
 
 func (x *BucketInfo) Reset() {
 	*x = BucketInfo{}
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4536,7 +4677,7 @@ func (x *BucketInfo) String() string {
 func (*BucketInfo) ProtoMessage() {}
 
 func (x *BucketInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4549,7 +4690,7 @@ func (x *BucketInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketInfo.ProtoReflect.Descriptor instead.
 func (*BucketInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{52}
+	return file_object_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BucketInfo) GetName() string {
@@ -4584,7 +4725,7 @@ type BucketPage struct {
 
 func (x *BucketPage) Reset() {
 	*x = BucketPage{}
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4737,7 @@ func (x *BucketPage) String() string {
 func (*BucketPage) ProtoMessage() {}
 
 func (x *BucketPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4750,7 @@ func (x *BucketPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPage.ProtoReflect.Descriptor instead.
 func (*BucketPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{53}
+	return file_object_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BucketPage) GetBuckets() []*BucketInfo {
@@ -4636,7 +4777,7 @@ type ListUsage struct {
 
 func (x *ListUsage) Reset() {
 	*x = ListUsage{}
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4648,7 +4789,7 @@ func (x *ListUsage) String() string {
 func (*ListUsage) ProtoMessage() {}
 
 func (x *ListUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4661,7 +4802,7 @@ func (x *ListUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsage.ProtoReflect.Descriptor instead.
 func (*ListUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{54}
+	return file_object_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListUsage) GetStartAfter() string {
@@ -4686,7 +4827,7 @@ type UsagePage struct {
 
 func (x *UsagePage) Reset() {
 	*x = UsagePage{}
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4839,7 @@ func (x *UsagePage) String() string {
 func (*UsagePage) ProtoMessage() {}
 
 func (x *UsagePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4852,7 @@ func (x *UsagePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsagePage.ProtoReflect.Descriptor instead.
 func (*UsagePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{55}
+	return file_object_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsagePage) GetBuckets() []*BucketUsage {
@@ -4753,7 +4894,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4906,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4919,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{56}
+	return file_object_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BucketUsage) GetName() string {
@@ -4820,7 +4961,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4832,7 +4973,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +4986,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{57}
+	return file_object_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Usage) GetObjects() uint64 {
@@ -4903,7 +5044,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5056,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5069,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{58}
+	return file_object_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Quota) GetSpaceBytes() uint64 {
@@ -4959,14 +5100,16 @@ type ConfigureBucket struct {
 	//	*ConfigureBucket_Versioning
 	//	*ConfigureBucket_LogTo
 	//	*ConfigureBucket_Feed
-	Change        isConfigureBucket_Change `protobuf_oneof:"change"`
+	Change isConfigureBucket_Change `protobuf_oneof:"change"`
+	// More changes, for the same commit. Only their `change` counts.
+	Together      []*ConfigureBucket `protobuf:"bytes,8,rep,name=together,proto3" json:"together,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5121,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5134,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{59}
+	return file_object_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ConfigureBucket) GetBucket() string {
@@ -5069,6 +5212,13 @@ func (x *ConfigureBucket) GetFeed() bool {
 	return false
 }
 
+func (x *ConfigureBucket) GetTogether() []*ConfigureBucket {
+	if x != nil {
+		return x.Together
+	}
+	return nil
+}
+
 type isConfigureBucket_Change interface {
 	isConfigureBucket_Change()
 }
@@ -5122,19 +5272,27 @@ type BucketSettings struct {
 	Lifecycle   []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
 	// Absent if the bucket has never kept versions.
 	Versioning *Versioning `protobuf:"bytes,5,opt,name=versioning,proto3" json:"versioning,omitempty"`
-	// A change that is under way or was cut short, and may be in force for some names.
+	// A change that is under way, and may be in force for some names. The cluster will finish it (O-124).
 	PendingVersioning *Versioning `protobuf:"bytes,6,opt,name=pending_versioning,json=pendingVersioning,proto3" json:"pending_versioning,omitempty"`
 	// Absent if the bucket has no access log.
 	LogTo *LogTo `protobuf:"bytes,20,opt,name=log_to,json=logTo,proto3" json:"log_to,omitempty"`
 	// The operator has declared that all the cluster's disks are encrypted. It is not stored.
 	EncryptedDisks bool `protobuf:"varint,7,opt,name=encrypted_disks,json=encryptedDisks,proto3" json:"encrypted_disks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It keeps a feed of its changes.
+	Feed bool `protobuf:"varint,8,opt,name=feed,proto3" json:"feed,omitempty"`
+	// A feed is being added.
+	PendingFeed bool `protobuf:"varint,9,opt,name=pending_feed,json=pendingFeed,proto3" json:"pending_feed,omitempty"`
+	// What `log_to` is being changed to; with no bucket, it is being turned off. It is not stored.
+	PendingLogTo *LogTo `protobuf:"bytes,10,opt,name=pending_log_to,json=pendingLogTo,proto3" json:"pending_log_to,omitempty"`
+	// For the cluster's own use: its map follows these settings. Before catalog format 3, the map prevailed.
+	LeadsMap      bool `protobuf:"varint,11,opt,name=leads_map,json=leadsMap,proto3" json:"leads_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5146,7 +5304,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5159,7 +5317,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{60}
+	return file_object_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -5218,6 +5376,34 @@ func (x *BucketSettings) GetEncryptedDisks() bool {
 	return false
 }
 
+func (x *BucketSettings) GetFeed() bool {
+	if x != nil {
+		return x.Feed
+	}
+	return false
+}
+
+func (x *BucketSettings) GetPendingFeed() bool {
+	if x != nil {
+		return x.PendingFeed
+	}
+	return false
+}
+
+func (x *BucketSettings) GetPendingLogTo() *LogTo {
+	if x != nil {
+		return x.PendingLogTo
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetLeadsMap() bool {
+	if x != nil {
+		return x.LeadsMap
+	}
+	return false
+}
+
 // How a bucket keeps the versions that are replaced or deleted (O-130).
 type Versioning struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5235,7 +5421,7 @@ type Versioning struct {
 
 func (x *Versioning) Reset() {
 	*x = Versioning{}
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5433,7 @@ func (x *Versioning) String() string {
 func (*Versioning) ProtoMessage() {}
 
 func (x *Versioning) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5260,7 +5446,7 @@ func (x *Versioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versioning.ProtoReflect.Descriptor instead.
 func (*Versioning) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{61}
+	return file_object_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Versioning) GetKeepMs() uint64 {
@@ -5305,7 +5491,7 @@ type LogTo struct {
 
 func (x *LogTo) Reset() {
 	*x = LogTo{}
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5317,7 +5503,7 @@ func (x *LogTo) String() string {
 func (*LogTo) ProtoMessage() {}
 
 func (x *LogTo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5330,7 +5516,7 @@ func (x *LogTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTo.ProtoReflect.Descriptor instead.
 func (*LogTo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{62}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LogTo) GetBucket() string {
@@ -5368,7 +5554,7 @@ type Via struct {
 
 func (x *Via) Reset() {
 	*x = Via{}
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5566,7 @@ func (x *Via) String() string {
 func (*Via) ProtoMessage() {}
 
 func (x *Via) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5579,7 @@ func (x *Via) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Via.ProtoReflect.Descriptor instead.
 func (*Via) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{63}
+	return file_object_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Via) GetAddress() string {
@@ -5432,7 +5618,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5444,7 +5630,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5457,7 +5643,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{64}
+	return file_object_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReportRefusal) GetBucket() string {
@@ -5500,7 +5686,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5698,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5711,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{65}
+	return file_object_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -5563,7 +5749,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5575,7 +5761,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5588,7 +5774,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{66}
+	return file_object_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -5649,7 +5835,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5661,7 +5847,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5674,7 +5860,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{67}
+	return file_object_proto_rawDescGZIP(), []int{68}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -5688,7 +5874,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5700,7 +5886,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5713,7 +5899,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{68}
+	return file_object_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AdminView) GetText() string {
@@ -5734,7 +5920,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5746,7 +5932,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5759,7 +5945,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{69}
+	return file_object_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -5773,14 +5959,16 @@ func (x *AdminApply) GetClusterId() string {
 type AdminPolicy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded `keelhaul.cluster.PolicyChange`, or nothing.
-	Change        []byte `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Change []byte `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// Of the policy that the change is for, so that a late copy of it cannot undo a newer change.
+	Revision      *uint64 `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5792,7 +5980,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5805,7 +5993,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{70}
+	return file_object_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -5813,6 +6001,13 @@ func (x *AdminPolicy) GetChange() []byte {
 		return x.Change
 	}
 	return nil
+}
+
+func (x *AdminPolicy) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 // From `start` up to, but not including, `end`.
@@ -5826,7 +6021,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5838,7 +6033,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5851,7 +6046,7 @@ func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range_Bounded.ProtoReflect.Descriptor instead.
 func (*Range_Bounded) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{15, 0}
+	return file_object_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Range_Bounded) GetStart() uint64 {
@@ -5879,7 +6074,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5891,7 +6086,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5904,7 +6099,7 @@ func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage_Entry.ProtoReflect.Descriptor instead.
 func (*ListPage_Entry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33, 0}
+	return file_object_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *ListPage_Entry) GetName() string {
@@ -5932,7 +6127,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[74]
+	mi := &file_object_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5944,7 +6139,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[74]
+	mi := &file_object_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5957,7 +6152,7 @@ func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Document.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Document) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{59, 0}
+	return file_object_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *ConfigureBucket_Document) GetName() string {
@@ -5984,7 +6179,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5996,7 +6191,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6009,7 +6204,7 @@ func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Lifecycle.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Lifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{59, 1}
+	return file_object_proto_rawDescGZIP(), []int{60, 1}
 }
 
 func (x *ConfigureBucket_Lifecycle) GetRules() []*LifecycleRule {
@@ -6117,7 +6312,7 @@ const file_object_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"1\n" +
 	"\x03Tag\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\fR\x06detail\"\xe1\x02\n" +
+	"\x06detail\x18\x02 \x01(\fR\x06detail\"\xaa\x03\n" +
 	"\n" +
 	"ObjectInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -6131,7 +6326,13 @@ const file_object_proto_rawDesc = "" +
 	"\tversioned\x18\b \x01(\bR\tversioned\x12!\n" +
 	"\fretention_ms\x18\t \x01(\x04R\vretentionMs\x12#\n" +
 	"\rrestored_from\x18\n" +
-	" \x01(\x04R\frestoredFrom\"\x83\x03\n" +
+	" \x01(\x04R\frestoredFrom\x12&\n" +
+	"\x0fretain_until_ms\x18\v \x01(\x04R\rretainUntilMs\x12\x1f\n" +
+	"\vcopied_from\x18\f \x01(\x04R\n" +
+	"copiedFrom\"?\n" +
+	"\tRetention\x12\x19\n" +
+	"\buntil_ms\x18\x01 \x01(\x04R\auntilMs\x12\x17\n" +
+	"\aleft_ms\x18\x02 \x01(\x04R\x06leftMs\"\xbd\x03\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -6145,7 +6346,8 @@ const file_object_proto_rawDesc = "" +
 	"start_over\x18\t \x01(\bR\tstartOver\x12\x12\n" +
 	"\x04live\x18\n" +
 	" \x01(\x06R\x04live\x12+\n" +
-	"\x04part\x18\x0f \x01(\v2\x17.keelhaul.object.PartIdR\x04partB\a\n" +
+	"\x04part\x18\x0f \x01(\v2\x17.keelhaul.object.PartIdR\x04part\x128\n" +
+	"\tretention\x18\x10 \x01(\v2\x1a.keelhaul.object.RetentionR\tretentionB\a\n" +
 	"\x05_size\"O\n" +
 	"\bPutStart\x12/\n" +
 	"\x05saved\x18\x01 \x01(\v2\x19.keelhaul.object.ProgressR\x05saved\x12\x12\n" +
@@ -6228,7 +6430,7 @@ const file_object_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x88\x01\x01\x123\n" +
 	"\x06marker\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06markerB\n" +
 	"\n" +
-	"\b_version\"\xa1\x02\n" +
+	"\b_version\"\xdb\x02\n" +
 	"\x03Set\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -6236,7 +6438,8 @@ const file_object_proto_rawDesc = "" +
 	"\tcondition\x18\x04 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12)\n" +
 	"\x04edit\x18\x05 \x01(\v2\x15.keelhaul.object.EditR\x04edit\x12\x1e\n" +
 	"\bbased_on\x18\x06 \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12\x1d\n" +
-	"\apurpose\x18\a \x01(\x06H\x01R\apurpose\x88\x01\x01B\v\n" +
+	"\apurpose\x18\a \x01(\x06H\x01R\apurpose\x88\x01\x01\x128\n" +
+	"\tretention\x18\b \x01(\v2\x1a.keelhaul.object.RetentionR\tretentionB\v\n" +
 	"\t_based_onB\n" +
 	"\n" +
 	"\b_purpose\"\x94\x03\n" +
@@ -6315,7 +6518,7 @@ const file_object_proto_rawDesc = "" +
 	"ChangePage\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.keelhaul.object.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xaa\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xe4\x04\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -6330,23 +6533,26 @@ const file_object_proto_rawDesc = "" +
 	"\x03tag\x18\n" +
 	" \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x1d\n" +
 	"\apurpose\x18\v \x01(\x06H\x01R\apurpose\x88\x01\x01\x12/\n" +
-	"\x11source_version_id\x18\f \x01(\x04H\x02R\x0fsourceVersionId\x88\x01\x01B\v\n" +
+	"\x11source_version_id\x18\f \x01(\x04H\x02R\x0fsourceVersionId\x88\x01\x01\x128\n" +
+	"\tretention\x18\r \x01(\v2\x1a.keelhaul.object.RetentionR\tretentionB\v\n" +
 	"\t_based_onB\n" +
 	"\n" +
 	"\b_purposeB\x14\n" +
-	"\x12_source_version_id\"\xe8\x01\n" +
+	"\x12_source_version_id\"\xdc\x02\n" +
 	"\x0fCreateMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
 	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\x125\n" +
 	"\bmetadata\x18\x04 \x01(\v2\x19.keelhaul.object.MetadataR\bmetadata\x12&\n" +
 	"\x03tag\x18\x05 \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x17\n" +
-	"\afor_put\x18\x06 \x01(\bR\x06forPut\"\"\n" +
+	"\afor_put\x18\x06 \x01(\bR\x06forPut\x128\n" +
+	"\tcondition\x18\a \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x128\n" +
+	"\tretention\x18\b \x01(\v2\x1a.keelhaul.object.RetentionR\tretention\"\"\n" +
 	"\x10MultipartCreated\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\">\n" +
 	"\x06PartId\x12\x1c\n" +
 	"\tmultipart\x18\x01 \x01(\fR\tmultipart\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\x8f\x03\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xe6\x03\n" +
 	"\x11CompleteMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
@@ -6358,7 +6564,9 @@ const file_object_proto_rawDesc = "" +
 	"\x05whole\x18\b \x01(\v2\x19.keelhaul.object.ProgressR\x05whole\x12&\n" +
 	"\x03tag\x18\t \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x1e\n" +
 	"\bbased_on\x18\n" +
-	" \x01(\x04H\x00R\abasedOn\x88\x01\x01B\v\n" +
+	" \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12\x1b\n" +
+	"\tall_parts\x18\v \x01(\bR\ballParts\x128\n" +
+	"\tretention\x18\f \x01(\v2\x1a.keelhaul.object.RetentionR\tretentionB\v\n" +
 	"\t_based_on\"\x7f\n" +
 	"\x0eAbortMultipart\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
@@ -6381,13 +6589,15 @@ const file_object_proto_rawDesc = "" +
 	"\bPartPage\x126\n" +
 	"\x06upload\x18\x01 \x01(\v2\x1e.keelhaul.object.MultipartInfoR\x06upload\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.keelhaul.object.PartInfoR\x05parts\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"z\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xa7\x01\n" +
 	"\rMultipartInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x03 \x01(\x04R\tcreatedMs\x12&\n" +
-	"\x03tag\x18\x04 \x01(\v2\x14.keelhaul.object.TagR\x03tag\"z\n" +
+	"\x03tag\x18\x04 \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x1e\n" +
+	"\bbegun_on\x18\x05 \x01(\x04H\x00R\abegunOn\x88\x01\x01B\v\n" +
+	"\t_begun_on\"z\n" +
 	"\x0eListMultiparts\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1d\n" +
@@ -6442,7 +6652,7 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\xb7\x04\n" +
+	"\b_objects\"\xf5\x04\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -6454,14 +6664,15 @@ const file_object_proto_rawDesc = "" +
 	"versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningH\x00R\n" +
 	"versioning\x12/\n" +
 	"\x06log_to\x18\x14 \x01(\v2\x16.keelhaul.object.LogToH\x00R\x05logTo\x12\x14\n" +
-	"\x04feed\x18\a \x01(\bH\x00R\x04feed\x1a8\n" +
+	"\x04feed\x18\a \x01(\bH\x00R\x04feed\x12<\n" +
+	"\btogether\x18\b \x03(\v2 .keelhaul.object.ConfigureBucketR\btogether\x1a8\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x1aA\n" +
 	"\tLifecycle\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
 	"\x06changeB\v\n" +
-	"\t_revision\"\x97\x04\n" +
+	"\t_revision\"\xa9\x05\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
@@ -6472,7 +6683,12 @@ const file_object_proto_rawDesc = "" +
 	"versioning\x12J\n" +
 	"\x12pending_versioning\x18\x06 \x01(\v2\x1b.keelhaul.object.VersioningR\x11pendingVersioning\x12-\n" +
 	"\x06log_to\x18\x14 \x01(\v2\x16.keelhaul.object.LogToR\x05logTo\x12'\n" +
-	"\x0fencrypted_disks\x18\a \x01(\bR\x0eencryptedDisks\x1a<\n" +
+	"\x0fencrypted_disks\x18\a \x01(\bR\x0eencryptedDisks\x12\x12\n" +
+	"\x04feed\x18\b \x01(\bR\x04feed\x12!\n" +
+	"\fpending_feed\x18\t \x01(\bR\vpendingFeed\x12<\n" +
+	"\x0epending_log_to\x18\n" +
+	" \x01(\v2\x16.keelhaul.object.LogToR\fpendingLogTo\x12\x1b\n" +
+	"\tleads_map\x18\v \x01(\bR\bleadsMap\x1a<\n" +
 	"\x0eDocumentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x94\x01\n" +
@@ -6517,9 +6733,11 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"AdminApply\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"%\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"S\n" +
 	"\vAdminPolicy\x12\x16\n" +
-	"\x06change\x18\x01 \x01(\fR\x06change*9\n" +
+	"\x06change\x18\x01 \x01(\fR\x06change\x12\x1f\n" +
+	"\brevision\x18\x02 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision*9\n" +
 	"\n" +
 	"ChangeKind\x12\x13\n" +
 	"\x0fCHANGE_KIND_PUT\x10\x00\x12\x16\n" +
@@ -6538,7 +6756,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -6550,182 +6768,191 @@ var file_object_proto_goTypes = []any{
 	(*Metadata)(nil),                  // 7: keelhaul.object.Metadata
 	(*Tag)(nil),                       // 8: keelhaul.object.Tag
 	(*ObjectInfo)(nil),                // 9: keelhaul.object.ObjectInfo
-	(*Put)(nil),                       // 10: keelhaul.object.Put
-	(*PutStart)(nil),                  // 11: keelhaul.object.PutStart
-	(*Progress)(nil),                  // 12: keelhaul.object.Progress
-	(*CheckpointWanted)(nil),          // 13: keelhaul.object.CheckpointWanted
-	(*PutEnd)(nil),                    // 14: keelhaul.object.PutEnd
-	(*Written)(nil),                   // 15: keelhaul.object.Written
-	(*Range)(nil),                     // 16: keelhaul.object.Range
-	(*Get)(nil),                       // 17: keelhaul.object.Get
-	(*GetStart)(nil),                  // 18: keelhaul.object.GetStart
-	(*Follow)(nil),                    // 19: keelhaul.object.Follow
-	(*FollowStart)(nil),               // 20: keelhaul.object.FollowStart
-	(*Head)(nil),                      // 21: keelhaul.object.Head
-	(*Probe)(nil),                     // 22: keelhaul.object.Probe
-	(*Probed)(nil),                    // 23: keelhaul.object.Probed
-	(*Delete)(nil),                    // 24: keelhaul.object.Delete
-	(*Deleted)(nil),                   // 25: keelhaul.object.Deleted
-	(*Set)(nil),                       // 26: keelhaul.object.Set
-	(*Edit)(nil),                      // 27: keelhaul.object.Edit
-	(*RemoveVersion)(nil),             // 28: keelhaul.object.RemoveVersion
-	(*VersionRemoved)(nil),            // 29: keelhaul.object.VersionRemoved
-	(*ListVersions)(nil),              // 30: keelhaul.object.ListVersions
-	(*VersionEntry)(nil),              // 31: keelhaul.object.VersionEntry
-	(*VersionPage)(nil),               // 32: keelhaul.object.VersionPage
-	(*List)(nil),                      // 33: keelhaul.object.List
-	(*ListPage)(nil),                  // 34: keelhaul.object.ListPage
-	(*Watch)(nil),                     // 35: keelhaul.object.Watch
-	(*Change)(nil),                    // 36: keelhaul.object.Change
-	(*ChangePage)(nil),                // 37: keelhaul.object.ChangePage
-	(*Copy)(nil),                      // 38: keelhaul.object.Copy
-	(*CreateMultipart)(nil),           // 39: keelhaul.object.CreateMultipart
-	(*MultipartCreated)(nil),          // 40: keelhaul.object.MultipartCreated
-	(*PartId)(nil),                    // 41: keelhaul.object.PartId
-	(*CompleteMultipart)(nil),         // 42: keelhaul.object.CompleteMultipart
-	(*AbortMultipart)(nil),            // 43: keelhaul.object.AbortMultipart
-	(*ListParts)(nil),                 // 44: keelhaul.object.ListParts
-	(*PartInfo)(nil),                  // 45: keelhaul.object.PartInfo
-	(*PartPage)(nil),                  // 46: keelhaul.object.PartPage
-	(*MultipartInfo)(nil),             // 47: keelhaul.object.MultipartInfo
-	(*ListMultiparts)(nil),            // 48: keelhaul.object.ListMultiparts
-	(*MultipartPage)(nil),             // 49: keelhaul.object.MultipartPage
-	(*CreateBucket)(nil),              // 50: keelhaul.object.CreateBucket
-	(*DeleteBucket)(nil),              // 51: keelhaul.object.DeleteBucket
-	(*ListBuckets)(nil),               // 52: keelhaul.object.ListBuckets
-	(*BucketInfo)(nil),                // 53: keelhaul.object.BucketInfo
-	(*BucketPage)(nil),                // 54: keelhaul.object.BucketPage
-	(*ListUsage)(nil),                 // 55: keelhaul.object.ListUsage
-	(*UsagePage)(nil),                 // 56: keelhaul.object.UsagePage
-	(*BucketUsage)(nil),               // 57: keelhaul.object.BucketUsage
-	(*Usage)(nil),                     // 58: keelhaul.object.Usage
-	(*Quota)(nil),                     // 59: keelhaul.object.Quota
-	(*ConfigureBucket)(nil),           // 60: keelhaul.object.ConfigureBucket
-	(*BucketSettings)(nil),            // 61: keelhaul.object.BucketSettings
-	(*Versioning)(nil),                // 62: keelhaul.object.Versioning
-	(*LogTo)(nil),                     // 63: keelhaul.object.LogTo
-	(*Via)(nil),                       // 64: keelhaul.object.Via
-	(*ReportRefusal)(nil),             // 65: keelhaul.object.ReportRefusal
-	(*RevokedUrl)(nil),                // 66: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 67: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 68: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 69: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 70: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 71: keelhaul.object.AdminPolicy
-	nil,                               // 72: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),             // 73: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 74: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 75: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 76: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 77: keelhaul.object.BucketSettings.DocumentsEntry
+	(*Retention)(nil),                 // 10: keelhaul.object.Retention
+	(*Put)(nil),                       // 11: keelhaul.object.Put
+	(*PutStart)(nil),                  // 12: keelhaul.object.PutStart
+	(*Progress)(nil),                  // 13: keelhaul.object.Progress
+	(*CheckpointWanted)(nil),          // 14: keelhaul.object.CheckpointWanted
+	(*PutEnd)(nil),                    // 15: keelhaul.object.PutEnd
+	(*Written)(nil),                   // 16: keelhaul.object.Written
+	(*Range)(nil),                     // 17: keelhaul.object.Range
+	(*Get)(nil),                       // 18: keelhaul.object.Get
+	(*GetStart)(nil),                  // 19: keelhaul.object.GetStart
+	(*Follow)(nil),                    // 20: keelhaul.object.Follow
+	(*FollowStart)(nil),               // 21: keelhaul.object.FollowStart
+	(*Head)(nil),                      // 22: keelhaul.object.Head
+	(*Probe)(nil),                     // 23: keelhaul.object.Probe
+	(*Probed)(nil),                    // 24: keelhaul.object.Probed
+	(*Delete)(nil),                    // 25: keelhaul.object.Delete
+	(*Deleted)(nil),                   // 26: keelhaul.object.Deleted
+	(*Set)(nil),                       // 27: keelhaul.object.Set
+	(*Edit)(nil),                      // 28: keelhaul.object.Edit
+	(*RemoveVersion)(nil),             // 29: keelhaul.object.RemoveVersion
+	(*VersionRemoved)(nil),            // 30: keelhaul.object.VersionRemoved
+	(*ListVersions)(nil),              // 31: keelhaul.object.ListVersions
+	(*VersionEntry)(nil),              // 32: keelhaul.object.VersionEntry
+	(*VersionPage)(nil),               // 33: keelhaul.object.VersionPage
+	(*List)(nil),                      // 34: keelhaul.object.List
+	(*ListPage)(nil),                  // 35: keelhaul.object.ListPage
+	(*Watch)(nil),                     // 36: keelhaul.object.Watch
+	(*Change)(nil),                    // 37: keelhaul.object.Change
+	(*ChangePage)(nil),                // 38: keelhaul.object.ChangePage
+	(*Copy)(nil),                      // 39: keelhaul.object.Copy
+	(*CreateMultipart)(nil),           // 40: keelhaul.object.CreateMultipart
+	(*MultipartCreated)(nil),          // 41: keelhaul.object.MultipartCreated
+	(*PartId)(nil),                    // 42: keelhaul.object.PartId
+	(*CompleteMultipart)(nil),         // 43: keelhaul.object.CompleteMultipart
+	(*AbortMultipart)(nil),            // 44: keelhaul.object.AbortMultipart
+	(*ListParts)(nil),                 // 45: keelhaul.object.ListParts
+	(*PartInfo)(nil),                  // 46: keelhaul.object.PartInfo
+	(*PartPage)(nil),                  // 47: keelhaul.object.PartPage
+	(*MultipartInfo)(nil),             // 48: keelhaul.object.MultipartInfo
+	(*ListMultiparts)(nil),            // 49: keelhaul.object.ListMultiparts
+	(*MultipartPage)(nil),             // 50: keelhaul.object.MultipartPage
+	(*CreateBucket)(nil),              // 51: keelhaul.object.CreateBucket
+	(*DeleteBucket)(nil),              // 52: keelhaul.object.DeleteBucket
+	(*ListBuckets)(nil),               // 53: keelhaul.object.ListBuckets
+	(*BucketInfo)(nil),                // 54: keelhaul.object.BucketInfo
+	(*BucketPage)(nil),                // 55: keelhaul.object.BucketPage
+	(*ListUsage)(nil),                 // 56: keelhaul.object.ListUsage
+	(*UsagePage)(nil),                 // 57: keelhaul.object.UsagePage
+	(*BucketUsage)(nil),               // 58: keelhaul.object.BucketUsage
+	(*Usage)(nil),                     // 59: keelhaul.object.Usage
+	(*Quota)(nil),                     // 60: keelhaul.object.Quota
+	(*ConfigureBucket)(nil),           // 61: keelhaul.object.ConfigureBucket
+	(*BucketSettings)(nil),            // 62: keelhaul.object.BucketSettings
+	(*Versioning)(nil),                // 63: keelhaul.object.Versioning
+	(*LogTo)(nil),                     // 64: keelhaul.object.LogTo
+	(*Via)(nil),                       // 65: keelhaul.object.Via
+	(*ReportRefusal)(nil),             // 66: keelhaul.object.ReportRefusal
+	(*RevokedUrl)(nil),                // 67: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 68: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 69: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 70: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 71: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 72: keelhaul.object.AdminPolicy
+	nil,                               // 73: keelhaul.object.Metadata.AttributesEntry
+	(*Range_Bounded)(nil),             // 74: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 75: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 76: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 77: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 78: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	64,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
-	10,  // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
-	17,  // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
-	21,  // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
-	24,  // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
-	33,  // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
-	38,  // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
-	50,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
-	51,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
-	52,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	68,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
-	35,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
-	26,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
-	28,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
-	30,  // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
-	19,  // 15: keelhaul.object.Request.follow:type_name -> keelhaul.object.Follow
-	39,  // 16: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
-	42,  // 17: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
-	43,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
-	44,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
-	48,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	70,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	69,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	71,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	55,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
-	60,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	65,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
-	22,  // 27: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
-	72,  // 28: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	65,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
+	11,  // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
+	18,  // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
+	22,  // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
+	25,  // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
+	34,  // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
+	39,  // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
+	51,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
+	52,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
+	53,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
+	69,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	36,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
+	27,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
+	29,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
+	31,  // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
+	20,  // 15: keelhaul.object.Request.follow:type_name -> keelhaul.object.Follow
+	40,  // 16: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
+	43,  // 17: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
+	44,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
+	45,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
+	49,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
+	71,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	70,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	72,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	56,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
+	61,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	66,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
+	23,  // 27: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
+	73,  // 28: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
 	7,   // 29: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
 	8,   // 30: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
 	5,   // 31: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
 	6,   // 32: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
 	7,   // 33: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	41,  // 34: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	12,  // 35: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,   // 36: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	73,  // 37: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	16,  // 38: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,   // 39: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,   // 40: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	7,   // 41: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
-	9,   // 42: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,   // 43: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	9,   // 44: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
-	5,   // 45: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 46: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,   // 47: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,   // 48: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 49: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	27,  // 50: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	7,   // 51: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,   // 52: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,   // 53: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,   // 54: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	33,  // 55: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,   // 56: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	31,  // 57: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	74,  // 58: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,   // 59: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	36,  // 60: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,   // 61: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 62: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,   // 63: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,   // 64: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,   // 65: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	5,   // 66: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,   // 67: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,   // 68: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	5,   // 69: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 70: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,   // 71: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	12,  // 72: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,   // 73: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	5,   // 74: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,   // 75: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	47,  // 76: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	45,  // 77: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,   // 78: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	47,  // 79: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	47,  // 80: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,   // 81: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,   // 82: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	53,  // 83: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	57,  // 84: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	59,  // 85: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	58,  // 86: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	59,  // 87: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	75,  // 88: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	66,  // 89: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	76,  // 90: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	62,  // 91: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	63,  // 92: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
-	77,  // 93: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	66,  // 94: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	67,  // 95: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	62,  // 96: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	62,  // 97: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	63,  // 98: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
-	9,   // 99: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	67,  // 100: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	42,  // 34: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	10,  // 35: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
+	13,  // 36: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,   // 37: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	74,  // 38: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	17,  // 39: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,   // 40: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,   // 41: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	7,   // 42: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
+	9,   // 43: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,   // 44: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	9,   // 45: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	5,   // 46: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 47: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,   // 48: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,   // 49: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 50: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	28,  // 51: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	10,  // 52: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
+	7,   // 53: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,   // 54: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,   // 55: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,   // 56: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	34,  // 57: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,   // 58: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	32,  // 59: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	75,  // 60: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,   // 61: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	37,  // 62: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,   // 63: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 64: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,   // 65: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,   // 66: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,   // 67: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	10,  // 68: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
+	5,   // 69: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,   // 70: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 71: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	6,   // 72: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
+	10,  // 73: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 74: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 75: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,   // 76: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	13,  // 77: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,   // 78: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	10,  // 79: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 80: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,   // 81: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	48,  // 82: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	46,  // 83: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,   // 84: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	48,  // 85: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	48,  // 86: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,   // 87: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,   // 88: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	54,  // 89: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	58,  // 90: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	60,  // 91: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	59,  // 92: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	60,  // 93: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	76,  // 94: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	67,  // 95: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	77,  // 96: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	63,  // 97: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	64,  // 98: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	61,  // 99: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
+	78,  // 100: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	67,  // 101: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	68,  // 102: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	63,  // 103: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	63,  // 104: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	64,  // 105: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	64,  // 106: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
+	9,   // 107: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	68,  // 108: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -6773,27 +7000,28 @@ func file_object_proto_init() {
 		(*Condition_Etag)(nil),
 		(*Condition_AbsentSince)(nil),
 	}
-	file_object_proto_msgTypes[9].OneofWrappers = []any{}
-	file_object_proto_msgTypes[15].OneofWrappers = []any{
+	file_object_proto_msgTypes[10].OneofWrappers = []any{}
+	file_object_proto_msgTypes[16].OneofWrappers = []any{
 		(*Range_Bounded_)(nil),
 		(*Range_From)(nil),
 		(*Range_Suffix)(nil),
 	}
-	file_object_proto_msgTypes[16].OneofWrappers = []any{}
-	file_object_proto_msgTypes[20].OneofWrappers = []any{}
-	file_object_proto_msgTypes[24].OneofWrappers = []any{}
+	file_object_proto_msgTypes[17].OneofWrappers = []any{}
+	file_object_proto_msgTypes[21].OneofWrappers = []any{}
 	file_object_proto_msgTypes[25].OneofWrappers = []any{}
 	file_object_proto_msgTypes[26].OneofWrappers = []any{}
-	file_object_proto_msgTypes[29].OneofWrappers = []any{}
+	file_object_proto_msgTypes[27].OneofWrappers = []any{}
 	file_object_proto_msgTypes[30].OneofWrappers = []any{}
-	file_object_proto_msgTypes[34].OneofWrappers = []any{
+	file_object_proto_msgTypes[31].OneofWrappers = []any{}
+	file_object_proto_msgTypes[35].OneofWrappers = []any{
 		(*Watch_Cursor)(nil),
 		(*Watch_Start)(nil),
 	}
-	file_object_proto_msgTypes[37].OneofWrappers = []any{}
-	file_object_proto_msgTypes[41].OneofWrappers = []any{}
-	file_object_proto_msgTypes[58].OneofWrappers = []any{}
-	file_object_proto_msgTypes[59].OneofWrappers = []any{
+	file_object_proto_msgTypes[38].OneofWrappers = []any{}
+	file_object_proto_msgTypes[42].OneofWrappers = []any{}
+	file_object_proto_msgTypes[47].OneofWrappers = []any{}
+	file_object_proto_msgTypes[59].OneofWrappers = []any{}
+	file_object_proto_msgTypes[60].OneofWrappers = []any{
 		(*ConfigureBucket_Document_)(nil),
 		(*ConfigureBucket_RevokeUrl)(nil),
 		(*ConfigureBucket_Lifecycle_)(nil),
@@ -6801,15 +7029,16 @@ func file_object_proto_init() {
 		(*ConfigureBucket_LogTo)(nil),
 		(*ConfigureBucket_Feed)(nil),
 	}
-	file_object_proto_msgTypes[61].OneofWrappers = []any{}
-	file_object_proto_msgTypes[63].OneofWrappers = []any{}
+	file_object_proto_msgTypes[62].OneofWrappers = []any{}
+	file_object_proto_msgTypes[64].OneofWrappers = []any{}
+	file_object_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

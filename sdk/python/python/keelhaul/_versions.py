@@ -33,6 +33,8 @@ class Version(Written):
 class BucketSettings:
     keep_old: timedelta | Literal["forever", "off"]
     locked: bool
+    pending: "BucketSettings | None" = None
+    """A change that is under way. It may hold for some names already."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,10 +86,13 @@ def versions(page: list[RawVersion], markers: bool) -> Iterator[Version]:
             yield Version(version, size, checksum, _core.date(ms), name, replaced, is_marker)
 
 
-def settings(keep_ms: int | None, locked: bool) -> BucketSettings:
+def settings(
+    keep_ms: int | None, locked: bool, pending: tuple[int | None, bool] | None = None
+) -> BucketSettings:
+    change = None if pending is None else settings(*pending)
     if keep_ms is None:
-        return BucketSettings("forever", locked)
-    return BucketSettings(timedelta(milliseconds=keep_ms) or "off", locked)
+        return BucketSettings("forever", locked, change)
+    return BucketSettings(timedelta(milliseconds=keep_ms) or "off", locked, change)
 
 
 def report(
