@@ -132,6 +132,7 @@ test-units:
 known-bugs: build checker test-programs run-known-bugs
 
 run-known-bugs:
+	scripts/setup drives ffmpeg go sdks
 	testing/known-bugs/run
 
 ## The fault suite's long run; needs root. For example: make soak SEED=7 FAULTS=500 SOAK=--together=3
@@ -227,7 +228,7 @@ format: $(RUFF)
 
 ## All that .ci/run installs. Two installers cannot run at once, so this comes before the builds.
 ci-tools:
-	scripts/setup clippy debian deny drives ffmpeg fuzz go nspawn observers rustfmt venv
+	scripts/setup clippy debian deny drives ffmpeg fuzz go nspawn observers rustfmt sdks venv
 
 ## All that .ci/run compiles or lints.
 ci-programs:
