@@ -348,13 +348,18 @@
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bugs/queued-write-crosses-an-era.md).
 - [A range move took a catalog member past its budget](bugs/range-move-outgrows-a-members-budget.md).
 - [A recovery's plan said that a new shard may lack confirmed writes](bugs/recover-doubts-a-shard-that-is-new.md).
+- [A restore forgot nodes that still drained, and a recovery waited for abandoned ones](bugs/recovery-mistakes-which-storage-nodes-count.md).
 - [A member whose store took half of its disk could not come back](bugs/refill-needs-room-for-two-stores.md).
 - [Under steady load a refill never ended](bugs/refill-never-ends-under-load.md).
 - [A bucket's record forgot a refusal whose stamp was zero](bugs/refusal-at-time-zero-is-forgotten.md).
 - [A change of settings was answered "no effect" after its commit](bugs/refused-settings-change-takes-effect.md).
 - [A member whose files were removed stayed healthy](bugs/removed-log-file-stays-healthy.md).
 - [The repeat of a saved write failed once its bucket was deleted](bugs/replay-after-bucket-delete-fails.md).
+- [A restore or a recovery forgot keys, so that repeats were applied again](bugs/restore-forgets-keys.md).
+- [A restore did nothing after an interrupted one, and succeeded](bugs/restore-is-taken-for-an-interrupted-one.md).
 - [A restore left lost objects that nobody could delete](bugs/restore-leaves-records-with-no-bucket.md).
+- [A restore replaced whole shards unasked, and saved nothing of them](bugs/restore-saves-nothing-without-a-root.md).
+- [A restore revived revoked access, lifted locks, and published private objects](bugs/restore-widens-access.md).
 - [A restore with a slow clock let a retry apply twice](bugs/restore-with-a-slow-clock.md).
 - [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
 - [`keelhaul serve` silently lost the end of its log](bugs/serve-loses-the-end-of-its-log.md).
@@ -366,6 +371,7 @@
 - [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
 - [Two bad disks of five lost writes](bugs/two-bad-disks-of-five.md).
 - [Vouching stopped other shards when the root lost two machines](bugs/vouching-stops-other-shards-in-a-root-outage.md).
+- [A watch from the start expired, and one from before a restore was invalid](bugs/watch-gets-the-wrong-error.md).
 
 ### In the clients and commands
 
@@ -422,8 +428,10 @@
 - [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
 - [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
-- [`mv` to a pipe removed its source](bugs/mv-into-a-pipe.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
+- [A mirror followed a source that had gone back, and overwrote what others had written](bugs/mirror-destroys-the-only-copies.md).
+- [A mirror vouched for objects that its destination lacked, or could not read](bugs/mirror-vouches-for-what-is-not-there.md).
+- [`mv` to a pipe removed its source](bugs/mv-into-a-pipe.md).
 - [`mv` of two objects kept only one, if one name in DEST was a link to the other](bugs/mv-lands-two-objects-on-one-file.md).
 - [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).
 - [`mv` removed a file that had just taken its source's name](bugs/mv-removes-a-file-that-took-the-name.md).
@@ -446,9 +454,9 @@
 - [Python's reader skipped bytes after a read that failed](bugs/python-reader-skips-bytes-after-a-failure.md).
 - [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
-- [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
-- [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).
+- [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
+- [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
@@ -502,6 +510,7 @@
 - [The status was healthy beside a disk that did not work](bugs/healthy-beside-a-disk-that-does-not-work.md).
 - [The cluster was healthy while no gateway could read anything](bugs/healthy-while-gateways-cannot-read.md).
 - [The cluster was healthy while a path to a storage node lost large packets](bugs/healthy-while-large-packets-are-lost.md).
+- [Collection that was held still deleted what an undo needed](bugs/held-collection-still-deletes.md).
 - [Beside a hung disk, chunks never got their third copy](bugs/hung-disk-is-never-repaired.md).
 - [A storage node's index outgrew its memory budget](bugs/index-outgrows-the-budget.md).
 - [A keeper made an empty cluster in the middle of a recovery](bugs/keeper-founds-a-cluster-in-a-new-generation.md). New storage nodes cannot say that a catalog was lost.

@@ -17,6 +17,7 @@ pub struct Error {
     is_in_doubt: bool,
     found_nothing: bool,
     over_quota: bool,
+    went_back: bool,
     reason: String,
     cause: Option<Arc<io::Error>>,
 }
@@ -28,6 +29,7 @@ impl Error {
             is_in_doubt: kind == ErrorKind::OutcomeUnknown,
             found_nothing: false,
             over_quota: false,
+            went_back: false,
             reason: reason.into(),
             cause: None,
         }
@@ -77,6 +79,12 @@ impl Error {
     /// [`cause_kind`](Self::cause_kind), it says nothing of whether the write took effect.
     pub fn is_over_quota(&self) -> bool {
         self.over_quota && self.kind == ErrorKind::StorageFull
+    }
+
+    /// Whether a cursor has passed changes that its feed has never had, as when the cluster has been put
+    /// back from a copy of its folders.
+    pub fn feed_went_back(&self) -> bool {
+        self.went_back && self.kind == ErrorKind::CursorExpired
     }
 
     /// Whether the write may have taken effect, or may yet. To find out, send it again with the
@@ -156,9 +164,9 @@ impl Fault {
     pub(crate) fn into_error(self) -> Error {
         let kind = self.kind();
         match self {
-            Self::Answered(model::Error { found_nothing, over_quota, reason, .. }) => {
-                Error { found_nothing, over_quota, ..Error::new(kind, reason) }
-            }
+            Self::Answered(model::Error {
+                found_nothing, over_quota, went_back, reason, ..
+            }) => Error { found_nothing, over_quota, went_back, ..Error::new(kind, reason) },
             Self::Lost(reason) => Error::new(kind, reason),
             Self::Garbled(reason) => Error::new(kind, reason),
             Self::Fatal(error) | Self::Impossible(error) => error,

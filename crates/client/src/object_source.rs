@@ -23,6 +23,7 @@ pub struct ObjectSource {
     download: Option<Box<Download>>,
 }
 
+#[derive(Clone)]
 struct Object {
     client: Client,
     bucket: String,
@@ -53,6 +54,13 @@ impl ObjectSource {
     /// The version that it reads.
     pub fn info(&self) -> &ObjectInfo {
         &self.object.info
+    }
+
+    /// The same, for a copy that is to have another tag.
+    #[must_use]
+    pub fn with_tag(mut self, tag: Tag) -> Self {
+        Arc::make_mut(&mut self.object).info.tag = Some(tag);
+        self
     }
 
     fn piece_end(&self) -> u64 {

@@ -19,6 +19,11 @@ impl Client {
         Ok((probed.object, unchanged))
     }
 
+    /// The Unix time by a gateway's clock. It takes no request.
+    pub async fn date_ms(&self) -> Result<u64> {
+        Ok(self.new_key().await?.to_wire().issued_ms)
+    }
+
     /// A number that changes when the cluster is recovered, and so may have lost writes (O-73). It
     /// takes no request.
     pub async fn origin(&self) -> Result<u64> {

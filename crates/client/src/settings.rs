@@ -1,8 +1,5 @@
 //! A bucket's settings. When a change returns, every S3 front acts on it.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
 use keelhaul_model::object::ConfigureBucket;
 use keelhaul_model::object::configure_bucket::{Change, Document, Lifecycle};
 use keelhaul_model::object::request::Operation as Request;
@@ -23,16 +20,18 @@ impl Client {
         self.change(bucket, Change::Document(Document { name: name.to_owned(), content })).await
     }
 
-    /// The same, but only if the bucket has a document of that name. It says whether it had.
-    pub async fn replace_document(&self, bucket: &str, name: &str, content: &[u8]) -> Result<bool> {
-        let exists = AtomicBool::new(false);
-        let change = |settings: BucketSettings| {
-            exists.store(settings.documents.contains_key(name), Relaxed);
-            let content = if exists.load(Relaxed) { content.to_vec() } else { Vec::new() };
+    /// The same, with what `edit` makes of the present content. It may run again.
+    pub async fn edit_document(
+        &self,
+        bucket: &str,
+        name: &str,
+        edit: impl Fn(Vec<u8>) -> Vec<u8>,
+    ) -> Result<()> {
+        let change = |mut settings: BucketSettings| {
+            let content = edit(settings.documents.remove(name).unwrap_or_default());
             Change::Document(Document { name: name.to_owned(), content })
         };
-        self.change_by(bucket, change).await?;
-        Ok(exists.load(Relaxed))
+        self.change_by(bucket, change).await
     }
 
     /// Has every S3 front refuse a URL for a prefix of this bucket.

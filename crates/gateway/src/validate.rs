@@ -1,7 +1,8 @@
 //! The limits on what a request may say (O-5 to O-8).
 
 use keelhaul_model::limits::{
-    MAX_METADATA_BYTES, MAX_NAME_BYTES, MAX_OBJECT_BYTES, MAX_TAG_BYTES, is_bucket_name,
+    MAX_MARK_BYTES, MAX_METADATA_BYTES, MAX_NAME_BYTES, MAX_OBJECT_BYTES, MAX_TAG_BYTES,
+    is_bucket_name,
 };
 use keelhaul_model::object::{Metadata, Tag};
 use keelhaul_model::{Error, ErrorKind};
@@ -30,7 +31,10 @@ pub(crate) fn metadata(metadata: Option<&Metadata>) -> Result<(), Error> {
 }
 
 pub(crate) fn tag(tag: Option<&Tag>) -> Result<(), Error> {
-    at_most("the tag", tag.map_or(0, Message::encoded_len), MAX_TAG_BYTES)
+    let Some(tag) = tag else { return Ok(()) };
+    at_most("the mirror's mark", tag.copy_of.len(), MAX_MARK_BYTES)?;
+    let mark = Tag { copy_of: tag.copy_of.clone(), ..Tag::default() };
+    at_most("the tag", tag.encoded_len() - mark.encoded_len(), MAX_TAG_BYTES)
 }
 
 pub(crate) fn at_most(what: &str, bytes: usize, limit: usize) -> Result<(), Error> {

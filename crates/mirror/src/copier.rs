@@ -5,12 +5,13 @@
 
 use keelhaul_client::{
     Client, CompleteOptions, Condition, DeleteOptions, ErrorKind, Metadata, ObjectInfo,
-    ObjectSource, PutOptions, SetOptions, Tag,
+    ObjectSource, PutOptions, SetOptions,
 };
 use keelhaul_model::limits::SMALL_BYTES;
 
 use crate::error::{Error, Result};
 use crate::lanes::{LARGE_BYTES, Lanes};
+use crate::mark::{self, labels};
 use crate::metrics::Metrics;
 use crate::route::Route;
 
@@ -31,6 +32,10 @@ pub(crate) struct Copier {
     pub(crate) metrics: Metrics,
     pub(crate) lanes: Lanes,
     pub(crate) source_origin: u64,
+    /// As in the place.
+    pub(crate) adopted_ms: u64,
+    /// The version that a recovery gave the destination's objects, unless they have all been read since.
+    pub(crate) unread_version: Option<u64>,
 }
 
 /// A name in full, at the source and at the destination.
@@ -45,6 +50,10 @@ impl Copier {
         let _turn = self.lanes.enter(size).await;
         let pair =
             Pair { from: self.route.source.full_name(name), to: self.route.dest.full_name(name) };
+        // A folder's own marker has no name at the top of a bucket.
+        if pair.to.is_empty() {
+            return Ok(());
+        }
         loop {
             // Boxed, so that the many names which wait do not carry room for it.
             match Box::pin(self.attempt(&pair, size, rivals)).await {
@@ -73,16 +82,24 @@ impl Copier {
         // Even if the two agree, a rival could land later, with nobody left to put that right.
         let version = wanted.as_ref().map(|it| it.version);
         let must_fence = rivals != Rivals::None && rivals != Rivals::Only(version);
+        let content = |it: &ObjectInfo| (it.size, it.checksum, labels(it));
+        if let Some(found) = &found
+            && wanted.as_ref().map_or(self.route.deletes, |it| content(it) != content(found))
+        {
+            self.account_for(pair, found, version).await?;
+        }
         match (wanted, found) {
             (None, found) if self.route.deletes && (found.is_some() || must_fence) => {
                 self.delete(pair, unchanged).await
             }
             (None, _) => Ok(()),
             (Some(wanted), Some(found))
-                if (wanted.size, wanted.checksum) == (found.size, found.checksum) =>
+                if (wanted.size, wanted.checksum) == (found.size, found.checksum)
+                    && (Some(found.version) != self.unread_version
+                        || self.can_be_read(pair).await) =>
             {
                 if labels(&wanted) != labels(&found) {
-                    self.set(pair, unchanged, relabelling(&wanted)).await?;
+                    self.set(pair, unchanged, relabelling(&pair.to, &wanted)).await?;
                     self.metrics.copied.inc();
                 } else if must_fence {
                     let renumber = SetOptions { in_place: true, ..SetOptions::default() };
@@ -104,6 +121,34 @@ impl Copier {
                 Ok(())
             }
         }
+    }
+
+    /// Fails unless `found` may be replaced by this version of the source's, or with `None`, removed.
+    async fn account_for(&self, pair: &Pair, found: &ObjectInfo, by: Option<u64>) -> Result<()> {
+        if found.modified_ms <= self.adopted_ms {
+            return Ok(());
+        }
+        let original = mark::original_of(&pair.to, found).ok_or(Error::NotACopy)?;
+        let is_later = match by {
+            Some(version) => version > original,
+            None => {
+                let probed = self.source.probe(&self.route.source.bucket, &pair.from).await;
+                let (_, state) = probed.map_err(Error::Source)?;
+                matches!(state, Condition::AbsentSince(it) | Condition::Version(it) if it >= original)
+            }
+        };
+        if is_later { Ok(()) } else { Err(Error::SourceWentBack) }
+    }
+
+    /// A recovery can bring back a record whose bytes have been freed. If this errs, they are only sent again.
+    async fn can_be_read(&self, pair: &Pair) -> bool {
+        let read = async {
+            let mut download =
+                self.dest.get(&self.route.dest.bucket, &pair.to, Default::default()).await?;
+            while download.next().await?.is_some() {}
+            keelhaul_client::Result::<()>::Ok(())
+        };
+        Box::pin(read).await.is_ok()
     }
 
     /// A recovery gives old bytes new versions, which must not replace what the source has lost.
@@ -141,7 +186,8 @@ impl Copier {
     }
 
     async fn put(&self, pair: &Pair, unchanged: Condition, body: ObjectSource) -> Result<()> {
-        let (metadata, _) = labels(body.info());
+        let (metadata, tag) = (labels(body.info()).0, mark::tag_for(&pair.to, body.info()));
+        let body = body.with_tag(tag);
         let options = PutOptions { condition: Some(unchanged), metadata, ..PutOptions::default() };
         let written = self.dest.put(&self.route.dest.bucket, &pair.to, body, options).await;
         written.map(drop).map_err(Error::Dest)
@@ -161,7 +207,8 @@ impl Copier {
         let (upload, parts) =
             self.dest.stage(bucket, &pair.to, &body).await.map_err(Error::Dest)?;
         loop {
-            let (metadata, tag) = (Some(labels(body.info()).0), body.info().tag.clone());
+            let (metadata, tag) =
+                (Some(labels(body.info()).0), Some(mark::tag_for(&pair.to, body.info())));
             let options = CompleteOptions {
                 condition: Some(unchanged),
                 metadata,
@@ -192,18 +239,13 @@ fn if_found<T>(read: keelhaul_client::Result<T>) -> Result<Option<T>> {
     }
 }
 
-/// All that is copied beside the bytes.
-fn labels(object: &ObjectInfo) -> (Metadata, Tag) {
-    (object.metadata.clone().unwrap_or_default(), object.tag.clone().unwrap_or_default())
-}
-
-fn relabelling(wanted: &ObjectInfo) -> SetOptions {
-    let (Metadata { content_type, attributes }, tag) = labels(wanted);
+fn relabelling(name: &str, wanted: &ObjectInfo) -> SetOptions {
+    let Metadata { content_type, attributes } = labels(wanted).0;
     SetOptions {
         clear: true,
         content_type: Some(content_type),
         attributes: attributes.iter().map(|(name, value)| (name.into(), value.into())).collect(),
-        tag: Some(tag),
+        tag: Some(mark::tag_for(name, wanted)),
         ..SetOptions::default()
     }
 }

@@ -28,6 +28,21 @@ pub enum Error {
          has. Copy those back, and then run this mirror once with --forget"
     )]
     SourceWentBack,
+    /// The place of another mirror, which has some of the same names, shows that.
+    #[error(
+        "the source has been recovered or replaced since the mirror of {0} ran, so the destination may \
+         have newer objects than it has. Copy those back, and then run that mirror once with --forget"
+    )]
+    SourceWentBackFor(String),
+    /// It may be the only copy of a confirmed write.
+    #[error(
+        "someone else has written this name at the destination, so it is left as it is. To have the \
+         source's, delete it there, or run this mirror once with --forget"
+    )]
+    NotACopy,
+    /// Its name may have been mistyped.
+    #[error("the source has nothing in that folder")]
+    NoSuchFolder(#[source] keelhaul_model::Error),
     /// The two sides may have been mixed up.
     #[error(
         "the source is empty, so --delete would empty the destination. If that is meant, use `keelhaul rm -r`"
@@ -39,6 +54,7 @@ impl Error {
     pub(crate) fn of_feed(error: keelhaul_client::Error) -> Self {
         match error.kind() {
             ErrorKind::NoFeed => Self::NoFeed,
+            _ if error.feed_went_back() => Self::SourceWentBack,
             _ => Self::Source(error),
         }
     }

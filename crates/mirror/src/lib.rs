@@ -9,12 +9,14 @@ mod config;
 mod copier;
 mod error;
 mod lanes;
+mod mark;
 mod metrics;
 mod mirror;
 mod names;
 mod place;
 mod route;
 mod session;
+mod start;
 
 pub use config::{CONNECTIONS, ConfigFile};
 pub use error::Error;

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use keelhaul_client::{Client, ErrorKind, WatchFrom};
+use keelhaul_client::{Client, ErrorKind};
 use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
 use tokio::sync::watch;
@@ -14,10 +13,10 @@ use crate::copier::Copier;
 use crate::error::{Error, Result};
 use crate::lanes::Lanes;
 use crate::metrics::Metrics;
-use crate::names;
 use crate::place;
 use crate::route::Route;
 use crate::session::Session;
+use crate::start::Start;
 
 /// Each save is a commit in the destination's root shard. A kill repeats the looks since the last.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -100,7 +99,7 @@ impl Mirror {
 
     async fn session(&self, goal: Option<Instant>) -> Result<()> {
         loop {
-            let place = self.find_place().await?;
+            let Some(place) = self.find_place(goal.is_some()).await? else { continue };
             let copier = Copier {
                 source: self.source.clone(),
                 dest: self.dest.clone(),
@@ -108,19 +107,16 @@ impl Mirror {
                 metrics: self.metrics.clone(),
                 lanes: Lanes::new(self.source.connections().min(self.dest.connections())),
                 source_origin: place.source_origin,
+                adopted_ms: place.adopted_ms(),
+                unread_version: Some(place.dest_origin).filter(|it| *it != place.read_origin),
             };
             let max_failures = if goal.is_some() { 2 } else { u32::MAX };
             let session = Session::new(Arc::new(copier), &place, max_failures);
-            let dest_origin = place.dest_origin;
             self.place.send_replace(place);
-            let save_if_intact = async || -> Result<bool> {
-                Ok(self.save().await?
-                    && self.dest.origin().await.map_err(Error::Dest)? == dest_origin)
-            };
             let keep_saving = async {
                 loop {
                     sleep(SAVE_EVERY).await;
-                    if !save_if_intact().await? {
+                    if !self.save().await? {
                         return Ok::<(), Error>(());
                     }
                 }
@@ -129,73 +125,30 @@ impl Mirror {
                 result = session.run(&self.place, goal) => result.map(|()| true)?,
                 result = keep_saving => result.map(|()| false)?,
             };
-            if has_caught_up && save_if_intact().await? {
+            if has_caught_up && self.save().await? {
                 return Ok(());
             }
         }
     }
 
-    /// Says whether it did.
+    /// Says whether it did. A recovery of the destination voids the place.
     async fn save(&self) -> Result<bool> {
         let place = self.place.borrow().clone();
-        Ok(!place.cursor.is_empty() && place::advance(&self.dest, &self.route, place).await?)
+        if !place.cursor.is_empty()
+            && let Some(saves) = place::advance(&self.dest, &self.route, &place).await?
+        {
+            self.place.send_modify(|place| place.saves = saves);
+            return Ok(self.dest.origin().await.map_err(Error::Dest)? == place.dest_origin);
+        }
+        Ok(false)
     }
 
-    /// The saved place if that is still good, and otherwise the start of a full comparison.
-    async fn find_place(&self) -> Result<Place> {
-        let Route { source, dest, deletes, .. } = &self.route;
-        let saved = place::load(&self.dest, &self.route).await?;
-        if let Some(saved) = &saved {
-            self.place.send_replace(Place { cursor: String::new(), ..saved.clone() });
+    async fn find_place(&self, is_once: bool) -> Result<Option<Place>> {
+        let Self { source, dest, route, .. } = self;
+        let saved = place::load(dest, route).await?;
+        if let Some(own) = &saved.own {
+            self.place.send_replace(Place { cursor: String::new(), ..own.clone() });
         }
-        let read = async |from| {
-            self.source.changes(&source.bucket, &source.prefix, &from, Duration::ZERO).await
-        };
-        let mut place = Place {
-            cursor: read(WatchFrom::Now).await.map_err(Error::of_feed)?.cursor,
-            compared_to: Some(String::new()),
-            complete_ms: None,
-            began_ms: now_ms(),
-            deletes: *deletes,
-            source_origin: self.source.origin().await.map_err(Error::Source)?,
-            dest_origin: self.dest.origin().await.map_err(Error::Dest)?,
-        };
-        let mut reason = "this mirror has no place yet";
-        if let Some(saved) = saved {
-            let has_expired = match read(WatchFrom::Cursor(saved.cursor.clone())).await {
-                _ if saved.source_origin != place.source_origin => {
-                    return Err(Error::SourceWentBack);
-                }
-                Ok(_) => false,
-                Err(error) if error.kind() == ErrorKind::CursorExpired => true,
-                // It is another cluster's.
-                Err(error) if error.kind() == ErrorKind::Invalid => {
-                    return Err(Error::SourceWentBack);
-                }
-                Err(error) => return Err(Error::of_feed(error)),
-            };
-            if saved.dest_origin != place.dest_origin {
-                reason = "the destination has been recovered";
-            } else if has_expired {
-                (reason, place.complete_ms) = ("the cursor has expired", saved.complete_ms);
-            } else if *deletes && !saved.deletes {
-                (reason, place.complete_ms) =
-                    ("earlier deletes were not copied", saved.complete_ms);
-            } else {
-                tracing::info!(%source, %dest, "going on from the saved place");
-                return Ok(Place { deletes: *deletes, ..saved });
-            }
-        }
-        if *deletes
-            && place.complete_ms.is_none()
-            && names::list(&self.source, source, "", Error::Source).try_next().await?.is_none()
-            && names::list(&self.dest, dest, "", Error::Dest).try_next().await?.is_some()
-        {
-            return Err(Error::SourceIsEmpty);
-        }
-        tracing::info!(%source, %dest, reason, "comparing every name");
-        // Whoever takes over must read the changes to what this mirror is about to copy.
-        place::save(&self.dest, &self.route, place.clone()).await?;
-        Ok(place)
+        Start { source, dest, route, is_once }.from(saved).await
     }
 }

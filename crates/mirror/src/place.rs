@@ -1,31 +1,78 @@
 //! How far a mirror has got. That is kept in a document of the destination's bucket, so it outlasts the
 //! mirror's machine and the source, and ends with the objects that it speaks of.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use keelhaul_client::Client;
 use keelhaul_model::mirror::Place;
 use prost::Message;
 
 use crate::error::{Error, Result};
-use crate::route::{Part, Route};
+use crate::route::{Folder, Part, Route};
 
 /// A document has 7 KiB, and a cursor may take 6. To go on from the start of a name skips nothing.
 const MAX_NAME_BYTES: usize = 512;
 
-/// One that cannot be read is as good as none: everything is compared.
-pub(crate) async fn load(dest: &Client, route: &Route) -> Result<Option<Place>> {
-    let settings = dest.bucket_settings(&route.dest.bucket).await.map_err(Error::Dest)?;
-    Ok(settings.documents.get(&document(route)).and_then(|it| Place::decode(&it[..]).ok()))
+/// The places that a destination has.
+pub(crate) struct Saved {
+    pub(crate) own: Option<Place>,
+    /// Those of the routes that have names in common with this one, each with its description.
+    pub(crate) overlapping: Vec<(String, Place)>,
 }
 
-/// Each place is true by itself, so it does no harm to replace a later one of another mirror's.
-pub(crate) async fn save(dest: &Client, route: &Route, place: Place) -> Result<()> {
+/// One that cannot be read is as good as none: everything is compared.
+pub(crate) async fn load(dest: &Client, route: &Route) -> Result<Saved> {
+    let mut documents =
+        dest.bucket_settings(&route.dest.bucket).await.map_err(Error::Dest)?.documents;
+    let own = documents.remove(&document(route)).and_then(|it| decode(&it));
+    let overlapping = documents.iter().filter_map(|(name, content)| {
+        let other = name.strip_prefix(Place::PREFIX)?;
+        overlaps(route, other)?.then_some((other.to_owned(), decode(content)?))
+    });
+    Ok(Saved { own, overlapping: overlapping.collect() })
+}
+
+/// `other` is as [`document`] describes a route.
+fn overlaps(route: &Route, other: &str) -> Option<bool> {
+    let in_parts = other.rsplit_once(", part ").and_then(|it| Some((it.0, it.1.parse().ok()?)));
+    let (folders, part) = in_parts.unwrap_or((other, Part::WHOLE));
+    let (source, dest) = folders.split_at(folders.find(" to kh://")?);
+    // Both as they are described, which is with escapes.
+    let meets = |own: &Folder, other: &str| {
+        Some(own.to_string().parse::<Folder>().ok()?.overlaps(&other.parse().ok()?))
+    };
+    let dest = dest.strip_prefix(" to ")?;
+    Some(route.part.overlaps(part) && meets(&route.source, source)? && meets(&route.dest, dest)?)
+}
+
+/// For a place that vouches for nothing, and so may replace any other.
+pub(crate) async fn begin(dest: &Client, route: &Route, place: Place) -> Result<()> {
     store(dest, route, encode(place)).await
 }
 
-/// Saves it, unless the last one has gone: so may the objects have, with their bucket. It says which.
-pub(crate) async fn advance(dest: &Client, route: &Route, place: Place) -> Result<bool> {
-    let (name, content) = (document(route), encode(place));
-    dest.replace_document(&route.dest.bucket, &name, &content).await.map_err(Error::Dest)
+/// Saves it and gives its new count of saves, unless the place that it follows from has gone. So may the
+/// objects have, with their bucket or their disk.
+pub(crate) async fn advance(dest: &Client, route: &Route, place: &Place) -> Result<Option<u64>> {
+    let counted = AtomicU64::new(0);
+    let edit = |content: Vec<u8>| {
+        counted.store(0, Relaxed);
+        match decode(&content).filter(|it| it.id == place.id) {
+            Some(Place { saves, .. }) if saves >= place.saves => {
+                counted.store(saves + 1, Relaxed);
+                encode(Place { saves: saves + 1, ..place.clone() })
+            }
+            // Or its count would rise again, and another mirror would not notice.
+            Some(older) => encode(Place { id: rand::random(), ..older }),
+            None => content,
+        }
+    };
+    dest.edit_document(&route.dest.bucket, &document(route), edit).await.map_err(Error::Dest)?;
+    Ok(Some(counted.into_inner()).filter(|saves| *saves > 0))
+}
+
+fn decode(content: &[u8]) -> Option<Place> {
+    Place::decode(content).ok().filter(|it| !it.cursor.is_empty())
 }
 
 fn encode(mut place: Place) -> Vec<u8> {

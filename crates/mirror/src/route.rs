@@ -83,6 +83,11 @@ impl Part {
     /// Each part has a place in its bucket's settings, which have only so much room.
     const MOST: u32 = 32;
 
+    /// Whether they may have a name in common.
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        self.of != other.of || self.number == other.number
+    }
+
     /// Saved places depend on this, so it must never change.
     pub(crate) fn has(self, name: &str) -> bool {
         crc32c(name.as_bytes()) % self.of == self.number - 1

@@ -149,7 +149,9 @@ impl Session {
         place.send_modify(|place| {
             place.cursor.clone_from(&mark.cursor);
             place.compared_to = compared_to.cloned();
-            place.complete_ms = passed_ms.or(place.complete_ms);
+            if passed_ms.is_some() {
+                (place.complete_ms, place.read_origin) = (passed_ms, place.dest_origin);
+            }
         });
         passed
     }

@@ -29,6 +29,8 @@ pub struct Error {
     pub since_refusal_ms: Option<u32>,
     /// Storage is full only for this tenant or bucket, which has reached its quota (O-141).
     pub over_quota: bool,
+    /// A cursor has passed changes that its feed has never had (O-105).
+    pub went_back: bool,
 }
 
 impl Error {
@@ -42,6 +44,7 @@ impl Error {
             generation: None,
             since_refusal_ms: None,
             over_quota: false,
+            went_back: false,
         }
     }
 
@@ -65,6 +68,7 @@ impl Error {
             generation: self.generation,
             since_refusal_ms: self.since_refusal_ms,
             over_quota: self.over_quota,
+            went_back: self.went_back,
         };
         (self.kind.code(), failure.encode_to_vec().into())
     }
@@ -80,6 +84,7 @@ impl Error {
             generation: failure.generation,
             since_refusal_ms: failure.since_refusal_ms,
             over_quota: failure.over_quota,
+            went_back: failure.went_back,
         }
     }
 }

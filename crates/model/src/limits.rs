@@ -45,6 +45,9 @@ pub const MAX_CURSOR_BYTES: usize = 6144;
 /// The most that a [`Tag`](crate::object::Tag) may take when encoded. It must fit in an end mark.
 pub const MAX_TAG_BYTES: usize = 224;
 
+/// Of a mirror's mark, which a tag may have beyond that.
+pub const MAX_MARK_BYTES: usize = 16;
+
 /// The highest part number of a multipart upload. The lowest is 1.
 pub const MAX_PARTS: u32 = 10_000;
 

@@ -32,6 +32,18 @@ pub struct Place {
     /// The same, of the destination.
     #[prost(uint64, tag = "7")]
     pub dest_origin: u64,
+    /// Random. A mirror replaces only the place that it has gone on from, or a later form of that.
+    #[prost(fixed64, tag = "8")]
+    pub id: u64,
+    /// How often it has been saved, which falls if the destination is put back from a copy.
+    #[prost(uint64, tag = "9")]
+    pub saves: u64,
+    /// What the destination had by then, by its own clock, is the mirror's to replace.
+    #[prost(uint64, optional, tag = "10")]
+    pub adopted_ms: Option<u64>,
+    /// The `dest_origin` under which a comparison has read every copy that a recovery had brought back.
+    #[prost(uint64, tag = "11")]
+    pub read_origin: u64,
 }
 
 impl Place {
@@ -79,6 +91,17 @@ impl fmt::Display for Report {
             (None, _) => write!(f, "{route}: its first copy began {lag_seconds:.0} s ago"),
             (_, true) => write!(f, "{route}: {lag_seconds:.0} s behind, and comparing every name"),
             (_, false) => write!(f, "{route}: {lag_seconds:.0} s behind"),
+        }
+    }
+}
+
+/// For a bucket that may have lost objects: no place vouches for it until a mirror has compared again.
+pub fn withdraw_claims(settings: &mut BucketSettings) {
+    for (_, content) in settings.documents.iter_mut().filter(|it| it.0.starts_with(Place::PREFIX)) {
+        if let Ok(place) = Place::decode(&content[..]) {
+            let began_ms = place.complete_ms.unwrap_or(place.began_ms);
+            *content = Place { complete_ms: None, began_ms, id: place.id.wrapping_add(1), ..place }
+                .encode_to_vec();
         }
     }
 }

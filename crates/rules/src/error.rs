@@ -28,6 +28,9 @@ pub enum Error {
     /// Some changes after the cursor have been removed, or it is from before a restore.
     #[error("the feed no longer has all the changes after that cursor")]
     CursorExpired,
+    /// A cursor has passed changes that its feed has never had.
+    #[error("the feed has gone back in time")]
+    FeedWentBack,
     /// The version has been collected, or never existed.
     #[error("that version no longer exists")]
     VersionGone,
@@ -118,6 +121,10 @@ impl From<Error> for keelhaul_model::Error {
             Error::BucketNotEmpty => return ErrorKind::BucketNotEmpty.into(),
             Error::NoFeed => return ErrorKind::NoFeed.into(),
             Error::CursorExpired => return ErrorKind::CursorExpired.into(),
+            Error::FeedWentBack => {
+                let plain = Self::new(ErrorKind::CursorExpired, error.to_string());
+                return Self { went_back: true, ..plain };
+            }
             Error::VersionGone => return ErrorKind::VersionGone.into(),
             Error::ConditionFailed => return ErrorKind::ConditionFailed.into(),
             Error::NothingToTest => {

@@ -53,7 +53,7 @@ impl Detail {
     }
 
     pub(crate) fn into_tag(mut self, etag: String) -> Tag {
-        let mut tag = Tag { etag, detail: self.encode_to_vec() };
+        let mut tag = Tag { etag, detail: self.encode_to_vec(), ..Tag::default() };
         if tag.encoded_len() > MAX_TAG_BYTES {
             self.runs.clear();
             tag.detail = self.encode_to_vec();

@@ -16,6 +16,16 @@ use crate::{Builder, Cluster, MIB, random_bytes, wait_until};
 /// The bucket that a [`Harness`] has.
 pub const BUCKET: &str = "media";
 
+/// The file that its client takes its token from.
+const TOKEN: &str = "harness.token";
+
+fn copy_token(cluster: &Cluster) -> std::path::PathBuf {
+    let config = Config::load(cluster.client_config()).expect("client.toml");
+    let file = cluster.dir().join(TOKEN);
+    keelhaul_node::files::write_private(&file, &config.token).expect("a token file");
+    file
+}
+
 /// A cluster with one gateway and a client, for tests that block.
 pub struct Harness<C = Cluster> {
     /// It has the owner's token.
@@ -50,11 +60,32 @@ impl<C: Borrow<Cluster> + Sync> Harness<C> {
         let runtime = runtime.worker_threads(2).enable_all().build().expect("a runtime");
         let client = runtime.block_on(async {
             let config = Config::load(cluster.borrow().client_config()).expect("client.toml");
-            let client = Client::new(config).expect("a client");
+            let token_file = Some(copy_token(cluster.borrow()));
+            let client = Client::new(Config { token_file, ..config }).expect("a client");
             client.create_bucket(BUCKET).await.expect("a bucket");
             client
         });
         Self { client, runtime, cluster, saved: Mutex::default(), seeds: AtomicU64::new(1) }
+    }
+
+    /// [Recovers](Cluster::recover) the cluster, and keeps the client's token good.
+    #[track_caller]
+    pub fn recover(&self, options: &[&str]) -> String {
+        let plan = self.cluster.borrow().recover(options);
+        self.renew_token();
+        plan
+    }
+
+    /// Gives the client the owner's token, if a recovery has replaced that.
+    pub fn renew_token(&self) {
+        let read = || std::fs::read(self.dir().join(TOKEN)).expect("a token file");
+        let old = read();
+        copy_token(self);
+        if read() != old {
+            wait_until("the client has its new token", || {
+                self.runtime.block_on(self.client.list_buckets()).is_ok()
+            });
+        }
     }
 
     /// Reads the client's config again, as after a change of the token key.

@@ -60,7 +60,7 @@ async fn p3_a_completion_is_conditional_checked_and_takes_effect_once() {
     farm.put("a", &"old".into()).await;
     let stale = send(&upload, &random_bytes(2, 30), &[10, 20]).await;
     let parts = send(&upload, &body, &[10, 20]).await;
-    let tag = Some(Tag { etag: "mine-2".into(), detail: vec![7] });
+    let tag = Some(Tag { etag: "mine-2".into(), detail: vec![7], ..Tag::default() });
     let complete = async |parts: &[PartInfo], key: &'static str, condition| {
         let (key, tag) = (Some(Key::new(key)), tag.clone());
         let options = CompleteOptions { key, condition, tag, ..CompleteOptions::default() };

@@ -68,7 +68,8 @@ async fn any_etag_and_metadata_can_be_listed_read_and_used_in_a_condition() {
         let attributes = [odd, "k", "http:cache-control", "http:expires"];
         let attributes = attributes.map(|name| (name.to_owned(), odd.to_owned())).into();
         let metadata = Metadata { content_type: odd.into(), attributes };
-        store(&farm, Tag { etag: odd.into(), detail: odd.into() }, metadata).await;
+        store(&farm, Tag { etag: odd.into(), detail: odd.into(), ..Tag::default() }, metadata)
+            .await;
 
         let listing = front.ask("GET", "", "Accept: */*");
         let etag = between(&listing, "<ETag>\"", "\"</ETag>");
@@ -87,7 +88,12 @@ async fn a_tags_detail_is_not_taken_for_a_checksum_just_because_it_parses() {
     let front = Front::start(&farm).await;
     // To the front, these are a CRC-32 with no digest, and a wrong CRC-64.
     for detail in [&b"\x0a\x02\x08\x01"[..], b"\x0a\x0a\x12\x0812345678"] {
-        store(&farm, Tag { etag: String::new(), detail: detail.into() }, Metadata::default()).await;
+        store(
+            &farm,
+            Tag { etag: String::new(), detail: detail.into(), ..Tag::default() },
+            Metadata::default(),
+        )
+        .await;
         assert!(front.ask("GET", "", "Accept: */*").contains("<ChecksumAlgorithm>CRC64NVME<"));
     }
 }

@@ -168,6 +168,7 @@ fn a_restored_catalog_finds_pieces_that_have_moved_since_its_backup() {
     cluster.names("catalog").iter().for_each(|member| cluster.start_node(member));
     catalog("restore");
     cluster.start_all();
+    cluster.renew_token();
     // The restored map has storage-0 in its groups again, so it is refilled and then drained once more.
     cluster.wait_status("all is in place", |status| {
         status["healthy"] == true && is_whole(status) && status["changes"] == serde_json::json!([])

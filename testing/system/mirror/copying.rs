@@ -41,6 +41,7 @@ async fn a_mirror_copies_what_there_is_and_then_each_change_but_deletes_only_on_
     drop(running);
     east.delete("show").await;
     west.put("extra", 1).await;
+    assert!(mirror(&east.config(), &west.config(), BUCKET, "--forget").status().unwrap().success());
     east.mirror_once(&west, "");
     assert_eq!(west.names().await, ["../x", "extra", "master", "new", "show", "show/1.ts"]);
     east.mirror_once(&west, "--delete");
@@ -59,13 +60,11 @@ async fn parts_share_the_names_and_each_keeps_its_place() {
     east.mirror_once(&west, "--part 2/2 --delete");
     assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
 
-    // Only a comparison would notice what is done behind its back.
     west.delete(&first[0]).await;
     east.put(&first[1], 100).await;
     east.mirror_once(&west, "--part 1/2 --delete");
-    let mut expected = east.contents(BUCKET).await;
-    expected.remove(&first[0]);
-    assert_eq!(west.contents(BUCKET).await, expected);
+    assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+    assert_eq!(west.run("bucket show kh://masters").matches(", part ").count(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -90,7 +89,7 @@ async fn a_mirror_whose_cursor_has_expired_compares_everything() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovered_destination_is_filled_again_and_a_recovered_source_destroys_nothing() {
-    let [east, west] = Site::several([single, small]);
+    let [east, mut west] = Site::several([single, small]);
     east.put("early", 1).await;
     east.put("lost", 2).await;
     east.mirror_once(&west, "");
@@ -105,6 +104,7 @@ async fn a_recovered_destination_is_filled_again_and_a_recovered_source_destroys
     west.cluster.kill_all();
     west.cluster.names("catalog").iter().for_each(|name| west.cluster.wipe(name));
     west.cluster.recover(&["--backup", backup.to_str().unwrap()]);
+    west.client = keelhaul_lab::farm::connect(&west.cluster, |_| {}).0;
     assert_eq!(west.names().await, ["early"]);
     west.mirror_fails(&east, "--delete", 1, "has been recovered");
     east.mirror_once(&west, "");

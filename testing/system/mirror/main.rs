@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod absence;
+mod accounting;
 mod commands;
 mod copying;
 mod faults;

@@ -69,6 +69,7 @@ impl Site {
                 found => found.unwrap(),
             };
             let (metadata, tag) = (it.metadata.unwrap_or_default(), it.tag.unwrap_or_default());
+            let tag = Tag { copy_of: Vec::new(), ..tag };
             contents.insert(entry.name, (it.size, it.checksum, metadata, tag));
         }
         contents

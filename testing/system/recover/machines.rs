@@ -130,3 +130,24 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
     let plan = refusal(&mut recover(&farm.cluster, &owners, &[]));
     assert!(plan.contains("No confirmed write") && !plan.contains("catalog-1"), "{plan}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn storage_nodes_that_are_abandoned_are_not_waited_for() {
+    let mut farm = Farm::on(Cluster::builder().gateways(1).storage(5).start(), |_| {}).await;
+    save(&farm, 0..20, KIB).await;
+    let (cluster, dead) = (&farm.cluster, ["storage-3", "storage-4"]);
+    cluster.wait_healthy();
+    let owners = owners_folder(cluster);
+    dead.iter().for_each(|name| cluster.kill(name));
+    let mut command = recover(cluster, &owners, &["--yes", "--abandon", &dead.join(",")]);
+    let mut child = run_until(&mut command, "Install the new configs");
+    let alive = Vec::from_iter(cluster.nodes().into_iter().filter(|it| !dead.contains(&&*it.name)));
+    std::thread::scope(|scope| {
+        alive.iter().for_each(|node| drop(scope.spawn(|| install(cluster, &owners, &node.name))));
+    });
+    wait_until("the recovery has ended", || child.try_wait().unwrap().is_some());
+    assert!(child.wait().unwrap().success());
+    fs::copy(owners.join("client.toml"), cluster.client_config()).unwrap();
+    wait_until("the gateway serves", || cluster.node("gateway-0").is_ready());
+    assert_eq!(count(&mut farm, 0..20, KIB).await, 20);
+}

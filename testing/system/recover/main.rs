@@ -4,6 +4,7 @@
 
 mod local;
 mod machines;
+mod restores;
 mod versions;
 
 use std::io::{BufRead, BufReader};

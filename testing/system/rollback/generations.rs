@@ -129,7 +129,13 @@ fn p1_h_an_agreement_that_comes_late_does_not_cover_a_later_loss() {
         expect_stop(&cluster, 1);
         Ok(())
     };
-    let wishes = Wishes { abandon: Vec::new(), backup: None, agree, replace_token_key: |_| Ok(()) };
+    let wishes = Wishes {
+        abandon: Vec::new(),
+        backup: None,
+        agree,
+        is_asked: false,
+        replace_token_key: |_| Ok(()),
+    };
     let ended = async { tokio::time::timeout(PATIENCE, recover(&deployment.dir, wishes)).await };
     let error = cluster.runtime.block_on(ended).expect("it has gone ahead").unwrap_err();
     assert!(error.to_string().contains("more may be lost than was shown"), "{error:#}");
@@ -137,6 +143,7 @@ fn p1_h_an_agreement_that_comes_late_does_not_cover_a_later_loss() {
     // It has given nothing up.
     change_folders(&cluster, 1, exchange);
     deployment.recover(&[], &[]);
+    cluster.renew_token();
     cluster.verify();
 
     // Nor does a resumption from before the recovery let its orphans go.

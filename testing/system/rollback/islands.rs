@@ -71,6 +71,7 @@ fn wake_beside_a_forgotten_shard(sleepers: &[&str], down: &[&str]) {
     expect_silence(&cluster, &client);
 
     deployment.install(sleepers);
+    let client = client_of_the_sleeper(&cluster);
     assert_eq!(cluster.runtime.block_on(confirmed(&client, "later", PATIENCE)), NAMES);
     // The shard that the root forgot had about half of them.
     assert!(cluster.runtime.block_on(found(&client, "saved", PATIENCE)).0 > 0);
@@ -123,6 +124,7 @@ fn forget_a_shard_on_every_disk(is_root_first: bool) {
     cluster.start_down_nodes();
     cluster.wait_status("the root has stopped", |it| has_problem(it, "shard 0 has gone back"));
     cluster.recover(&[]);
+    let client = client_of_the_sleeper(&cluster);
     assert!(runtime.block_on(found(&client, "saved", PATIENCE)).0 > 0);
 }
 

@@ -217,6 +217,7 @@ fn p1_h_one_loss_needs_one_recovery_though_its_witnesses_return_later() {
     // Two return with their notes once the salvage is made, and the third after the recovery.
     let last = &witnesses[..1];
     deployment.recover(&["--abandon", &witnesses.join(",")], last);
+    cluster.renew_token();
     save(&cluster, "later");
 
     cluster.launch(last);

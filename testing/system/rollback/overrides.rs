@@ -72,7 +72,6 @@ fn p1_h_an_override_that_loses_an_earlier_one_stops_the_shard() {
 #[test]
 fn p1_h_a_root_that_has_lost_a_change_of_the_map_does_not_fork_it() {
     let cluster = Harness::on(Cluster::builder().gateways(2).storage(3).start());
-    let token = cluster.run(&["token", dir(&cluster), "--subject=thief", "--grant=all:*"]);
     let limit = |streams| drop(cluster.run(&["admin", "limit", "guests", streams]));
     cluster.stop_repair();
     cluster.pause("gateway-1");
@@ -92,6 +91,7 @@ fn p1_h_a_root_that_has_lost_a_change_of_the_map_does_not_fork_it() {
     }
     wait_until("it serves", || serves(&cluster));
 
+    let token = cluster.run(&["token", dir(&cluster), "--subject=thief", "--grant=all:*"]);
     let takers = || {
         let takes = |gateway: &String| {
             let gateways = vec![cluster.node(gateway).address];

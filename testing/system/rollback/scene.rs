@@ -103,7 +103,7 @@ pub(crate) fn stops(cluster: &Cluster, shard: u32) -> bool {
 }
 
 /// After that, the caller must find all that the shard's last member had.
-pub(crate) fn recover_if_stopped(cluster: &Cluster, shard: u32) {
+pub(crate) fn recover_if_stopped(cluster: &Harness, shard: u32) {
     if stops(cluster, shard) {
         cluster.recover(&[]);
     }

@@ -10,13 +10,13 @@ use rustix::process::Signal;
 use super::{Cluster, TOPOLOGY, Unit, lock, stop};
 use crate::deploy::{self, Shards};
 
-/// The members that were started only to be salvaged. They are stopped when it is dropped.
+/// The nodes that were started only to be salvaged. They are stopped when it is dropped.
 pub(crate) struct Salvaging(Vec<Unit>);
 
 impl Drop for Salvaging {
     fn drop(&mut self) {
-        let members = Vec::from_iter(self.0.iter().map(|unit| &unit.pid));
-        stop(&members, Signal::TERM).unwrap_or_else(|error| eprintln!("warning: {error}"));
+        let nodes = Vec::from_iter(self.0.iter().map(|unit| &unit.pid));
+        stop(&nodes, Signal::TERM).unwrap_or_else(|error| eprintln!("warning: {error}"));
     }
 }
 
@@ -31,15 +31,15 @@ impl Cluster {
     /// Starts the `wanted` members and storage nodes. Those members take no part in their shards.
     pub(crate) fn start_for_salvage(&self, wanted: impl Fn(&str) -> bool) -> Salvaging {
         let units = Unit::all(&self.dir, &self.topology).into_iter().chain(self.draining());
-        let mut started =
-            self.start_with_data(units.filter(|it| wanted(&it.name)).map(Unit::for_salvage));
-        started.retain(|unit| unit.role == Role::Catalog);
-        Salvaging(started)
+        Salvaging(self.start_with_data(units.filter(|it| wanted(&it.name)).map(Unit::for_salvage)))
     }
 
     /// Starts the nodes that a load needs.
     pub(crate) fn start_for_load(&self) {
         self.start_with_data(Unit::all(&self.dir, &self.topology).into_iter());
+        self.start_with_data(
+            self.draining().filter(|it| it.role == Role::Storage && it.has_data()),
+        );
     }
 
     /// Gives those that it has started, once they listen.

@@ -4,31 +4,32 @@
 //! folder, and rewrites its configs in between. docs/design/rollback.md says why that is safe.
 
 mod folder;
+mod load;
+mod pending;
 mod plan;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Read, Seek, Write};
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::Path;
 
 use anyhow::{Context, ensure};
 use keelhaul_catalog::transport::remote::protocol;
-use keelhaul_catalog::{Backup, BackupError, Catalog, Error, Options, Progress, transport};
-use keelhaul_keeper::Roster;
-use keelhaul_model::chunk::Scheme;
-use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{ColumnId, GroupId, now_ms};
+use keelhaul_catalog::{Backup, Progress};
+use keelhaul_model::now_ms;
 use keelhaul_mux::tls::Dialect;
 use keelhaul_mux::{Budget, Dialer};
-use keelhaul_node::{Pem, Role};
-use tokio::time::{Instant, sleep, sleep_until};
+use keelhaul_node::Pem;
+use tokio::time::Instant;
 
 pub use self::folder::{Wishes, recover};
+pub use self::load::Restraints;
 pub use self::plan::Plan;
 use self::survey::{Errand, Survey};
 pub use crate::ledger::Ledger;
-use crate::ledger::{Duty, Post};
-use crate::timers::{ANSWER_TIMEOUT, PROCESS_TIMEOUT, REFRESH, RETIREMENT};
+use crate::ledger::Post;
+use crate::timers::{ANSWER_TIMEOUT, REFRESH};
 
 /// A generation numbers its versions, epochs and ids from its own number on. The next begins at least
 /// this far beyond, which is more of any of them than one generation can issue.
@@ -45,22 +46,9 @@ pub struct Recovery {
     /// The addresses of nodes that are known not to run, and that will never start with an old config.
     pub stopped: BTreeSet<String>,
     /// What is to be loaded, if not the salvage.
-    pub backup: Option<Source>,
+    pub backup: Option<Backup<()>>,
     /// Is told of each step, in a line for people.
     pub report: fn(&str),
-}
-
-/// What matters of a backup before it is loaded.
-pub struct Source {
-    map: ClusterMap,
-    objects: u64,
-    highest: u64,
-}
-
-impl<R> From<Backup<R>> for Source {
-    fn from(Backup { map, objects, highest, .. }: Backup<R>) -> Self {
-        Self { map, objects, highest }
-    }
 }
 
 /// A generation that has been ended.
@@ -77,7 +65,16 @@ pub struct Retired {
 impl Recovery {
     /// Works out what would be lost, and changes nothing.
     pub async fn plan(&self) -> anyhow::Result<Plan> {
-        Ok(Plan::make(self, &self.survey(Errand::Look).await?).await?.0)
+        let mut looks = 1;
+        loop {
+            let (plan, _) = Plan::make(self, &self.survey(Errand::Look).await?).await?;
+            // In a shard that runs, such a write is only on its way.
+            if plan.losses.get(&0) != Some(&plan::Loss::TailOfSettings) || looks == 3 {
+                return Ok(plan);
+            }
+            looks += 1;
+            tokio::time::sleep(REFRESH).await;
+        }
     }
 
     /// Retires every node within reach, and then writes what they have to `salvage`. It fails if that
@@ -86,121 +83,35 @@ impl Recovery {
         (self.report)("retiring the members and the storage nodes");
         let (survey, at) = (self.survey(Errand::Retire).await?, Instant::now());
         let (plan, survivors) = Plan::make(self, &survey).await?;
-        let is_agreed =
-            |(shard, loss)| agreed.losses.get(shard) >= Some(loss) || *loss == plan::Loss::Tail;
+        let further = plan.losses.iter().filter(|it| agreed.losses.get(it.0) < Some(it.1));
+        let further = further.map(|it| *it.1).max().filter(|_| self.backup.is_none());
+        // To retire a cluster that is busy cuts some writes short, and those look like a lost tail.
+        let allowed = (!agreed.is_binding).then_some(plan::Loss::TailOfSettings);
+        let only_tail =
+            plan.losses.get(&0) == Some(&plan::Loss::TailOfSettings) && !agreed.is_binding;
         ensure!(
-            (self.backup.is_some()
-                || agreed.readable.is_subset(&plan.readable) && plan.losses.iter().all(is_agreed))
+            (self.backup.is_some() || agreed.readable.is_subset(&plan.readable))
+                && further <= allowed
+                && (agreed.begins_closed >= plan.begins_closed || only_tail)
+                && agreed.has_catalog >= plan.has_catalog
                 && agreed.replaces_token_key >= plan.replaces_token_key,
             "more may be lost than was shown, so run this again:\n{plan}"
         );
-        let mut is_salvaged = false;
+        if further.is_some() {
+            (self.report)("the last few writes, which were under way just now, are lost");
+        }
+        let is_salvaged = survivors.is_some();
         if let Some(survivors) = survivors {
             let progress = Progress::default();
-            match self.showing("salvaged", &progress, survivors.write(salvage, &progress)).await {
-                Ok(()) => is_salvaged = true,
-                Err(error) if self.backup.is_some() => {
-                    (self.report)(&format!("the present catalog cannot be salvaged: {error}"))
-                }
-                Err(error) => {
-                    return Err(error).context(
-                        "cannot salvage; if a member keeps failing, name it with --abandon",
-                    );
-                }
-            }
+            let written = self.showing("salvaged", &progress, survivors.write(salvage, &progress));
+            written
+                .await
+                .context("cannot salvage; if a member keeps failing, name it with --abandon")?;
         }
         let known = survey.highest().max(self.backup.as_ref().map_or(0, |it| it.highest));
         let next_generation =
             known.max(now_ms() * 1000) + GENERATION_GAP + u64::from(rand::random::<u32>());
         Ok(Retired { next_generation, is_salvaged, at })
-    }
-
-    /// Waits until the nodes of `roster` run in `generation`, with new shards, and loads `file` there.
-    /// If that has been done, it does nothing.
-    ///
-    /// A gateway that could not be reached stops by itself once it has missed the retired nodes for
-    /// long enough. So nothing is loaded until 20 seconds after `retired`.
-    pub async fn load(
-        &self,
-        generation: u64,
-        roster: &Roster,
-        mut file: impl Read + Seek,
-        retired: Instant,
-    ) -> anyhow::Result<()> {
-        let tls = Pem::load(&self.keeper)?.client_tls(Dialect::Node(generation))?;
-        let shards =
-            transport::Remote::new(roster.shards.first().cloned().unwrap_or_default(), &tls);
-        let catalog = Catalog::new(
-            Arc::new(shards),
-            Options { timeout: PROCESS_TIMEOUT / 2, ..Options::default() },
-        );
-        loop {
-            let mut schemes = self.await_nodes(generation, roster).await?;
-            file.rewind()?;
-            let mut backup = Backup::inspect(&mut file)?;
-            schemes.append(&mut backup.schemes);
-            keelhaul_keeper::recovered_map(&mut backup.map, roster, &schemes)?;
-            if Instant::now() < retired + RETIREMENT {
-                (self.report)("waiting until a gateway that is cut off must have stopped");
-                sleep_until(retired + RETIREMENT).await;
-            }
-            let progress = Progress::default();
-            let restore = catalog.restore(backup, generation, &progress);
-            match self.showing("loaded", &progress, restore).await {
-                Err(BackupError::Catalog(why @ (Error::Unavailable(_) | Error::Unknown(_)))) => {
-                    (self.report)(&format!("waiting for the new shards: {why}"));
-                }
-                result => return Ok(result?),
-            }
-        }
-    }
-
-    /// Gives the scheme of each group that the storage nodes have chunks of. The records do not name
-    /// them all, since a large object's chunks are listed in other chunks.
-    async fn await_nodes(
-        &self,
-        generation: u64,
-        roster: &Roster,
-    ) -> anyhow::Result<BTreeMap<GroupId, Scheme>> {
-        let (dialer, mut ledger, mut shown) = (self.dialer()?, Ledger::default(), String::new());
-        ledger.add(roster);
-        loop {
-            let survey = Survey::roll_call(&dialer, ledger.clone()).await;
-            let is_missing = |address: &str, _: &Post| {
-                !survey.answers[address]
-                    .as_ref()
-                    .is_ok_and(|it| it.account.tenure.generation == generation)
-            };
-            let missing = ledger.posts.iter().filter(|(address, post)| is_missing(address, post));
-            let missing = Vec::from_iter(missing.map(|(_, post)| post));
-            // A member that starts must hear from a majority that does not count itself.
-            let can_start = |post: &&Post| match post.duty {
-                Duty::Member { size, .. } => {
-                    missing.iter().filter(|it| it.shard() == post.shard()).count() < size / 2
-                }
-                Duty::Storage { .. } => true,
-            };
-            let are_enough = missing.iter().all(can_start) && survey.island(is_missing).is_empty();
-            let missing =
-                Vec::from_iter(BTreeSet::from_iter(missing.iter().map(|it| &*it.name))).join(", ");
-            if are_enough {
-                let columns = survey.reached(Role::Storage).flat_map(|it| &it.1.account.columns);
-                let scheme = |position: Option<u8>| match position.map(usize::from) {
-                    None => Scheme::Copies,
-                    Some(at) if at < Scheme::Rs4Plus2.pieces() => Scheme::Rs4Plus2,
-                    Some(_) => Scheme::Rs6Plus3,
-                };
-                // In order, so that a group's highest position decides.
-                let columns = BTreeSet::from_iter(columns.map(|id| ColumnId(*id).column()));
-                return Ok(columns.iter().map(|it| (it.group, scheme(it.position))).collect());
-            } else if missing != shown {
-                (self.report)(&format!(
-                    "waiting for these to run in the new generation: {missing}"
-                ));
-                shown = missing;
-            }
-            sleep(REFRESH / 2).await;
-        }
     }
 
     async fn survey(&self, errand: Errand) -> anyhow::Result<Survey> {
@@ -247,4 +158,8 @@ impl Recovery {
             }
         }
     }
+}
+
+fn open(path: &Path) -> anyhow::Result<BufReader<File>> {
+    Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
 }

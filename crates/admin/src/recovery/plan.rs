@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{bail, ensure};
-use keelhaul_catalog::Salvage;
 use keelhaul_catalog::transport::recovery::Visit;
-use keelhaul_model::note::{History, KeptNote, Mark, Note, WitnessList};
+use keelhaul_catalog::{Backup, Salvage};
+use keelhaul_model::note::{History, KeptNote, Mark, Note, TailWrite, WitnessList};
 use keelhaul_model::now_ms;
 use keelhaul_model::units::Time;
 use keelhaul_node::Role;
 
+use super::Recovery;
 use super::survey::{Copy, Survey};
-use super::{Recovery, Source};
 use crate::ledger::Post;
 use crate::printable;
 
@@ -21,8 +21,12 @@ use crate::printable;
 pub struct Plan {
     /// Nodes that may still serve are left behind, so no token may work both there and here.
     pub replaces_token_key: bool,
-    /// Some member still has a cluster map.
+    /// Nobody can tell what was last revoked or made private, so all access is withdrawn.
+    pub(super) begins_closed: bool,
+    /// Some member still has a cluster map or a range of keys, or cannot be read.
     pub has_catalog: bool,
+    /// A person has agreed to it, and to no greater loss however small.
+    pub(super) is_binding: bool,
     /// The addresses of the members whose copies it was made from.
     pub(super) readable: BTreeSet<String>,
     /// What each shard is known to have lost.
@@ -35,6 +39,8 @@ pub struct Plan {
 pub(super) enum Loss {
     /// Writes that were under way, and may have been confirmed.
     Tail,
+    /// Among those is a change of the cluster map, or of a bucket's settings.
+    TailOfSettings,
     /// Too few storage nodes have brought its notes for anyone to tell.
     Unknown,
     Writes,
@@ -65,11 +71,16 @@ impl Plan {
         let of = |it: &Visit| it.account.tenure.generation;
         let generation = copies.clone().map(|it| of(&it.1.member)).max().unwrap_or(0);
         let best = best_copies(copies.map(|it| it.1).filter(|it| of(&it.member) == generation));
-        let salvage = Salvage::of(&Vec::from_iter(best.iter().map(|it| it.member.clone()))).await?;
+        let members = Vec::from_iter(best.iter().map(|it| it.member.clone()));
+        let mut salvage = Salvage::of(&members).await?;
 
         let losses = losses(survey, generation, &best, salvage.as_ref());
+        let begins_closed = salvage.is_none() || losses.get(&0) > Some(&Loss::Tail);
+        if let (Some(backup), None) = (&recovery.backup, &salvage) {
+            salvage = Salvage::beside(backup, &members).await?;
+        }
         match (&recovery.backup, &salvage) {
-            (Some(Source { map, objects, .. }), _) => {
+            (Some(Backup { map, objects, .. }), _) => {
                 let age_ms =
                     now_ms().saturating_sub(map.keeper.restored.unwrap_or_default().backup_ms);
                 lines.push(format!(
@@ -77,6 +88,10 @@ impl Plan {
                      All later writes are lost.",
                     Time::secs(age_ms / 1000)
                 ));
+                lines.extend(salvage.is_some().then(|| {
+                    "What survives is saved first. All that is revoked, private or locked in it stays so."
+                        .to_owned()
+                }));
             }
             (None, Some(salvage)) => lines.extend(describe(&best, &losses, salvage).await?),
             (None, None) => bail!(
@@ -85,14 +100,29 @@ impl Plan {
                 lines.iter().fold(String::new(), |all, line| all + line + "\n")
             ),
         }
-        if replaces_token_key {
+        if begins_closed {
+            lines.push(
+                "The root may have lost revocations and buckets' settings. So every bucket will be made \
+                 private. The token key will be replaced. Every client needs a new token."
+                    .into(),
+            );
+        } else if replaces_token_key {
             let why = "since abandoned members may still serve";
             lines.push(format!(
                 "The token key will be replaced, {why}. Every client needs a new token."
             ));
         }
-        let has_catalog = salvage.is_some();
-        Ok((Self { replaces_token_key, has_catalog, readable, losses, lines }, salvage))
+        let (has_catalog, is_binding) = (salvage.is_some() || !survey.unreadable.is_empty(), false);
+        let plan = Self {
+            replaces_token_key,
+            begins_closed,
+            has_catalog,
+            is_binding,
+            readable,
+            losses,
+            lines,
+        };
+        Ok((plan, salvage))
     }
 }
 
@@ -220,9 +250,8 @@ fn loss_of(
     let is_new = all_answer && !history.is_inherited(tip.write);
     let mark = |note: &Note| note.mark.unwrap_or_default();
     let is_heard = |list: &WitnessList| list.is_enough(|node| notes.contains_key(&*node.name));
-    let has_later_tail = |note: &&Note| {
-        mark(note).reign_id == tip.reign_id && note.tail.iter().any(|it| it.index > tip.write)
-    };
+    let of_this_reign = notes.values().filter(|note| mark(note).reign_id == tip.reign_id);
+    let tail = of_this_reign.flat_map(|note| &note.tail).filter(|it| it.index > tip.write);
     if history.stop.is_some() || notes.values().any(|note| history.lacks(&mark(note), tip.write)) {
         Some(Loss::Writes)
     } else if !history.witnesses.as_ref().map_or(is_new, is_heard)
@@ -230,8 +259,13 @@ fn loss_of(
     {
         Some(Loss::Unknown)
     } else {
-        notes.values().any(has_later_tail).then_some(Loss::Tail)
+        tail.map(|it| if may_restrict(it) { Loss::TailOfSettings } else { Loss::Tail }).max()
     }
+}
+
+fn may_restrict(write: &TailWrite) -> bool {
+    keelhaul_shard::member::effects_of(write)
+        .is_none_or(|all| all.iter().any(Salvage::may_restrict))
 }
 
 async fn describe(
@@ -250,7 +284,9 @@ async fn describe(
             continue;
         };
         let lack = losses.get(&shard).map(|loss| match loss {
-            Loss::Tail => "lacks the last few writes, which may have been confirmed",
+            Loss::Tail | Loss::TailOfSettings => {
+                "lacks the last few writes, which may have been confirmed"
+            }
             Loss::Unknown => {
                 "may lack confirmed writes, since too few storage nodes have its notes"
             }

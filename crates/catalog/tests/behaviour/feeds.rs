@@ -175,6 +175,18 @@ async fn o_105_a_cursor_that_needs_a_trimmed_change_is_refused_and_one_at_the_en
     assert_eq!(by_name(&drain(&keeper, &mut START.clone()).await.unwrap()), done);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_from_the_start_begins_with_what_is_kept_when_it_reads() {
+    let world = with_feed(World::empty().shards).await;
+    let keeper = world.gateway();
+    keeper.put("old", new_key(), "body").await.unwrap();
+    let mut reader = keeper.feeds().open(BUCKET, String::new(), Some(&START)).await.unwrap();
+    assert_eq!(keeper.feeds().trim(Duration::ZERO).await, Ok(1));
+    keeper.put("new", new_key(), "body").await.unwrap();
+    let page = reader.read(FeedReader::PAGE_BYTES).await.unwrap();
+    assert_eq!(Vec::from_iter(by_name(&page.changes).into_keys()), ["new"]);
+}
+
 /// The writer and the reader keep what they first learnt of the bucket.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn o_106_a_feed_goes_on_in_a_new_bucket_of_its_name_unless_one_between_had_none() {

@@ -10,7 +10,7 @@ use crate::harness::{BUCKET, Gateway, World, key, new_key, now_ms, request};
 const LATE: BucketName<'static> = BucketName { name: "late", ..BUCKET };
 /// The first letters of these kinds of key.
 const STATES: u8 = b'x';
-const SETTINGS: u8 = b'S';
+const FORMER_BUCKETS: u8 = b'F';
 
 async fn put_late(gateway: &Gateway, name: &str) -> Result<(), Error> {
     let request = WriteRequest { bucket: LATE, ..request(name, new_key()) };
@@ -88,7 +88,7 @@ async fn a_delete_of_a_bucket_that_slept_through_a_restore_closes_nothing() {
 async fn a_bucket_that_a_backup_missed_leaves_no_policy_to_the_next_of_its_name() {
     let world = World::start().await;
     let (gateway, copier) = (world.gateway(), world.gateway());
-    let mut before_settings = copier.tap.pause_at_scan_of(SETTINGS);
+    let mut before_settings = copier.tap.pause_at_scan_of(FORMER_BUCKETS);
     let backup = tokio::spawn(async move {
         let mut backup = Vec::new();
         copier.back_up(&mut backup).await.map(|_| backup).unwrap()
@@ -103,6 +103,26 @@ async fn a_bucket_that_a_backup_missed_leaves_no_policy_to_the_next_of_its_name(
     let (fresh, _) = world.restore(backup.await.unwrap()).await;
     fresh.buckets().create(LATE, new_key()).await.unwrap();
     assert!(fresh.buckets().settings(LATE).await.unwrap().documents.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_does_not_publish_what_it_read_while_that_was_private() {
+    let world = World::start().await;
+    let (gateway, copier) = (world.gateway(), world.gateway());
+    gateway.put("a", new_key(), "secret").await.unwrap();
+    let mut at_versions = copier.tap.pause_at_scan_of(b'v');
+    let backup = tokio::spawn(async move {
+        let mut backup = Vec::new();
+        copier.back_up(&mut backup).await.map(|_| backup).unwrap()
+    });
+    at_versions.reached().await;
+    let mut settings = gateway.buckets().settings(BUCKET).await.unwrap();
+    settings.documents.insert("s3:acl".into(), b"public-read".into());
+    gateway.buckets().replace_settings(BUCKET, settings).await.unwrap();
+    at_versions.wake();
+
+    let (fresh, _) = world.restore(backup.await.unwrap()).await;
+    assert!(fresh.buckets().settings(BUCKET).await.unwrap().documents.is_empty());
 }
 
 /// A key that a library made under `origin`, at a gateway whose clock is ahead by `lead_ms`.

@@ -80,9 +80,20 @@ async fn restore(BackupArgs { file, keeper_config }: BackupArgs) -> anyhow::Resu
     })?;
     let agree = &|plan: &Plan| {
         ensure!(!plan.has_catalog, "the shards are not empty; to replace what they have, {advice}");
+        println!("{plan}");
         Ok(())
     };
-    recover(dir, Wishes { abandon: Vec::new(), backup: Some(file), agree, replace_token_key }).await
+    recover(
+        dir,
+        Wishes {
+            abandon: Vec::new(),
+            backup: Some(file),
+            agree,
+            is_asked: false,
+            replace_token_key,
+        },
+    )
+    .await
 }
 
 /// The file appears whole or not at all, and only its owner can read it.

@@ -29,5 +29,6 @@ pub(crate) async fn run(Args { dir, yes, abandon, backup }: Args) -> anyhow::Res
         ensure!(is_agreed, "nothing has been changed; to go ahead without being asked, add --yes");
         Ok(())
     };
-    recovery::recover(&dir, Wishes { abandon, backup, agree, replace_token_key }).await
+    recovery::recover(&dir, Wishes { abandon, backup, agree, is_asked: !yes, replace_token_key })
+        .await
 }

@@ -33,6 +33,10 @@ impl Job for Collect {
     const NAME: &str = "collect";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        // A restore may yet be undone, and that would bring back versions that are garbage now.
+        if keeper.reclaimer().spares_orphans() {
+            return Ok(rest_for(Duration::ZERO));
+        }
         let parts = futures::stream::iter(keeper.catalog.scanner().cursors().await?);
         let round = (keeper.map().groups.len() * CHUNKS_PER_GROUP).clamp(1, MAX_ROUND);
         // The catalog works on one round while the disks work on the last.

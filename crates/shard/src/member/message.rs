@@ -148,6 +148,11 @@ struct StoredEffect {
     second: Bytes,
 }
 
+/// What a write in a note's tail would do, if it can be read.
+pub fn effects_of(write: &keelhaul_model::note::TailWrite) -> Option<Vec<Effect>> {
+    Payload::parse(write.entry.clone().into()).ok()?.into_effects().map(Result::ok).collect()
+}
+
 impl Payload {
     /// Adds an effect, and returns about how many bytes that took.
     pub(super) fn push(&mut self, effect: Effect) -> usize {

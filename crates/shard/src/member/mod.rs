@@ -30,7 +30,7 @@ use self::consensus::{Consensus, ELECTION_TICKS};
 use self::health::{Health, STUCK_AFTER, micros};
 use self::log::Log;
 use self::message::Payload;
-pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest};
+pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest, effects_of};
 pub use self::overlay::Prefetched;
 use self::proof::{Prover, read_history};
 pub(crate) use self::salvage::apply_whole_log;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use keelhaul_model::checksum::crc32c;
 use prost::Message;
 
-use super::BackupError;
+use super::error::BackupError;
 
 const MAGIC: &[u8; 16] = b"KEELHAUL CATALOG";
 /// Format 1 had no kept versions, and 2 no dates of retentions. They are read in the same way.

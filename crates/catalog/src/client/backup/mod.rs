@@ -2,63 +2,40 @@
 //!
 //! A backup is no snapshot. Like a list, it has each name as it was at some moment while it ran.
 
+mod buckets;
+mod error;
 pub(crate) mod file;
 mod restore;
+mod restrictions;
 mod salvage;
 mod versions;
 
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
+use std::io::{Read, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
+use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Restored};
 use keelhaul_model::{GroupId, now_ms};
 
+use self::buckets::Buckets;
+pub use self::error::BackupError;
 use self::file::{Reader, Row, Writer};
 pub(super) use self::restore::restore;
+use self::restrictions::{Retentions, narrow, publishes};
 pub use self::salvage::Salvage;
-use self::versions::{BucketStates, VersionRows};
+use self::versions::VersionRows;
 use super::history::History;
-use super::router::{Bounds, Router};
+use super::router::{Bounds, Router, Scan};
 use crate::format::keys::{MAP, Space};
-use crate::format::records::{Kept, Record};
+use crate::format::records::{Kept, Receipt, Record};
 use crate::{Error, Referrer, format};
 
 /// For each read or write. More makes a backup quicker, and clients' commands wait longer behind
 /// it.
 const BATCH_ROWS: usize = 1024;
-
-/// Why a backup or a restore failed.
-#[derive(Debug, thiserror::Error)]
-pub enum BackupError {
-    /// The file could not be read or written.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    /// The catalog failed.
-    #[error(transparent)]
-    Catalog(#[from] Error),
-    /// The file fails its checks.
-    #[error("the file is damaged, cut short, or no backup")]
-    Damaged,
-    /// It was written by a later version of Keelhaul.
-    #[error("the backup has format {0}, which is newer than this program")]
-    NewerFormat(u32),
-    /// A member that was being salvaged failed.
-    #[error("{0}")]
-    Member(String),
-    /// The shards hold a catalog, or part of another backup.
-    #[error("the shards are not empty; a restore needs newly created ones")]
-    NotEmpty,
-    /// One of them is wrong, and a slow one would let a write from before the restore apply again.
-    #[error("this machine's clock is {seconds} s behind that of the catalog member at {member}")]
-    ClocksDiffer {
-        /// Its address.
-        member: String,
-        /// By how much.
-        seconds: u64,
-    },
-}
 
 /// Counts the objects that a salvage or a restore has dealt with so far.
 #[derive(Debug, Default)]
@@ -80,9 +57,24 @@ pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, Bac
     let backup_ms = now_ms();
     // Buckets before and after, for those that are deleted or made while objects are read.
     copy_space(router, Space::Bucket, &mut writer).await?;
+    // An object that was read while it was private must not be published by later settings.
+    let mut public = BTreeMap::new();
+    each_row(router, Space::Settings, |_, key, value| {
+        public.extend(Some(format::decode(&value)?).filter(publishes).map(|it| (key, it)));
+        Ok(())
+    })
+    .await?;
+    // Before the objects, so that none vouches for a write that the file lacks.
+    copy_receipts(router, &mut writer).await?;
     let objects = copy_versions(router, &mut writer).await?;
     copy_space(router, Space::Bucket, &mut writer).await?;
-    copy_space(router, Space::Settings, &mut writer).await?;
+    copy_space(router, Space::FormerBucket, &mut writer).await?;
+    each_row(router, Space::Settings, |_, key, value| {
+        let mut settings = format::decode(&value)?;
+        narrow(&mut settings, public.get(&key));
+        Ok(writer.add(Row { key, value: format::encode(&settings), age_ms: 0 })?)
+    })
+    .await?;
     // Last, so that it has every group that a record names.
     let mut map = ClusterMap::clone(&*router.maps.refresh().await?);
     map.keeper.restored = Some(Restored { backup_ms, audited: false });
@@ -96,12 +88,40 @@ async fn copy_space(
     space: Space,
     writer: &mut Writer<impl Write>,
 ) -> Result<(), BackupError> {
+    each_row(router, space, |_, key, value| Ok(writer.add(Row { key, value, age_ms: 0 })?)).await
+}
+
+/// Those of the keys that applications have chosen. A restored catalog refuses every earlier dated one.
+async fn copy_receipts(
+    router: &Router,
+    writer: &mut Writer<impl Write>,
+) -> Result<(), BackupError> {
+    each_row(router, Space::Receipt, |scan, key, value| {
+        let receipt: Receipt = format::decode(&value)?;
+        if receipt.key_date().is_none() {
+            writer.add(Row {
+                key,
+                value,
+                age_ms: scan.age(receipt.stamp_ms).as_millis() as u64,
+            })?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// Gives `take` each key and value.
+async fn each_row(
+    router: &Router,
+    space: Space,
+    mut take: impl FnMut(&Scan, Bytes, Bytes) -> Result<(), BackupError>,
+) -> Result<(), BackupError> {
     let mut next = Some(Vec::new());
     while let Some(from) = next {
         let bounds = Bounds { space, from: &from, until: None, limit: BATCH_ROWS };
-        let scan = router.scan(bounds, None, &mut router.retry()).await?;
-        for (position, value) in scan.rows {
-            writer.add(Row { key: space.key(&position), value, age_ms: 0 })?;
+        let mut scan = router.scan(bounds, None, &mut router.retry()).await?;
+        for (position, value) in std::mem::take(&mut scan.rows) {
+            take(&scan, space.key(&position), value)?;
         }
         next = scan.next;
     }
@@ -134,28 +154,99 @@ pub struct Backup<R> {
     pub objects: u64,
     /// No version or epoch in it is higher.
     pub highest: u64,
-    buckets: BucketStates,
+    /// Tells it from any other backup.
+    pub checksum: u64,
+    buckets: Buckets,
+    retentions: Retentions,
+    /// Of keys that are known to have been used since: the last in each minute.
+    used_dates: BTreeMap<u64, u64>,
     file: R,
 }
 
 impl<R: Read> Backup<R> {
     /// Checks all of `file`, before any of it is used.
-    pub fn inspect(mut file: R) -> Result<Self, BackupError> {
-        let (mut buckets, mut schemes, mut objects) = (BucketStates::default(), BTreeMap::new(), 0);
+    pub fn inspect(file: R) -> Result<Self, BackupError> {
+        Self::inspect_each(file, |_, _| Ok(()))
+    }
+
+    fn inspect_each(
+        mut file: R,
+        mut visit: impl FnMut(&Bytes, &Bytes) -> Result<(), Error>,
+    ) -> Result<Self, BackupError> {
+        let (mut buckets, mut schemes, mut objects) = (Buckets::default(), BTreeMap::new(), 0);
+        let mut sum = BodySum::default();
         let (mut reader, mut map, mut highest) = (Reader::start(&mut file)?, None, 0);
         while let Some(Row { key, value, .. }) = reader.next()? {
             map = (key == MAP).then(|| format::decode(&value)).transpose()?;
             buckets.observe(&key, &value)?;
-            let Record { info, layout, .. } = match Referrer::of_key(&key) {
-                Some(Referrer::Object) => format::decode(&value).inspect(|_| objects += 1)?,
-                Some(Referrer::Kept) => format::decode::<Kept>(&value)?.record,
-                _ => continue,
-            };
+            visit(&key, &value)?;
+            [&key, &value].into_iter().for_each(|bytes| sum.update(bytes));
+            let Some(Record { info, layout, .. }) = record_in(&key, &value)? else { continue };
+            objects += u64::from(key[0] == Space::Object as u8);
             highest = info.version.max(highest);
             let chunks = layout.extents.iter().filter_map(|extent| extent.chunk.as_ref());
             schemes.extend(chunks.map(|chunk| (chunk.group, chunk.scheme())));
         }
         let map: ClusterMap = map.ok_or(BackupError::Damaged)?;
-        Ok(Self { highest: highest.max(map.epoch.0), map, schemes, objects, buckets, file })
+        let (highest, checksum) = (highest.max(map.epoch.0), sum.checksum);
+        let (retentions, used_dates) = Default::default();
+        Ok(Self { map, schemes, objects, highest, checksum, buckets, retentions, used_dates, file })
     }
+
+    /// What has been learnt of it, without its file.
+    pub fn closed(self) -> Backup<()> {
+        let Self {
+            map, schemes, objects, highest, checksum, buckets, retentions, used_dates, ..
+        } = self;
+        Backup {
+            map,
+            schemes,
+            objects,
+            highest,
+            checksum,
+            buckets,
+            retentions,
+            used_dates,
+            file: (),
+        }
+    }
+}
+
+impl<R> Backup<R> {
+    /// Takes over all that has been withdrawn or locked in the `salvage` of the catalog that this is to
+    /// replace. Gives that salvage.
+    pub fn heed<S: Read>(&mut self, salvage: S) -> Result<Backup<S>, BackupError> {
+        let later = Backup::inspect_each(salvage, |key, value| {
+            let record = record_in(key, value)?;
+            if let Some(record) = &record {
+                self.retentions.note(key, &record.info)?;
+            }
+            let own = (key[0] == Space::Receipt as u8).then(|| format::decode::<Receipt>(value));
+            let receipt = own.transpose()?.or(record.map(|it| it.receipt()));
+            if let Some(date_ms) = receipt.and_then(|it| it.key_date()) {
+                let last_ms = self.used_dates.entry(date_ms / 60_000).or_default();
+                *last_ms = date_ms.max(*last_ms);
+            }
+            Ok(())
+        })?;
+        self.buckets.heed(&later.buckets);
+        let revocations = &mut self.map.policy.revocations;
+        revocations.retain(|it| !later.map.policy.revocations.contains(it));
+        revocations.extend_from_slice(&later.map.policy.revocations);
+        Ok(later)
+    }
+
+    /// For when nobody can tell which buckets have been made private since.
+    pub fn make_private(&mut self) {
+        self.buckets.make_private();
+    }
+}
+
+/// That of a row which is an object or a kept version.
+fn record_in(key: &[u8], value: &Bytes) -> Result<Option<Record>, Error> {
+    Ok(match Referrer::of_key(key) {
+        Some(Referrer::Object) => Some(format::decode(value)?),
+        Some(Referrer::Kept) => Some(format::decode::<Kept>(value)?.record),
+        _ => None,
+    })
 }

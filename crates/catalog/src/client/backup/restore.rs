@@ -17,11 +17,12 @@ use futures::channel::mpsc;
 use futures::future::{join_all, try_join_all};
 use futures::{SinkExt, StreamExt};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::object::{BucketSettings, ChangeKind, ObjectInfo};
+use keelhaul_model::object::{ChangeKind, ObjectInfo};
 use keelhaul_model::{Epoch, Stamp, Version, now_ms};
 
+use super::buckets::Buckets;
 use super::file::{Reader, Row};
-use super::versions::BucketStates;
+use super::restrictions::Retentions;
 use super::{BATCH_ROWS, Backup, BackupError, Progress};
 use crate::format::commands::{Entry, Swap};
 use crate::format::footprint::Footprint;
@@ -45,7 +46,7 @@ const START_MS: u64 = 100 * 365 * 86_400_000;
 
 pub(crate) async fn restore(
     maps: &Maps,
-    Backup { map, buckets, mut file, .. }: Backup<impl Read + Seek>,
+    Backup { map, buckets, retentions, used_dates, mut file, .. }: Backup<impl Read + Seek>,
     leap: u64,
     progress: &Progress,
 ) -> Result<(), BackupError> {
@@ -55,6 +56,7 @@ pub(crate) async fn restore(
     let map = map_after_restore(map, leap);
     let routes = maps.plan(&map)?;
     let mut past = Dates::up_to(latest_clock_ms(&routes).await?);
+    used_dates.into_values().for_each(|date_ms| past.insert(date_ms, now_ms()));
     map::witnesses::enlist(maps, &map).await?;
     reserve(maps, &routes, leap).await?;
 
@@ -66,7 +68,8 @@ pub(crate) async fn restore(
         routes.ranges.iter().map(|_| mpsc::channel(1)).unzip();
     let loaders = routes.ranges.iter().zip(batches);
     let loaders = loaders.map(|(range, batches)| load(maps, range, &loading, batches, progress));
-    let dealer = deal(Reader::start(file)?, &routes, queues, &buckets, leap, &mut past);
+    let dealer =
+        deal(Reader::start(file)?, &routes, queues, (&buckets, &retentions), leap, &mut past);
     futures::try_join!(try_join_all(loaders), dealer)?;
     let restored = Some(Restored { origin: map.origin, earlier_dates: past });
     let root_guard = Guard { restored, ..Guard::default() };
@@ -163,40 +166,43 @@ async fn deal(
     mut reader: Reader<impl Read>,
     routes: &Routes,
     mut queues: Vec<mpsc::Sender<Batch>>,
-    buckets: &BucketStates,
+    (buckets, retentions): (&Buckets, &Retentions),
     leap: u64,
     past: &mut Dates,
 ) -> Result<(), BackupError> {
     let mut batches = Vec::from_iter(queues.iter().map(|_| Batch::default()));
     let mut tallies = vec![Sums::default(); queues.len()];
     let mut feeds = NewFeeds { buckets, leap, ends: HashMap::new() };
-    for (at, (queue, range)) in queues.iter_mut().zip(&routes.ranges).enumerate() {
-        let mut writes = Vec::new();
-        for (name, id, state) in buckets.with_versioning() {
-            writes.push(Entry::new(keys::bucket_state(&range.start, id), Some(&state)));
-            // In case the backup has no row of settings to take the place of this one.
-            let settings = buckets.settings(name, BucketSettings::default());
-            writes
-                .extend((at == 0).then(|| Entry::new(Space::Settings.key(name), Some(&settings))));
-        }
+    for (queue, range) in queues.iter_mut().zip(&routes.ranges) {
+        let states =
+            buckets.states.iter().filter(|it| it.1.versioning.is_some() || it.1.is_closed());
+        let writes = Vec::from_iter(states.map(|(id, state)| {
+            let state = BucketState { feed_start: leap, feed_end: leap, ..*state };
+            Entry::new(keys::bucket_state(&range.start, *id), Some(&state))
+        }));
         for writes in writes.chunks(BATCH_ROWS) {
             let _ = queue.feed(Batch { writes: writes.into(), ..Batch::default() }).await;
         }
     }
-    while let Some(Row { key, mut value, age_ms }) = reader.next()? {
+    let is_of_buckets = |row: &Row| Buckets::SPACES.iter().any(|it| row.key[0] == *it as u8);
+    let others = std::iter::from_fn(|| reader.next().transpose());
+    let others = others.filter(|row| !row.as_ref().is_ok_and(is_of_buckets));
+    for row in buckets.rows().into_iter().map(Ok).chain(others) {
+        let Row { key, value, age_ms } = row?;
         let is_object = key[0] == Space::Object as u8;
         // The first range is the root shard's, which has the buckets too.
         let mut at = 0;
         if Referrer::of_key(&key).is_some() || key[0] == Space::Receipt as u8 {
             // Its bucket was lost, or was made and deleted while the backup ran.
-            if !buckets.states.contains_key(&keys::owner_at(&key[1..])?.bucket_id) {
+            let state = buckets.states.get(&keys::owner_at(&key[1..])?.bucket_id);
+            if state.is_none_or(|it| it.is_closed() && key[0] != Space::Receipt as u8) {
                 continue;
             }
             at = routes.ranges.partition_point(|range| *range.start <= key[1..]) - 1;
-        } else if key[0] == Space::Settings as u8 {
-            value = format::encode(&buckets.settings(&key[1..], format::decode(&value)?));
         }
-        let Some(value) = after_restore(&key, &value, age_ms, leap, buckets)? else { continue };
+        let Some(value) = after_restore(&key, &value, age_ms, leap, (buckets, retentions))? else {
+            continue;
+        };
         if let Some(bucket_id) = Footprint::space_of(&key).and(keys::bucket_id_at(&key[1..])) {
             tallies[at].add(bucket_id, Footprint::of(&key, Some(&value))?.usage);
         }
@@ -229,7 +235,7 @@ async fn deal(
 
 /// The feeds that a restore is writing.
 struct NewFeeds<'a> {
-    buckets: &'a BucketStates,
+    buckets: &'a Buckets,
     leap: u64,
     /// The next number in each log, by the key of its bucket's state.
     ends: HashMap<Bytes, u64>,
@@ -263,11 +269,12 @@ fn after_restore(
     value: &Bytes,
     age_ms: u64,
     leap: u64,
-    buckets: &BucketStates,
+    (buckets, retentions): (&Buckets, &Retentions),
 ) -> Result<Option<Bytes>, Error> {
     let stamp_ms = Stamp(START_MS.saturating_sub(age_ms));
     if key[0] == Space::Object as u8 {
         let mut record: Record = format::decode(value)?;
+        retentions.extend(key, &mut record.info)?;
         if buckets.states[&keys::owner_at(&key[1..])?.bucket_id].versioning.is_some() {
             record.info.first_version = record.info.id();
         }
@@ -275,6 +282,7 @@ fn after_restore(
         Ok(Some(format::encode(&record)))
     } else if key[0] == Space::Kept as u8 {
         let mut kept: Kept = format::decode(value)?;
+        retentions.extend(key, &mut kept.record.info)?;
         if let Some(replaced) = &mut kept.replaced {
             let current_for_ms = replaced.stamp_ms.0.saturating_sub(kept.record.stamp_ms.0);
             replaced.stamp_ms =
@@ -297,6 +305,8 @@ fn after_restore(
         // And the new root has another clock, by which no old stamp can be read.
         let old = format::decode(value)?;
         Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, refused_ms: None, ..old })))
+    } else if key[0] == Space::FormerBucket as u8 {
+        Ok(Some(format::encode(&Bucket { refused_ms: None, ..format::decode(value)? })))
     } else if key[0] == Space::Settings as u8 || key[0] == Space::Shared as u8 {
         Ok(Some(value.clone()))
     } else {

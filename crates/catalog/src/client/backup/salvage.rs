@@ -16,11 +16,12 @@ use keelhaul_model::cluster::{ClusterMap, KeyRange, Restored};
 use keelhaul_model::{BucketId, Epoch, ShardId, Stamp, now_ms};
 use parking_lot::Mutex;
 
+use super::buckets::Buckets;
 use super::file::{Row, Writer};
 use super::versions::VersionRows;
-use super::{BATCH_ROWS, BackupError, Progress};
+use super::{BATCH_ROWS, Backup, BackupError, Progress};
 use crate::client::history::History;
-use crate::evaluate::Clock;
+use crate::evaluate::{Clock, Effect};
 use crate::format::guard::Guard;
 use crate::format::keys::{self, MAP, MoveKeys, Space};
 use crate::format::records::{Arrival, Bucket, BucketState, Counter, Receipt};
@@ -31,10 +32,16 @@ use crate::transport::remote::protocol::{self, Found};
 
 /// What survives of a catalog.
 pub struct Salvage {
-    /// The latest that a member of the root has.
+    /// The latest that a member of the root has, or else the backup's.
     pub map: ClusterMap,
-    root: Part,
+    root: Root,
     ranges: Vec<Part>,
+}
+
+/// Where the buckets are known from.
+enum Root {
+    Member(Box<Part>),
+    Backup(Buckets),
 }
 
 /// The positions that one member has.
@@ -62,7 +69,24 @@ impl Salvage {
         let maps = try_join_all(members.iter().map(Self::map_of)).await?;
         let roots = maps.into_iter().zip(members).filter_map(|(map, member)| Some((map?, member)));
         let Some((map, root)) = roots.max_by_key(|(map, _)| map.epoch) else { return Ok(None) };
+        Self::with_root(map, Root::Member(Box::new(Part::whole(root))), members).await.map(Some)
+    }
 
+    /// For when the root is lost: what the other shards have, under the map and the buckets of `backup`.
+    pub async fn beside(
+        backup: &Backup<()>,
+        members: &[Visit],
+    ) -> Result<Option<Self>, BackupError> {
+        let root = Root::Backup(backup.buckets.clone());
+        let salvage = Self::with_root(backup.map.clone(), root, members).await?;
+        Ok(Some(salvage).filter(|it| !it.ranges.is_empty()))
+    }
+
+    async fn with_root(
+        map: ClusterMap,
+        root: Root,
+        members: &[Visit],
+    ) -> Result<Self, BackupError> {
         let mut claims = try_join_all(members.iter().map(claims))
             .await?
             .into_iter()
@@ -73,12 +97,17 @@ impl Salvage {
         let winners = BTreeMap::from_iter(claims.into_iter().map(|it| (it.start.clone(), it)));
         let ends = Vec::from_iter(winners.keys().skip(1).cloned().map(Some).chain([None]));
         let ranges = winners.into_values().zip(ends).map(|(part, end)| Part { end, ..part });
-        Ok(Some(Self { map, root: Part::whole(root), ranges: ranges.collect() }))
+        Ok(Self { map, root, ranges: ranges.collect() })
     }
 
     /// The cluster map that `member` has, if it is one of the root's.
     pub async fn map_of(member: &Visit) -> Result<Option<ClusterMap>, BackupError> {
         Ok(format::decode_value(&value(member, MAP).await?)?)
+    }
+
+    /// Whether a salvage that lacks `effect` may lack a revocation, or a change of a bucket's settings.
+    pub fn may_restrict(effect: &Effect) -> bool {
+        matches!(effect, Effect::Put(key, _) if *key == MAP || key.first() == Some(&(Space::Settings as u8)))
     }
 
     /// Those to which the map gives a range that no guard has as of then.
@@ -111,15 +140,25 @@ impl Salvage {
             buckets.push(decode(&row.value)?);
             Ok(())
         };
-        self.root.each(Space::Bucket, add).await?;
+        match &self.root {
+            Root::Member(root) => root.each(Space::Bucket, add).await?,
+            Root::Backup(known) => buckets.extend(known.current.values()),
+        }
         Ok(buckets)
     }
 
     /// Writes it all as a backup, which also has the receipts. The ranges are read side by side.
     pub async fn write(&self, out: impl Write, progress: &Progress) -> Result<(), BackupError> {
         let writer = Mutex::new(Writer::start(out)?);
-        for space in [Space::Bucket, Space::Settings, Space::BucketReceipt] {
-            self.root.copy(space, &writer).await?;
+        match &self.root {
+            Root::Member(root) => {
+                for space in Buckets::SPACES.into_iter().chain([Space::BucketReceipt]) {
+                    root.copy(space, &writer).await?;
+                }
+            }
+            Root::Backup(known) => {
+                known.rows().into_iter().try_for_each(|it| writer.lock().add(it))?
+            }
         }
         let buckets = self.buckets().await?;
         let copy = async |part: &Part| {

@@ -18,7 +18,7 @@ use keelhaul_model::limits::{MAX_CURSOR_BYTES, MAX_NAME_BYTES};
 use keelhaul_model::object::watch::From;
 use keelhaul_model::object::{Change, ChangePage};
 
-use self::cursor::{Cursor, Scope, range_id};
+use self::cursor::{Cursor, Scope, entry_id, range_id};
 use super::buckets::Known;
 use super::router::Destination;
 use crate::format::keys::{self, NamePosition};
@@ -50,18 +50,22 @@ impl Feeds<'_> {
         let bucket = catalog.buckets().resolve(bucket, retry).await?;
         let routes = catalog.router.maps.routes(retry).await?;
         let scope = Scope::new(&catalog.router.maps.cluster_id(), bucket.id);
+        let origin = catalog.map().await.origin;
         let cursor = match from {
-            Some(From::Cursor(text)) => Cursor::from_text(text, scope)?,
-            _ => Cursor { ranges: vec![range_id(&routes.ranges[0])], numbers: vec![0] },
+            Some(From::Cursor(text)) => Cursor::from_text(text, scope, origin)?,
+            _ => {
+                let ranges = vec![range_id(&routes.ranges[0])];
+                Cursor { ranges, numbers: vec![0], passed: vec![0], origin: Some(origin) }
+            }
         };
         let (partitions, logs) = (routes.partitions, Vec::new());
-        let mut reader = FeedReader { catalog, bucket, prefix, partitions, scope, cursor, logs };
+        let is_at_start = from == Some(&From::Start(true));
+        let mut reader =
+            FeedReader { catalog, bucket, prefix, partitions, scope, cursor, is_at_start, logs };
         reader.follow_map(retry).await?;
-        if !matches!(from, Some(From::Cursor(_))) {
-            let is_from_start = from == Some(&From::Start(true));
+        if !is_at_start && !matches!(from, Some(From::Cursor(_))) {
             for Fetched { index, state, .. } in reader.fetch(0, 0, retry).await? {
-                reader.cursor.numbers[index] =
-                    if is_from_start { state.feed_start } else { state.feed_end };
+                reader.cursor.numbers[index] = state.feed_end;
             }
         }
         Ok(reader)
@@ -82,6 +86,8 @@ pub struct FeedReader {
     scope: Scope,
     /// It has one number for each of `logs`.
     cursor: Cursor,
+    /// Its first page is to begin with whatever is oldest then.
+    is_at_start: bool,
     logs: Vec<Log>,
 }
 
@@ -97,6 +103,8 @@ struct Fetched {
     /// Into [`FeedReader::logs`].
     index: usize,
     state: BucketState,
+    /// The id of the entry before the cursor, if that is still kept.
+    passed: Option<u32>,
     /// From the cursor on.
     entries: VecDeque<FeedEntry>,
 }
@@ -116,14 +124,7 @@ impl FeedReader {
     /// The next changes, which may be none, in a page that takes at most `max_bytes` when encoded.
     pub async fn read(&mut self, max_bytes: usize) -> Result<ChangePage> {
         assert!(max_bytes >= LAST_CHANGE_BYTES, "a page has room for any one change");
-        let mut fetched =
-            self.fetch(PAGE_ENTRIES, max_bytes, &mut self.catalog.router.retry()).await?;
-        let is_kept = |Fetched { index, state, .. }: &Fetched| {
-            (state.feed_start..=state.feed_end).contains(&self.cursor.numbers[*index])
-        };
-        if !fetched.iter().all(is_kept) {
-            return Err(Error::CursorExpired);
-        }
+        let mut fetched = self.fetch_page(max_bytes).await?;
 
         // Only each log's own order is promised. Merging by date makes the rest look natural.
         let date = |it: &Fetched| Some(it.entries.front()?.modified_ms);
@@ -134,6 +135,7 @@ impl FeedReader {
             && let Some(entry) = log.entries.pop_front()
         {
             self.cursor.numbers[log.index] += 1;
+            self.cursor.passed[log.index] = entry_id(&entry);
             if self.selects(&entry.name, &self.logs[log.index].range) {
                 let FeedEntry { name, kind, version, size, modified_ms, .. } = entry;
                 let cursor = self.cursor_text()?;
@@ -147,6 +149,31 @@ impl FeedReader {
         }
         let more = self.logs.iter().any(|log| log.may_have_more);
         Ok(ChangePage { changes, cursor: self.cursor_text()?, more })
+    }
+
+    /// The entries that follow the cursor, unless the logs have not kept them or have another past.
+    async fn fetch_page(&mut self, max_bytes: usize) -> Result<Vec<Fetched>> {
+        let retry = &mut self.catalog.router.retry();
+        loop {
+            let (fetched, mut is_kept) = (self.fetch(PAGE_ENTRIES, max_bytes, retry).await?, true);
+            for Fetched { index, state, passed, .. } in &fetched {
+                let (number, own) =
+                    (&mut self.cursor.numbers[*index], &mut self.cursor.passed[*index]);
+                if *number > state.feed_end || *own != 0 && passed.is_some_and(|it| it != *own) {
+                    return Err(Error::FeedWentBack);
+                } else if *number >= state.feed_start {
+                    *own = passed.unwrap_or(*own);
+                } else if self.is_at_start {
+                    (*number, *own, is_kept) = (state.feed_start, 0, false);
+                } else {
+                    return Err(Error::CursorExpired);
+                }
+            }
+            if is_kept {
+                self.is_at_start = false;
+                return Ok(fetched);
+            }
+        }
     }
 
     /// Returns when there may be more to read. It is safe to cancel.
@@ -184,7 +211,7 @@ impl FeedReader {
             }
         }
         // Only a restore from a backup takes a range's start away.
-        Err(Error::CursorExpired)
+        Err(Error::FeedWentBack)
     }
 
     /// Reads about `entries` in all, or fewer that take `bytes`, from the logs that may have more.
@@ -228,10 +255,14 @@ impl FeedReader {
         mut retry: Retry,
     ) -> Result<Option<Fetched>> {
         let (known, id) = (&self.logs[index].range, self.bucket.id);
+        let number = self.cursor.numbers[index];
         let query = |Range { start, .. }: &Range| Query {
-            keys: vec![keys::bucket_state(start, id)],
+            keys: vec![
+                keys::bucket_state(start, id),
+                keys::feed_entry(start, id, number.wrapping_sub(1)),
+            ],
             span: (limit > 0).then(|| Span {
-                start: keys::feed_entry(start, id, self.cursor.numbers[index]),
+                start: keys::feed_entry(start, id, number),
                 end: keys::feed_entry(start, id, u64::MAX),
                 limit: Some(limit),
                 max_bytes: Some(max_bytes),
@@ -244,7 +275,8 @@ impl FeedReader {
         }
         let state = BucketState::decode_or_new(&answer.values[0], &guard, self.bucket.has_feed)?;
         let entries = answer.rows.iter().map(|(_, value)| format::decode(value));
-        Ok(Some(Fetched { index, state, entries: entries.collect::<Result<_>>()? }))
+        let passed = format::decode_value(&answer.values[1])?.as_ref().map(entry_id);
+        Ok(Some(Fetched { index, state, passed, entries: entries.collect::<Result<_>>()? }))
     }
 }
 

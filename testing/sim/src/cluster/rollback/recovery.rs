@@ -138,8 +138,14 @@ impl Rollbacks<'_> {
         self.reinstall(&reached);
 
         let roster = world.roster.borrow().clone();
-        let load =
-            recovery.load(retired.next_generation, &roster, Cursor::new(salvage), retired.at);
+        let restraints = &Default::default();
+        let load = recovery.load(
+            retired.next_generation,
+            &roster,
+            Cursor::new(salvage),
+            restraints,
+            retired.at,
+        );
         let loaded = timeout(PATIENCE, load).await;
         require!(
             matches!(loaded, Ok(Ok(()))),

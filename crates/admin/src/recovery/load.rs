@@ -1,0 +1,194 @@
+//! Fills the shards of a new generation.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Read, Seek};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use keelhaul_catalog::{Backup, BackupError, Catalog, Error, Options, Progress, transport};
+use keelhaul_keeper::Roster;
+use keelhaul_model::chunk::Scheme;
+use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use keelhaul_model::{ColumnId, GroupId};
+use keelhaul_mux::tls::Dialect;
+use keelhaul_node::{Pem, Role};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::survey::{Errand, Survey, hear_of_map};
+use super::{Recovery, open};
+use crate::ledger::{Duty, Ledger, Post};
+use crate::timers::{PROCESS_TIMEOUT, REFRESH, RETIREMENT};
+
+/// What keeps a load from giving back access that has been withdrawn.
+#[derive(Default)]
+pub struct Restraints {
+    /// Of the catalog that a backup replaces.
+    pub(super) salvage: Option<PathBuf>,
+    /// No bucket is to be public.
+    pub(super) begins_closed: bool,
+}
+
+impl Recovery {
+    /// Whether a load into `generation` has ended, so that its cluster may have served since.
+    pub(super) async fn is_loaded(&self, generation: u64) -> anyhow::Result<bool> {
+        let survey = self.survey(Errand::Look).await?;
+        Ok(survey
+            .copies
+            .values()
+            .filter_map(|it| it.map.as_ref())
+            .any(|it| it.origin == generation))
+    }
+
+    /// Waits until the nodes of `roster` run in `generation`, with new shards, and loads `file` there.
+    /// If that has been done, it does nothing.
+    ///
+    /// A gateway that could not be reached stops by itself once it has missed the retired nodes for
+    /// long enough. So nothing is loaded until 20 seconds after `retired`.
+    pub async fn load(
+        &self,
+        generation: u64,
+        roster: &Roster,
+        mut file: impl Read + Seek,
+        restraints: &Restraints,
+        retired: Instant,
+    ) -> anyhow::Result<()> {
+        let tls = Pem::load(&self.keeper)?.client_tls(Dialect::Node(generation))?;
+        let shards =
+            transport::Remote::new(roster.shards.first().cloned().unwrap_or_default(), &tls);
+        let catalog = Catalog::new(
+            Arc::new(shards),
+            Options { timeout: PROCESS_TIMEOUT / 2, ..Options::default() },
+        );
+        loop {
+            file.rewind()?;
+            let (mut backup, mut known) = (Backup::inspect(&mut file)?, self.ledger.clone());
+            if let Some(path) = &restraints.salvage {
+                let salvage =
+                    backup.heed(open(path)?).with_context(|| path.display().to_string())?;
+                hear_of_map(&mut known, &salvage.map);
+            }
+            if restraints.begins_closed {
+                backup.make_private();
+            }
+            known.add(roster);
+            let draining = self.draining(known, roster);
+            let (mut schemes, absent) = self.await_nodes(generation, roster, &draining).await?;
+            schemes.append(&mut backup.schemes);
+            enter(&mut backup.map, draining);
+            keelhaul_keeper::recovered_map(&mut backup.map, roster, &schemes)?;
+            // Or a shard would take them as witnesses, and wait for them at its next start.
+            backup
+                .map
+                .storage_nodes
+                .iter_mut()
+                .for_each(|it| it.down = absent.contains(&it.address));
+            if Instant::now() < retired + RETIREMENT {
+                (self.report)("waiting until a gateway that is cut off must have stopped");
+                sleep_until(retired + RETIREMENT).await;
+            }
+            let progress = Progress::default();
+            let restore = catalog.restore(backup, generation, &progress);
+            match self.showing("loaded", &progress, restore).await {
+                Err(BackupError::Catalog(why @ (Error::Unavailable(_) | Error::Unknown(_)))) => {
+                    (self.report)(&format!("waiting for the new shards: {why}"));
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    /// Gives the scheme of each group that the storage nodes have chunks of. The records do not name
+    /// them all, since a large object's chunks are listed in other chunks.
+    ///
+    /// Also gives the addresses of the abandoned storage nodes that it has done without.
+    async fn await_nodes(
+        &self,
+        generation: u64,
+        roster: &Roster,
+        draining: &BTreeMap<String, Post>,
+    ) -> anyhow::Result<(BTreeMap<GroupId, Scheme>, BTreeSet<String>)> {
+        let (dialer, mut ledger, mut shown) = (self.dialer()?, Ledger::default(), String::new());
+        ledger.add(roster);
+        loop {
+            let survey = Survey::roll_call(&dialer, ledger.clone()).await;
+            let is_missing = |address: &str, _: &Post| {
+                !survey.answers[address]
+                    .as_ref()
+                    .is_ok_and(|it| it.account.tenure.generation == generation)
+            };
+            let missing = ledger.posts.iter().filter(|(address, post)| is_missing(address, post));
+            let absent = missing.clone().filter(|it| it.1.role() == Role::Storage);
+            let absent = absent.filter(|(address, post)| self.abandons(address, post));
+            let absent = BTreeSet::from_iter(absent.map(|it| it.0.clone()));
+            let missing = Vec::from_iter(missing.map(|(_, post)| post));
+            // A member that starts must hear from a majority that does not count itself.
+            let can_start = |post: &&Post| match post.duty {
+                Duty::Member { size, .. } => {
+                    missing.iter().filter(|it| it.shard() == post.shard()).count() < size / 2
+                }
+                Duty::Storage { .. } => true,
+            };
+            let is_awaited = |at: &str, post: &Post| is_missing(at, post) && !absent.contains(at);
+            let present = survey.island(|address, post| !is_missing(address, post));
+            let are_enough = missing.iter().all(can_start)
+                && survey.island(is_awaited).is_empty()
+                && present.iter().any(|it| it.1.role() == Role::Storage);
+            let missing =
+                Vec::from_iter(BTreeSet::from_iter(missing.iter().map(|it| &*it.name))).join(", ");
+            if are_enough {
+                let mut others = Ledger::default();
+                others.posts.clone_from(draining);
+                let others = Survey::roll_call(&dialer, others).await;
+                let nodes = survey.reached(Role::Storage).chain(others.reached(Role::Storage));
+                let columns = nodes.flat_map(|it| &it.1.account.columns);
+                let scheme = |position: Option<u8>| match position.map(usize::from) {
+                    None => Scheme::Copies,
+                    Some(at) if at < Scheme::Rs4Plus2.pieces() => Scheme::Rs4Plus2,
+                    Some(_) => Scheme::Rs6Plus3,
+                };
+                // In order, so that a group's highest position decides.
+                let columns = BTreeSet::from_iter(columns.map(|id| ColumnId(*id).column()));
+                let schemes = columns.iter().map(|it| (it.group, scheme(it.position)));
+                return Ok((schemes.collect(), absent));
+            } else if missing != shown {
+                (self.report)(&format!(
+                    "waiting for these to run in the new generation: {missing}"
+                ));
+                shown = missing;
+            }
+            sleep(REFRESH / 2).await;
+        }
+    }
+
+    /// The storage nodes that have left `roster`, and may still have chunks.
+    fn draining(&self, known: Ledger, roster: &Roster) -> BTreeMap<String, Post> {
+        let mut posts = known.posts;
+        posts.retain(|address, post| {
+            post.role() == Role::Storage
+                && !roster.storage.contains_key(&post.name)
+                && !self.abandons(address, post)
+        });
+        posts
+    }
+}
+
+/// A map from before they were added lacks them. The roster then has them drained.
+fn enter(map: &mut ClusterMap, draining: BTreeMap<String, Post>) {
+    for (address, Post { name, duty }) in draining {
+        if let Duty::Storage { domain } = duty
+            && map.storage_nodes.iter().all(|node| node.name != name)
+        {
+            let mut id =
+                map.storage_nodes.iter().map(|it| it.id).fold(map.last_storage_id, Ord::max);
+            id.0 += 1;
+            map.storage_nodes.push(StorageNode {
+                id,
+                name,
+                address,
+                domain,
+                ..StorageNode::default()
+            });
+        }
+    }
+}

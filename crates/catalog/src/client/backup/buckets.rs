@@ -1,0 +1,122 @@
+//! The buckets of a backup, and their settings.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use keelhaul_model::BucketId;
+use keelhaul_model::object::{BucketSettings, Versioning};
+
+use super::file::Row;
+use super::restrictions::{narrow, stricter};
+use crate::Result;
+use crate::format::keys::Space;
+use crate::format::records::{Bucket, BucketState};
+use crate::format::{decode, encode};
+
+/// What a restored catalog is to know of each bucket. A name here is its tuple.
+#[derive(Clone, Default)]
+pub(super) struct Buckets {
+    pub(super) current: BTreeMap<Bytes, Bucket>,
+    /// Those that have been deleted. Their receipts outlive them.
+    former: BTreeMap<Bytes, Bucket>,
+    settings: BTreeMap<Bytes, BucketSettings>,
+    /// The names that stood for two buckets while the backup ran, so that it may have objects of both.
+    remade: Vec<Bytes>,
+    /// What every range is to know.
+    pub(super) states: BTreeMap<BucketId, BucketState>,
+}
+
+impl Buckets {
+    /// The spaces of the root that [`rows`](Self::rows) fills, in the order in which they must be observed.
+    pub(super) const SPACES: [Space; 3] = [Space::Bucket, Space::FormerBucket, Space::Settings];
+
+    /// Takes note of a backup's next row.
+    pub(super) fn observe(&mut self, key: &Bytes, value: &Bytes) -> Result<()> {
+        let name = key.slice(1..);
+        if key[0] == Space::Bucket as u8 {
+            // Of a bucket's two rows, the later one is restored.
+            let bucket: Bucket = decode(value)?;
+            let earlier = self.current.insert(name.clone(), bucket);
+            self.remade
+                .extend(earlier.filter(|it| it.generation != bucket.generation).map(|_| name));
+            self.states.entry(bucket.id).or_default().has_feed = bucket.has_feed;
+        } else if key[0] == Space::FormerBucket as u8 && !self.current.contains_key(&name) {
+            let bucket @ Bucket { id, closings, has_feed, .. } = decode(value)?;
+            self.former.insert(name, bucket);
+            self.states.insert(id, BucketState { closings, has_feed, ..BucketState::default() });
+        } else if key[0] == Space::Settings as u8 {
+            let settings: BucketSettings = decode(value)?;
+            let id = self.current.get(&name).map(|it| it.id);
+            self.offer(id, settings.revision, settings.pending_versioning.or(settings.versioning));
+            self.settings.insert(name, settings);
+        } else if key[0] == Space::BucketState as u8 {
+            // A salvage has these, since the root may have lost a lock that a range still has.
+            let BucketState { revision, versioning, .. } = decode(value)?;
+            let id = key.last_chunk().map(|id| BucketId(u64::from_be_bytes(*id)));
+            self.offer(id, revision, versioning);
+        }
+        Ok(())
+    }
+
+    fn offer(&mut self, id: Option<BucketId>, revision: u64, versioning: Option<Versioning>) {
+        if let Some(state) =
+            id.and_then(|id| self.states.get_mut(&id)).filter(|it| it.revision < revision)
+        {
+            (state.revision, state.versioning) = (revision, versioning);
+        }
+    }
+
+    /// Takes over what the `later` ones have withdrawn or locked.
+    pub(super) fn heed(&mut self, later: &Self) {
+        for (name, settings) in &mut self.settings {
+            narrow(settings, later.settings.get(name));
+        }
+        for (name, settings) in &later.settings {
+            let urls = &mut self.settings.entry(name.clone()).or_default().revoked_urls;
+            let new = Vec::from_iter(settings.revoked_urls.iter().filter(|it| !urls.contains(it)));
+            urls.extend(new);
+        }
+        for (name, bucket) in &self.current {
+            let versioning = later.current.get(name).and_then(|it| later.states[&it.id].versioning);
+            let state = self.states.entry(bucket.id).or_default();
+            let versioning = stricter(state.versioning, versioning);
+            state.revision += u64::from(versioning != state.versioning);
+            state.versioning = versioning;
+        }
+    }
+
+    pub(super) fn make_private(&mut self) {
+        self.settings.values_mut().for_each(|settings| narrow(settings, None));
+    }
+
+    /// All that the root is to have in [`SPACES`](Self::SPACES).
+    pub(super) fn rows(&self) -> Vec<Row> {
+        let row =
+            |space: Space, name: &Bytes, value| Row { key: space.key(name), value, age_ms: 0 };
+        let current = self.current.iter().map(|it| row(Space::Bucket, it.0, encode(it.1)));
+        let former = self.former.iter().map(|it| row(Space::FormerBucket, it.0, encode(it.1)));
+        let mut settings = self.settings.clone();
+        for (name, _) in self.current.iter().filter(|it| self.states[&it.1.id].versioning.is_some())
+        {
+            settings.entry(name.clone()).or_default();
+        }
+        let settings = settings
+            .into_iter()
+            .map(|(name, it)| row(Space::Settings, &name, encode(&self.settle(&name, it))));
+        current.chain(former).chain(settings).collect()
+    }
+
+    fn settle(&self, name: &Bytes, mut settings: BucketSettings) -> BucketSettings {
+        let Some(bucket) = self.current.get(name) else {
+            // As when a bucket is deleted: a later one of this name is private and expires nothing.
+            let BucketSettings { revision, revoked_urls, .. } = settings;
+            return BucketSettings { revision, revoked_urls, ..BucketSettings::default() };
+        };
+        if self.remade.contains(name) {
+            narrow(&mut settings, None);
+        }
+        keelhaul_model::mirror::withdraw_claims(&mut settings);
+        let BucketState { revision, versioning, .. } = self.states[&bucket.id];
+        BucketSettings { revision, versioning, pending_versioning: None, ..settings }
+    }
+}

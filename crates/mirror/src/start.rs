@@ -1,0 +1,125 @@
+//! Where a mirror starts from, and whether it may.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use keelhaul_client::{Client, ErrorKind, WatchFrom};
+use keelhaul_model::mirror::Place;
+use keelhaul_model::now_ms;
+
+use crate::error::{Error, Result};
+use crate::names;
+use crate::place::{self, Saved};
+use crate::route::Route;
+
+pub(crate) struct Start<'a> {
+    pub(crate) source: &'a Client,
+    pub(crate) dest: &'a Client,
+    pub(crate) route: &'a Route,
+    /// The run is to end by vouching for every name.
+    pub(crate) is_once: bool,
+}
+
+/// What has become of the source since a place was saved.
+#[derive(PartialEq)]
+enum Since {
+    InTheFeed,
+    Expired,
+    WentBack,
+}
+
+impl Start<'_> {
+    /// The saved place if that is still good, and otherwise the start of a full comparison. There is none
+    /// if the saved one has been replaced meanwhile.
+    pub(crate) async fn from(&self, Saved { own, overlapping }: Saved) -> Result<Option<Place>> {
+        let Route { source, dest, deletes, .. } = self.route;
+        let adopted_ms = match &own {
+            Some(own) => own.adopted_ms,
+            None => overlapping.iter().filter_map(|it| it.1.adopted_ms).min(),
+        };
+        let mut place = Place {
+            cursor: self.cursor_after(WatchFrom::Now).await.map_err(Error::of_feed)?,
+            compared_to: Some(String::new()),
+            began_ms: now_ms(),
+            deletes: *deletes,
+            source_origin: self.source.origin().await.map_err(Error::Source)?,
+            dest_origin: self.dest.origin().await.map_err(Error::Dest)?,
+            id: rand::random(),
+            adopted_ms: adopted_ms.or(Some(self.dest.date_ms().await.map_err(Error::Dest)?)),
+            ..Place::default()
+        };
+        for (other, saved) in overlapping.iter().filter(|_| own.is_none()) {
+            if self.since(saved, &place).await? == Since::WentBack {
+                return Err(Error::SourceWentBackFor(other.clone()));
+            }
+        }
+        let mut reason = "this mirror has no place yet";
+        if let Some(saved) = own {
+            let since = self.since(&saved, &place).await?;
+            if since == Since::WentBack {
+                return Err(Error::SourceWentBack);
+            } else if saved.dest_origin == place.dest_origin {
+                let Place { cursor, compared_to, adopted_ms, .. } = place;
+                let lacks_deletes = *deletes && !saved.deletes;
+                place = Place { deletes: *deletes, adopted_ms, ..saved };
+                if since == Since::Expired {
+                    (reason, place.cursor) = ("the cursor has expired", cursor);
+                } else if lacks_deletes {
+                    (reason, place.cursor) = ("earlier deletes were not copied", cursor);
+                } else if self.is_once {
+                    reason = "the feed says nothing of the destination";
+                } else {
+                    tracing::info!(%source, %dest, "going on from the saved place");
+                    return Ok(Some(place));
+                }
+                place.compared_to = compared_to;
+                self.announce_comparison(&place, reason).await?;
+                let saves = place::advance(self.dest, self.route, &place).await?;
+                return Ok(saves.map(|saves| Place { saves, ..place }));
+            }
+            reason = "the destination has been recovered";
+        }
+        self.announce_comparison(&place, reason).await?;
+        // Whoever takes over must read the changes to what this mirror is about to copy.
+        place::begin(self.dest, self.route, place.clone()).await?;
+        Ok(Some(place))
+    }
+
+    async fn since(&self, saved: &Place, now: &Place) -> Result<Since> {
+        match self.cursor_after(WatchFrom::Cursor(saved.cursor.clone())).await {
+            _ if saved.source_origin != now.source_origin => Ok(Since::WentBack),
+            Ok(_) => Ok(Since::InTheFeed),
+            // One that is invalid is another cluster's.
+            Err(error) if error.feed_went_back() || error.kind() == ErrorKind::Invalid => {
+                Ok(Since::WentBack)
+            }
+            Err(error) if error.kind() == ErrorKind::CursorExpired => Ok(Since::Expired),
+            Err(error) => Err(Error::of_feed(error)),
+        }
+    }
+
+    async fn cursor_after(&self, from: WatchFrom) -> keelhaul_client::Result<String> {
+        let folder = &self.route.source;
+        Ok(self.source.changes(&folder.bucket, &folder.prefix, &from, Duration::ZERO).await?.cursor)
+    }
+
+    /// A source that is empty before the first copy has probably been misnamed.
+    async fn announce_comparison(&self, place: &Place, reason: &str) -> Result<()> {
+        let Route { source, dest, deletes, .. } = self.route;
+        if place.complete_ms.is_none()
+            && names::list(self.source, source, "", Error::Source).try_next().await?.is_none()
+        {
+            if *deletes && names::list(self.dest, dest, "", Error::Dest).try_next().await?.is_some()
+            {
+                return Err(Error::SourceIsEmpty);
+            } else if !source.prefix.is_empty() {
+                if self.is_once {
+                    return Err(Error::NoSuchFolder(ErrorKind::NotFound.into()));
+                }
+                tracing::warn!(%source, "there is nothing in that folder yet");
+            }
+        }
+        tracing::info!(%source, %dest, reason, "comparing every name");
+        Ok(())
+    }
+}

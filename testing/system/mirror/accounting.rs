@@ -1,0 +1,169 @@
+//! A mirror destroys nothing, and vouches for nothing, that it cannot account for.
+
+use std::process::Command;
+use std::time::Duration;
+
+use keelhaul_client::{ErrorKind, WatchFrom};
+use keelhaul_lab::{Cluster, KIB, eventually, keelhaul};
+use keelhaul_model::mirror::{Place, Report};
+use prost::Message;
+use rustix::process::Signal;
+
+use crate::copying::label;
+use crate::sites::{BUCKET, Running, Site, body, mirror, single};
+
+/// Copies the folder of a single-process server, and gives what puts that back.
+fn back_up(site: &Site) -> impl Fn() {
+    let (data, copy) = (site.cluster.node("serve").data_dir, site.cluster.dir().join("copy"));
+    let replace = |from: &std::path::Path, to: &std::path::Path| {
+        site.cluster.terminate("serve");
+        _ = std::fs::remove_dir_all(to);
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+        site.cluster.start_server(&[]);
+    };
+    replace(&data, &copy);
+    move || replace(&copy, &data)
+}
+
+async fn is_vouched_for(site: &Site) -> bool {
+    let settings = site.client.bucket_settings(BUCKET).await.unwrap();
+    Report::all_in(&settings).iter().any(|it| it.complete_ms.is_some())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_that_is_put_back_from_a_copy_is_refused_however_it_has_grown_and_in_parts_too() {
+    let [east, west] = Site::pair();
+    east.put("film", 1).await;
+    let put_back = back_up(&east);
+    east.put("film", 2).await;
+    east.put("trailer", 3).await;
+    east.mirror_once(&west, "--delete");
+    let copies = west.contents(BUCKET).await;
+    put_back();
+    for size in 10..14 {
+        for part in ["", "--part 1/2"] {
+            east.mirror_fails(
+                &west,
+                &format!("--once --delete {part}"),
+                1,
+                "recovered or replaced",
+            );
+        }
+        east.put("film", size).await;
+    }
+    assert_eq!(west.contents(BUCKET).await, copies);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_is_not_taken_back_even_if_the_feed_has_forgotten_that_the_source_was() {
+    let [east, west] =
+        Site::several([|| Cluster::builder().set("keeper.feed_retention=2s").serve(), single]);
+    east.put("film", 1).await;
+    let put_back = back_up(&east);
+    east.put("film", 2).await;
+    east.put("trailer", 3).await;
+    east.mirror_once(&west, "--delete");
+    put_back();
+    for size in 0..3 {
+        east.put("other", size).await;
+    }
+    let changes = async |from| east.client.changes(BUCKET, "", &from, Duration::ZERO).await;
+    let is_trimmed = async || changes(WatchFrom::Start).await.unwrap().changes.is_empty();
+    eventually("the feed has lost those changes", is_trimmed).await;
+    east.mirror_fails(&west, "--once --delete", 1, "recovered or replaced");
+    let copies = west.contents(BUCKET).await;
+    assert_eq!((copies["film"].0, copies["trailer"].0), (2, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_others_write_at_the_destination_is_kept_and_what_they_delete_is_sent_again() {
+    let [east, west] = Site::pair();
+    let names = ["deleted", "labelled", "replaced"];
+    for name in names {
+        east.put(name, 1).await;
+    }
+    east.mirror_once(&west, "--delete");
+    east.delete("deleted").await;
+    east.put("replaced", 2).await;
+    west.put("deleted", 3).await;
+    west.put("replaced", 3).await;
+    west.run("set kh://masters/labelled --attribute qc=passed");
+    let confirmed = west.contents(BUCKET).await;
+    east.mirror_fails(&west, "--once --delete", 1, "someone else has written");
+    assert_eq!(west.contents(BUCKET).await, confirmed);
+
+    for name in names {
+        west.delete(name).await;
+    }
+    for text in ["first", "second", "third"] {
+        east.mirror_once(&west, "--delete");
+        assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+        label(&east, "labelled", text).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_does_not_take_anothers_place_in_a_new_bucket_for_its_own() {
+    let [east, west] = Site::pair();
+    east.put("master", 1).await;
+    let running = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
+    eventually("the first copy has ended", async || is_vouched_for(&west).await).await;
+    running.signal(Signal::STOP);
+    let documents = west.client.bucket_settings(BUCKET).await.unwrap().documents;
+    west.delete("master").await;
+    west.run("rb kh://masters");
+    west.run("mb kh://masters");
+
+    // As a second mirror leaves it, if that is killed as it begins to compare.
+    let (name, old) = documents.into_iter().next().unwrap();
+    let cursor = Place::decode(&old[..]).unwrap().cursor;
+    let place = Place { cursor, compared_to: Some(String::new()), saves: 1000, ..Place::default() };
+    west.client.set_document(BUCKET, &name, place.encode_to_vec()).await.unwrap();
+    running.signal(Signal::CONT);
+    east.await_equal(&west).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_destination_is_vouched_for_only_once_its_copies_have_been_read() {
+    let quick = || Cluster::builder().gateways(1).storage(3).set("keeper.grace=1s").start();
+    let [east, west] = Site::several([single, quick]);
+    east.put("film", 300 * KIB).await;
+    east.mirror_once(&west, "");
+    let dir = west.cluster.dir().display();
+    west.run(&format!(
+        "catalog backup {dir}/backup --keeper-config {dir}/nodes/keeper-0/config.toml"
+    ));
+    west.delete("film").await;
+    west.cluster
+        .wait_status("its bytes are freed", |it| it["chunks"] == 0 && it["healthy"] == true);
+    west.run("mb kh://later --feed");
+    let changes = async |from| west.client.changes("later", "", &from, Duration::ZERO).await;
+    let cursor = changes(WatchFrom::Now).await.unwrap().cursor;
+
+    west.cluster.recover(&["--backup", &format!("{dir}/backup")]);
+    assert!(!is_vouched_for(&west).await);
+    east.mirror_once(&west, "");
+    let download = west.client.get(BUCKET, "film", Default::default()).await.unwrap();
+    assert!(download.bytes().await.unwrap() == body(300 * KIB) && is_vouched_for(&west).await);
+    west.run("mb kh://later --feed");
+    assert_eq!(
+        changes(WatchFrom::Cursor(cursor)).await.unwrap_err().kind(),
+        ErrorKind::CursorExpired
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_run_passes_over_a_folders_marker_and_fails_for_a_folder_that_is_not_there() {
+    let [east, west] = Site::pair();
+    east.put("show/", 0).await;
+    east.put("show/pilot", 1).await;
+    for (source, code) in [("kh://masters/show/*", 3), ("kh://masters/show", 0)] {
+        let mut command = Command::new(keelhaul());
+        command.args(["mirror", source, "kh://masters", "--once", "--config"]).arg(east.config());
+        assert_eq!(
+            command.arg("--dest-config").arg(west.config()).status().unwrap().code(),
+            Some(code)
+        );
+    }
+    assert_eq!(west.names().await, ["pilot"]);
+}
