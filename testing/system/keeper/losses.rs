@@ -97,7 +97,11 @@ fn p1_h_objects_lost_to_a_wiped_disk_and_a_removed_node_are_named() {
     cluster.start_node("storage-0");
     cluster.start_node("storage-1");
     cluster.run(&["cluster", "add", dir, "storage", "--no-wait"]);
-    cluster.run(&["cluster", "remove", dir, "storage-2", "--give-up"]);
+    let remove = ["cluster", "remove", dir, "storage-2", "--give-up"];
+    let said = String::from_utf8(cluster.command().args(remove).output().unwrap().stderr).unwrap();
+    assert!(said.contains("on the disks of storage-1"), "{said}");
+    cluster.run(&["cluster", "apply", dir, "--give-up=storage-1"]);
+    cluster.run(&remove);
     wait_lost(&cluster, numbered("lost", 200));
 }
 
