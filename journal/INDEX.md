@@ -323,8 +323,10 @@
 - [A bucket that the root had lost passed to another tenant](bugs/lost-bucket-passes-to-another-tenant.md).
 - [A catalog member held more than its budget and its cache](bugs/member-outgrows-its-budget.md).
 - [A member that was restored with its memory voted with an old log](bugs/member-restored-with-its-memory-votes.md).
+- [Two sound members of three elected nobody](bugs/member-that-is-catching-up-withholds-its-vote.md).
 - [A catalog member's cache was outside its budget](bugs/members-cache-is-outside-its-budget.md).
 - [A catalog member's program and indexes were outside its budget](bugs/members-program-is-outside-its-budget.md).
+- [A missing empty folder made members drop their data](bugs/missing-scratch-folder-is-taken-for-damage.md).
 - [A thread that could not start counted as damage](bugs/no-thread-counts-as-damage.md).
 - [An old copy of a shard forgot the move of a range](bugs/old-copy-forgets-a-move.md).
 - [One old disk overwrote a shard that had been created again](bugs/old-disk-overwrites-a-restored-shard.md).
@@ -362,6 +364,7 @@
 - [A restore revived revoked access, lifted locks, and published private objects](bugs/restore-widens-access.md).
 - [A restore with a slow clock let a retry apply twice](bugs/restore-with-a-slow-clock.md).
 - [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
+- [A rolled-back leader overwrote the only copy of saved writes](bugs/rolled-back-leader-overwrites-the-only-copy.md).
 - [`keelhaul serve` silently lost the end of its log](bugs/serve-loses-the-end-of-its-log.md).
 - [The Rust library reported a change of settings as failed, and it was in force](bugs/settings-change-reported-as-failed-takes-effect.md).
 - [A shard that every other disk had forgotten went on confirming puts](bugs/shard-forgotten-by-every-disk.md). A shard that gets a range records the root's mark, and storage nodes hold the root to it.
@@ -381,6 +384,7 @@
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
 - [No client left a gateway that was already slow when it was dialled](bugs/clients-stay-on-a-gateway-that-was-slow-when-dialled.md).
 - [`cluster up` waited for a root that waited for nodes which it had not started](bugs/cluster-up-waits-for-nodes-it-has-not-started.md). A new wait can close a circle with an old one.
+- [The command's download changed a file's owner](bugs/command-download-changes-the-owner.md).
 - [A client command panicked if its standard error could not be written](bugs/command-panics-when-it-cannot-complain.md).
 - [Three commands did more or less than they were asked](bugs/commands-do-more-or-less-than-asked.md).
 - [A copy could fail while one gateway was cut off from one shard](bugs/copy-stays-with-a-gateway-that-lacks-a-shard.md).
@@ -454,10 +458,12 @@
 - [Python's reader skipped bytes after a read that failed](bugs/python-reader-skips-bytes-after-a-failure.md).
 - [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
+- [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
+- [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).
@@ -498,6 +504,7 @@
 - [What a failed write left on a node that was cut off held up its groups' moves](bugs/failed-write-holds-up-a-move.md).
 - [A failing disk was never replaced in a group that was already moving](bugs/failing-disk-blocks-its-own-replacement.md).
 - [Files that were replaced under a running storage node went unnoticed](bugs/files-replaced-under-running-node.md).
+- [A flipped bit in a note hid a lost write](bugs/flipped-note-hides-a-lost-write.md).
 - [A storage node whose budget was full of pages refused the appends that held them](bugs/full-budget-refuses-appends.md).
 - [A cluster that filled up after a node's death could not be grown](bugs/full-cluster-cannot-grow-after-a-death.md).
 - [A full disk forgot damage that it had found](bugs/full-disk-forgets-known-damage.md).

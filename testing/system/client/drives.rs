@@ -1,4 +1,5 @@
-//! The commands on file systems that behave unlike ext4. These need root.
+//! The commands on file systems that behave unlike ext4, and on other users' files.
+//! These need root.
 
 use std::fs;
 use std::process::Command;
@@ -94,5 +95,19 @@ fn a_file_that_is_replaced_while_its_folder_is_read_is_neither_deleted_nor_left_
             fs::rename(shell.path("drive/next"), shell.path("drive/index")).unwrap();
             assert_eq!(copy.wait_with_output().unwrap().stdout, b"copy index\n");
         }
+    });
+}
+
+#[test]
+fn a_download_keeps_the_owner_of_the_file_that_it_replaces() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    isolated(|| {
+        let shell = Shell::new();
+        shell.write("index", "playlist");
+        chown(shell.path("index"), Some(33), Some(34)).unwrap();
+        shell.ok("cp index kh://farm/");
+        shell.ok("cp kh://farm/index index");
+        let file = shell.path("index").metadata().unwrap();
+        assert_eq!((file.uid(), file.gid()), (33, 34));
     });
 }

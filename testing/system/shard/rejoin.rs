@@ -414,3 +414,47 @@ async fn p1_f_three_with_one_dead_take_a_clean_restart_but_not_the_same_disk_twi
     shard.bring_back(&[2]).await;
     ledger.verify(&shard).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_stopped_cleanly_votes_though_its_leader_dies_while_it_catches_up() {
+    let mut shard = Shard::start(3, "election_timeout = '1s'").await;
+    let ledger = Ledger::new(&shard);
+    loop {
+        let late = shard.leader_first().await[1];
+        shard.members[late].stop(Signal::TERM);
+        ledger.save(20).await;
+        ledger.fill(30).await;
+        shard.launch(&[late]);
+        while shard.status(late).await.is_none_or(|it| it.leader == 0) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let others = Vec::from_iter((0..3).filter(|it| *it != late));
+        others.iter().for_each(|it| crate::snapshots::freeze(&shard.members[*it]));
+        let status = shard.status(late).await.filter(|it| it.waiting.is_some());
+        let leader = status.and_then(|it| (it.leader as usize).checked_sub(1));
+        shard.kill(leader.as_slice());
+        shard.running().iter().for_each(|it| shard.members[*it].signal(Signal::CONT));
+        if leader.is_some() {
+            break;
+        }
+    }
+    shard.wait_until_healthy().await;
+    ledger.verify(&shard).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_is_refilled_by_those_whose_scratch_folders_were_removed() {
+    let mut shard = Shard::start(3, "clock_period = '200ms'").await;
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    shard.trim_logs().await;
+    for member in &shard.members {
+        let remove = async || std::fs::remove_dir(member.data_dir.join("scratch")).is_ok();
+        eventually("the folder is empty", remove).await;
+    }
+    shard.kill(&[0]);
+    shard.members[0].swap_disk(Empty);
+    shard.bring_back(&[0]).await;
+    assert_eq!(shard.members[0].count("refills"), 1);
+    ledger.verify(&shard).await;
+}

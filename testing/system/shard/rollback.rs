@@ -321,7 +321,10 @@ async fn p1_h_an_override_pardons_no_loss(all_restart: bool) {
 
 cases!(p1_h_an_override_pardons_no_loss: at_once(false), though_all_who_know_of_it_restart(true));
 
-async fn p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes(phase: Phase) {
+async fn p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes(
+    phase: Phase,
+    is_needed: bool,
+) {
     let mut shard = Shard::with_witnesses(3, "").await;
     shard.wait_until_healthy().await;
     shard.kill(&[0]);
@@ -338,12 +341,19 @@ async fn p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes(
     }
     shard.wait_for_phase(phase).await;
 
-    shard.launch(&[2]);
+    if is_needed {
+        shard.wait_until_healthy().await;
+        shard.kill(&[0, 1]);
+        branch(&mut shard, [0, 2], "", 0).await;
+        shard.wait_for_phase(phase).await;
+    } else {
+        shard.launch(&[2]);
+    }
     let has_leader = async || shard.status(2).await.is_some_and(|it| it.leader != 0);
     eventually("it has heard the leader", has_leader).await;
     // Long enough for the leader to find where their logs part, and to lose any patience.
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    shard.kill(&[0, 1, 2]);
+    shard.kill(&shard.running());
     silent.iter().for_each(|index| shard.storage[*index].start());
     shard.members[..2].iter().for_each(|member| member.swap_disk(Disk::Empty));
     shard.launch(&[0, 1, 2]);
@@ -353,7 +363,9 @@ async fn p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes(
 }
 
 cases!(p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes:
-    once_stopped(Phase::Stopped), while_they_wait_for_notes(Phase::Opening));
+    once_stopped(Phase::Stopped, false), while_they_wait_for_notes(Phase::Opening, false),
+    once_stopped_though_they_need_it(Phase::Stopped, true),
+    while_they_wait_though_they_need_it(Phase::Opening, true));
 
 /// Starts two members without the third, and makes `writes` writes of `key`. Gives their term.
 async fn branch(shard: &mut Shard, pair: [usize; 2], key: &'static str, writes: usize) -> u64 {
@@ -391,6 +403,22 @@ async fn p1_h_a_member_that_wakes_on_another_branch_of_the_same_term_is_refilled
     let applied = shard.applied().await;
     let rows = eventually_some("it follows", async || shard.own_rows(sleeper, applied).await).await;
     assert!(rows.contains_key(&b"kept"[..]) && !rows.contains_key(&b"overruled"[..]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cold_leader_overwrites_a_log_that_it_needs_once_its_witnesses_have_cleared_it() {
+    let mut shard = Shard::with_witnesses(3, "election_timeout = '1s'").await;
+    let [leader, first, second] = shard.leader_first().await[..] else { unreachable!() };
+    let client = confirm_a_write(&shard).await;
+    shard.kill(&[first, second]);
+    // It is too large for a tail.
+    let write = Swap::set("uncommitted", Some(noise(100 << 10)));
+    write.send(&client).await.expect_err("it has no majority");
+    shard.kill(&[leader]);
+    branch(&mut shard, [first, second], "m", 1).await;
+    shard.kill(&[first, second]);
+    branch(&mut shard, [first, leader], "n", 1).await;
+    assert_eq!((read(&shard, "m").await, read(&shard, "uncommitted").await), (SAVED, None));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

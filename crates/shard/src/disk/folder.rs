@@ -126,7 +126,7 @@ impl Folder {
 
     /// Forgets whatever marks it had.
     pub(crate) fn replace_marks(&self, marks: &Marks) -> io::Result<()> {
-        let (draft, path) = (self.scratch(), self.path.join(MARKS));
+        let (draft, path) = (self.scratch()?, self.path.join(MARKS));
         remove(&draft)?;
         fs::create_dir_all(&draft)?;
         write_marks(&draft, marks)?;
@@ -149,8 +149,12 @@ impl Folder {
     }
 
     /// A path for a file or a folder that is needed only for a while.
-    pub(crate) fn scratch(&self) -> PathBuf {
-        self.path.join(SCRATCH).join(self.next_number().to_string())
+    pub(crate) fn scratch(&self) -> io::Result<PathBuf> {
+        // It is usually empty, so a clean-up may remove it at any time.
+        match fs::create_dir(self.path.join(SCRATCH)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(self.path.join(SCRATCH).join(self.next_number().to_string())),
+        }
     }
 
     fn try_open_files(self: &Arc<Self>, config: &Config) -> Result<(DiskLog, RocksStore), Error> {
@@ -321,7 +325,7 @@ impl Engine for Folder {
         store.flush()?;
         store.check_names()?;
         // The next start takes the last log, so the new one gets its name only when it is ready.
-        let (draft, old) = (self.scratch(), numbered(&self.path, "log")?);
+        let (draft, old) = (self.scratch()?, numbered(&self.path, "log")?);
         fs::create_dir(&draft)?;
         DiskLog::open_at(self.clone(), &draft)?.claim(&config.identity(), true)?;
         self.landmarks.lock().remove("log");

@@ -175,7 +175,7 @@ impl RocksStore {
         if !rows.valid() {
             return Ok(Bytes::new());
         }
-        let (path, mut writer) = (self.folder.scratch(), SstFileWriter::create(&self.options));
+        let (path, mut writer) = (self.folder.scratch()?, SstFileWriter::create(&self.options));
         writer.open(&path)?;
         let max_bytes = u64::from(max_bytes);
         while let Some((key, value)) = rows.item().filter(|_| writer.file_size() < max_bytes) {
@@ -213,7 +213,7 @@ impl RocksStore {
     /// Adds `rows`, which must be in order, as one table file and not through the log. It is for
     /// filling the store of a member that has never run, so that a large shard can be measured.
     pub fn load(&self, rows: impl IntoIterator<Item = (Bytes, Bytes)>) -> Result<(), DiskError> {
-        let (path, mut writer) = (self.folder.scratch(), SstFileWriter::create(&self.options));
+        let (path, mut writer) = (self.folder.scratch()?, SstFileWriter::create(&self.options));
         writer.open(&path)?;
         rows.into_iter().try_for_each(|(key, value)| writer.put(key, value))?;
         writer.finish()?;
@@ -281,7 +281,7 @@ impl Database for RocksStore {
 
     fn can_ingest(&self, file: &[u8]) -> Result<bool, DiskError> {
         // RocksDB's C interface can read a table only as part of a database.
-        let (path, table) = (self.folder.scratch(), self.folder.scratch());
+        let (path, table) = (self.folder.scratch()?, self.folder.scratch()?);
         let mut options = Options::clone(&self.options);
         options.create_if_missing(true);
         let result = Self::open(&self.folder, &path, options, self.memory).and_then(|trial| {
@@ -330,7 +330,7 @@ impl Database for RocksStore {
     }
 
     fn fork(&self) -> Result<Self, DiskError> {
-        let path = self.folder.scratch();
+        let path = self.folder.scratch()?;
         self.checkpoint(&path)?;
         self.open_copy(&path)
     }
@@ -346,7 +346,7 @@ impl Database for RocksStore {
     }
 
     async fn send_copy(&self, stream: &ServerStream, bytes_per_second: u64) -> io::Result<()> {
-        transfer::send(self.clone(), self.folder.scratch(), stream, bytes_per_second).await
+        transfer::send(self.clone(), self.folder.scratch()?, stream, bytes_per_second).await
     }
 
     async fn receive_copy(&self, stream: ClientStream) -> io::Result<Self> {
@@ -375,7 +375,7 @@ impl Store for RocksStore {
                 // applied again in order, and nothing is read from it until they have been.
                 Effect::Ingest(file) if !file.is_empty() => {
                     self.write(std::mem::take(&mut batch))?;
-                    let path = self.folder.scratch();
+                    let path = self.folder.scratch()?;
                     self.ingested_bytes += file.len();
                     std::fs::write(&path, file)?;
                     self.ingest(&path)?;

@@ -152,7 +152,7 @@ fn p1_a_only_what_is_in_the_stores_files_counts_as_flushed() {
     let mut store = open_store(&folder).unwrap();
     store.apply(vec![Effect::Put(key(1), noise(10))], at(1)).unwrap();
     assert_eq!(store.flushed().unwrap(), 0);
-    store.checkpoint(&folder.scratch()).unwrap();
+    store.checkpoint(&folder.scratch().unwrap()).unwrap();
     store.apply(vec![Effect::Put(key(2), noise(10))], at(2)).unwrap();
     assert_eq!(store.flushed().unwrap(), 1);
 }
@@ -167,7 +167,7 @@ fn p1_a_a_row_that_is_removed_and_put_back_in_one_entry_survives() {
         let effects =
             vec![Effect::Delete(key(1)), put(1), Effect::DeleteSpan(key(2), key(3)), put(2)];
         store.apply(effects, at(index)).unwrap();
-        store.checkpoint(&folder.scratch()).unwrap();
+        store.checkpoint(&folder.scratch().unwrap()).unwrap();
         let is_table = |path: &&PathBuf| path.extension().is_some_and(|it| it == "sst");
         if files(&store.path()).iter().filter(is_table).count() < index as usize {
             break;
@@ -214,7 +214,7 @@ fn p4_f_a_damaged_store_is_noticed_or_is_as_it_was_after_an_earlier_entry() {
     let value = |number| Bytes::from(format!("the value of {number}"));
     let put = |number| Effect::Put(key(number), value(number));
     store.apply((0..100).map(put).collect(), at(1)).unwrap();
-    store.checkpoint(&folder.scratch()).unwrap();
+    store.checkpoint(&folder.scratch().unwrap()).unwrap();
     let second = vec![Effect::DeleteSpan(key(0), key(40)), Effect::Delete(key(40)), put(100)];
     store.apply(second, at(2)).unwrap();
     drop(store);

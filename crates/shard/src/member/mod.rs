@@ -13,6 +13,7 @@ mod proof;
 mod raft_codec;
 mod rejoin;
 mod salvage;
+mod scout;
 mod sequencer;
 mod types;
 mod writes;
@@ -34,6 +35,7 @@ pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest, effects
 pub use self::overlay::Prefetched;
 use self::proof::{Prover, read_history};
 pub(crate) use self::salvage::apply_whole_log;
+use self::scout::Scout;
 use self::sequencer::{Inputs, Sequencer};
 pub use self::types::{
     Action, Applied, Call, CallError, DiskError, DiskUsage, Heard, LogPosition, LogReader,
@@ -44,8 +46,8 @@ pub use self::types::{
 /// other, in Raft's ticks. Less often would be cheaper, and would notice a change later.
 const REJOIN_TICKS: u64 = 2;
 const PING_TICKS: u64 = 10;
-/// For how many election timeouts a cold leader tries to commit its first entry without overwriting a
-/// log. Longer outwaits slower members, and delays an opening that needs the one whose log differs.
+/// For how many election timeouts a cold leader tries to commit its first entry before it sends a
+/// [`Scout`]. Longer delays an opening that needs a member whose log differs.
 const STUCK_TIMEOUTS: u32 = 4;
 /// Calls are refused beyond this many. Their deadlines bound the queue long before.
 const MAX_WAITING: usize = 16_384;
@@ -57,6 +59,8 @@ pub struct Member<S, L: LogReader, C> {
     consensus: Consensus<L>,
     /// While this member leads.
     sequencer: Option<Sequencer<C>>,
+    /// While it leads, is cold, and is long in committing its first entry.
+    scout: Option<Scout>,
     /// The last term in which it led, and since when.
     elected: (Term, Instant),
     /// Calls that have not been evaluated, oldest first.
@@ -93,6 +97,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             settings,
             store,
             sequencer: None,
+            scout: None,
             elected: (Term::NONE, now),
             waiting: VecDeque::new(),
             newcomers: VecDeque::new(),
@@ -154,21 +159,22 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// This has come of a step on the [link](Action::Witness) with this number.
     pub fn witnessed(&mut self, link: u64, heard: Heard, now: Instant) {
-        if let Some(sequencer) = &mut self.sequencer {
-            sequencer.prover.hear(link, heard, (now, self.wall_ms), &mut self.actions);
+        if let Some(prover) = prover_of(&mut self.sequencer, &mut self.scout) {
+            prover.hear(link, heard, (now, self.wall_ms), &mut self.actions);
         }
     }
 
     /// A keeper or an operator has an order for the leader. Any other member ignores it.
     pub fn order(&mut self, order: Order, now: Instant) {
-        if let Some(sequencer) = &mut self.sequencer {
-            sequencer.prover.obey(order, now, &mut self.actions);
+        if let Some(prover) = prover_of(&mut self.sequencer, &mut self.scout) {
+            prover.obey(order, now, &mut self.actions);
         }
     }
 
     /// How the shard stands, if this member leads it.
     pub fn standing(&self) -> Option<Standing> {
-        Some(self.sequencer.as_ref()?.prover.standing())
+        let prover = self.sequencer.as_ref().map(|it| &it.prover);
+        prover.or_else(|| self.scout.as_ref()?.prover.as_ref()).map(Prover::standing)
     }
 
     /// The log writes up to this number have been synced.
@@ -242,6 +248,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         if let Some(sequencer) = &mut self.sequencer {
             sequencer.prover.advance(now, &mut self.actions);
             sequencer.answer(now, &mut self.actions);
+        }
+        if let Some(scout) = &mut self.scout {
+            scout.advance(&self.settings, &self.consensus, now, &mut self.actions)?;
         }
         Ok(())
     }
@@ -369,8 +378,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         self.consensus.raft.proven_votes() >= self.settings.majority()
     }
 
-    /// Whether this leader must overwrite no member's log. It asks for no notes until it has committed
-    /// an entry, so that rule gives way if the other members are too few for that.
+    /// Whether this leader must overwrite no member's log.
     fn is_suspect(&mut self, now: Instant) -> Result<bool, DiskError> {
         if let Some(sequencer) = &self.sequencer {
             return Ok(sequencer.prover.is_suspect(self.is_warm()));
@@ -379,7 +387,11 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             self.elected = (self.consensus.term(), now);
         }
         let is_stuck = now >= self.elected.1 + STUCK_TIMEOUTS * self.election_timeout();
-        Ok(!(self.is_warm() || is_stuck) || read_history(&self.store)?.stop.is_some())
+        if is_stuck && !self.is_warm() && self.scout.is_none() {
+            self.scout = Some(Scout::new(self.elected.0, &self.store)?);
+        }
+        let lacks_nothing = self.scout.as_ref().is_some_and(|it| it.lacks_nothing(now));
+        Ok(!(self.is_warm() || lacks_nothing) || read_history(&self.store)?.stop.is_some())
     }
 
     fn drain(&mut self, now: Instant) -> Result<(), DiskError> {
@@ -396,6 +408,10 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             self.apply(committed, now)?;
         }
         let applied = self.store.applied();
+        let is_over = |it: &mut Scout| !leads || it.term != term || applied.position.term == term;
+        if let Some(prover) = self.scout.take_if(is_over).and_then(|it| it.prover) {
+            prover.abandon(now, &mut self.actions);
+        }
         if leads && self.sequencer.is_none() && applied.position.term == term {
             // A whole period from now would let frequent elections stop the clock.
             let next_tick = self.clock_moved + self.settings.clock_period;
@@ -455,7 +471,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     fn propose(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
         let leads = self.consensus.raft.is_leader();
-        let mut prover = self.sequencer.as_mut().map(|it| &mut it.prover);
+        let mut prover = prover_of(&mut self.sequencer, &mut self.scout);
         let is_closed = prover.as_ref().is_some_and(|it| it.is_closed(now));
         let refusal = match &prover {
             _ if !leads => CallError::NotLeader,
@@ -517,4 +533,11 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         let too_old = too_old.max(log_entries.map_or(0, |it| raft.log().index_before_last(it)));
         raft.replicated_to(|_| true).max(too_old).min(raft.replicated_to(answers).max(far_too_old))
     }
+}
+
+fn prover_of<'a, C>(
+    sequencer: &'a mut Option<Sequencer<C>>,
+    scout: &'a mut Option<Scout>,
+) -> Option<&'a mut Prover> {
+    sequencer.as_mut().map(|it| &mut it.prover).or_else(|| scout.as_mut()?.prover.as_mut())
 }

@@ -2,9 +2,11 @@
 //! which was confirmed.
 //!
 //! Writes wait for a save, so it costs only one sync: two files are overwritten in turn, and one of
-//! them is whole at every moment. Each is wrapped like a half of the [`superblock`].
+//! them is whole at every moment. Each holds its edition twice, as the [`superblock`] does. With one
+//! copy, damage would pass for a torn save, and the edition before would be taken for the latest.
 
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
 
 use keelhaul_model::chunk::ShardMark;
@@ -13,6 +15,7 @@ use parking_lot::Mutex;
 use prost::Message;
 
 use super::files::is_gone;
+use super::salvage::Salvage;
 use super::{Error, superblock};
 use crate::disk::{Disk, File, Mode, Reach};
 
@@ -148,7 +151,14 @@ impl Notes {
                 Some(file) => file,
                 None => files.open(disk, files.spare)?,
             };
-            file.write_slice(&superblock::wrap(superblock::FORMAT, &edition.encode_to_vec()), 0)?;
+            let copy = superblock::wrap(superblock::FORMAT, &edition.encode_to_vec());
+            match file.write_slice(&copy.repeat(2), 0) {
+                // The longest tails have room for only one, and a full disk must still confirm deletes.
+                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                    file.write_slice(&copy, 0)?;
+                }
+                written => written?,
+            }
             file.sync()?;
             files.open[files.spare] = Some(file);
             (files.spare, files.saved) = (1 - files.spare, edition.number);
@@ -161,8 +171,12 @@ impl Notes {
 fn read_later(disk: &dyn Disk, names: [&str; 2], disk_id: u64) -> (Edition, usize) {
     let read = |name| {
         let file = disk.open(name, Mode::ReadOnly).ok()?;
-        let bytes = file.read_vec(0, file.size().ok()? as usize, Reach::Device).ok()?;
-        Edition::decode(superblock::unwrap(&bytes)?.1).ok().filter(|it| it.disk_id == disk_id)
+        let bytes = Salvage::new(&*file).read(0, file.size().ok()? as usize, Reach::Device).ok()?;
+        let copies = (0..bytes.len())
+            .step_by(superblock::PAGE_BYTES)
+            .filter_map(|at| superblock::unwrap(&bytes[at..]));
+        let editions = copies.filter_map(|(_, payload)| Edition::decode(payload).ok());
+        editions.filter(|it| it.disk_id == disk_id).max_by_key(|it| it.number)
     };
     let [first, second] = names.map(|name| read(name).unwrap_or_default());
     if first.number > second.number { (first, 1) } else { (second, 0) }
@@ -191,7 +205,7 @@ mod tests {
     use crate::disk::simulated::SimulatedDisk;
 
     #[test]
-    fn a_torn_save_leaves_the_one_before_it() {
+    fn a_torn_save_leaves_the_one_before_it_and_a_flipped_bit_does_not() {
         let disk = SimulatedDisk::new(0);
         let note =
             |write| Note { mark: Some(Mark { write, ..Mark::default() }), ..Note::default() };
@@ -203,6 +217,8 @@ mod tests {
             assert_eq!(ask(&Notes::load(&disk, 7)).note, Some(note(write)));
         }
         disk.flip(NAMES[0], 20);
+        assert_eq!(ask(&Notes::load(&disk, 7)).note, Some(note(3)));
+        disk.flip(NAMES[0], 4096 + 20);
         assert_eq!(ask(&Notes::load(&disk, 7)).note, Some(note(2)));
         assert_eq!(ask(&Notes::load(&disk, 8)).note, None, "a new disk has another's note");
     }

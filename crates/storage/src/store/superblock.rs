@@ -26,9 +26,11 @@ use crate::disk::{Disk, Mode, Reach};
 pub(crate) const NAME: &str = "superblock";
 const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
+pub(super) const PAGE_BYTES: usize = 4096;
 /// Raise it for a change that an older program could not safely ignore.
-pub(super) const FORMAT: u32 = 4;
-/// Format 3 has no summaries, and 2 no notes either. Such a folder gets the new number when it is opened.
+pub(super) const FORMAT: u32 = 5;
+/// Format 4 has its notes once in each file, 3 has no summaries, and 2 no notes either.
+/// Such a folder gets the new number when it is opened.
 const EARLIEST_FORMAT: u32 = 2;
 
 #[derive(Clone, PartialEq, Message)]
@@ -194,7 +196,7 @@ pub(super) fn wrap(format: u32, payload: &[u8]) -> Vec<u8> {
     bytes.put_u32(payload.len() as u32);
     bytes.put_slice(payload);
     bytes.put_u32(crc32c(&bytes));
-    bytes.resize(bytes.len().next_multiple_of(4096), 0);
+    bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
     bytes
 }
 

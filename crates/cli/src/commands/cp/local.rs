@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, IoSlice, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
@@ -42,18 +42,22 @@ impl<'a> Staged<'a> {
             super::folders::sync(changed).await?;
         }
         block_in_place(|| {
-            let old_mode = match fs::metadata(dest) {
+            let old = match fs::metadata(dest) {
                 Ok(_) if !may_replace => return Err(exists()),
-                Ok(old) if old.is_file() => Some(old.permissions().mode() & 0o777),
+                Ok(old) if old.is_file() => Some(old),
                 Ok(_) => return Ok(Self::Direct(File::options().write(true).open(dest)?)),
                 Err(_) => None,
             };
             let folder = files::folder_of(dest);
             let mut builder = tempfile::Builder::new();
-            let permissions = Permissions::from_mode(old_mode.unwrap_or(0o666));
+            let permissions =
+                Permissions::from_mode(old.as_ref().map_or(0o666, |it| it.mode() & 0o777));
             builder.prefix(DRAFT.0).suffix(DRAFT.1).permissions(permissions.clone());
             let file = builder.tempfile_in(folder)?;
-            if old_mode.is_some() {
+            if let Some(old) = old {
+                // Only root may give a file away, but others may choose among their groups.
+                _ = fchown(file.as_file(), None, Some(old.gid()));
+                _ = fchown(file.as_file(), Some(old.uid()), None);
                 // The umask has narrowed them. A file system that has none may refuse.
                 _ = file.as_file().set_permissions(permissions);
             }

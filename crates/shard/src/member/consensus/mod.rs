@@ -28,7 +28,7 @@ pub(super) struct Consensus<L: LogReader> {
     contest: Option<Contest>,
     /// Until this member has caught up.
     rejoin: Option<Rejoin>,
-    /// If its disk is known to be current: for how many more ticks it waits for witnesses.
+    /// If its disk is known to be current: for how many more ticks it waits for witnesses, or for a leader.
     patience: Option<usize>,
 }
 
@@ -72,8 +72,9 @@ impl<L: LogReader> Consensus<L> {
     }
 
     pub(super) fn tick(&mut self) {
-        self.patience = self.patience.map(|ticks| ticks.saturating_sub(1));
-        if self.patience == Some(0) && !self.has_rejoin_term() {
+        let waits = usize::from(self.raft.leader().is_none());
+        self.patience = self.patience.map(|ticks| ticks.saturating_sub(waits));
+        if self.patience == Some(0) {
             self.rejoin = None;
         }
         if self.has_rejoin_term() {

@@ -242,6 +242,12 @@ impl<L: LogReader> Raft<L> {
         LogPosition { term: Term(log.last_term()), index: log.last_index() }
     }
 
+    /// As many as are applied at a time.
+    pub(crate) fn some_entries_after(&self, index: u64) -> Vec<Entry> {
+        let context = raft::GetEntriesContext::empty(false);
+        self.node.raft.raft_log.entries(index + 1, APPLY_BYTES, context).unwrap_or_default()
+    }
+
     pub(crate) fn log(&mut self) -> &mut Log<L> {
         self.node.mut_store()
     }

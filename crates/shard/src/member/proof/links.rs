@@ -25,7 +25,7 @@ pub(super) struct Links {
     all: BTreeMap<String, Link>,
     /// Where a keeper last said that each node is. The shard cannot change its list while it waits.
     pub(super) rumours: BTreeMap<String, String>,
-    /// Of the last connection. Those of different terms never meet.
+    /// Of the last connection.
     last_number: u64,
     /// Shards begin at different places in a list, so that they have different holders.
     first: usize,
@@ -83,11 +83,11 @@ impl Link {
 }
 
 impl Links {
-    pub(super) fn new(term: u64, first: usize, now: Instant) -> Self {
+    pub(super) fn new(last_number: u64, first: usize, now: Instant) -> Self {
         Self {
             all: BTreeMap::new(),
             rumours: BTreeMap::new(),
-            last_number: term << 32,
+            last_number,
             first,
             visits: 0,
             next_visit: now,

@@ -32,6 +32,7 @@ const MAX_TAIL_ENTRY_BYTES: usize = 64 << 10;
 /// A leader's proof, for one term.
 pub(super) struct Prover {
     settings: Settings,
+    is_scouting: bool,
     /// As of the end of the log, with the changes that are about to be proposed.
     history: History,
     has_changed: bool,
@@ -79,9 +80,31 @@ impl Prover {
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Self, DiskError> {
-        let history = read_history(store)?;
-        let applied = store.applied();
+        Ok(Self::as_of(settings, (read_history(store)?, store.applied()), false, now, actions))
+    }
+
+    /// One for a [`Scout`](super::scout::Scout), which can record nothing that it finds.
+    pub(super) fn scouting<C>(
+        settings: &Settings,
+        history: History,
+        end: Applied,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) -> Self {
+        Self::as_of(settings, (history, end), true, now, actions)
+    }
+
+    fn as_of<C>(
+        settings: &Settings,
+        (history, applied): (History, Applied),
+        is_scouting: bool,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) -> Self {
+        // The links of different provers must never have one number.
+        let before_links = applied.position.term.0 << 32 | u64::from(is_scouting) << 31;
         let mut prover = Self {
+            is_scouting,
             settings: settings.clone(),
             signer: Signer::new(&history.key),
             phase: history
@@ -90,7 +113,7 @@ impl Prover {
                 .map_or(Phase::Asking(Inquiry::new(now)), |_| Phase::Stopped),
             history,
             has_changed: false,
-            links: Links::new(applied.position.term.0, settings.shard.0 as usize, now),
+            links: Links::new(before_links, settings.shard.0 as usize, now),
             order: Order::default(),
             applied,
             tail: VecDeque::new(),
@@ -103,7 +126,7 @@ impl Prover {
             echoed: 0,
         };
         prover.follow_lists(now, actions);
-        Ok(prover)
+        prover
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -354,8 +377,11 @@ impl Prover {
 }
 
 pub(super) fn read_history(store: &impl Store) -> Result<History, DiskError> {
-    let history = History::decode(store.get(HISTORY_KEY)?.unwrap_or_default());
-    history.map_err(|error| DiskError::Damaged(format!("the history: {error}")))
+    parse_history(store.get(HISTORY_KEY)?.unwrap_or_default())
+}
+
+pub(super) fn parse_history(value: Bytes) -> Result<History, DiskError> {
+    History::decode(value).map_err(|error| DiskError::Damaged(format!("the history: {error}")))
 }
 
 fn lists_of(history: &History) -> impl Iterator<Item = &WitnessList> {

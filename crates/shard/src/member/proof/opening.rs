@@ -168,7 +168,7 @@ impl Prover {
             || matches!(&self.phase, Phase::Asking(it) if it.without.contains(&node.name))
     }
 
-    pub(super) fn may_begin(&self, is_warm: bool, now: Instant) -> bool {
+    pub(crate) fn may_begin(&self, is_warm: bool, now: Instant) -> bool {
         let Phase::Asking(inquiry) = &self.phase else { return false };
         let Inquiry { began, is_repeat, .. } = *inquiry;
         let all = |holds: fn(&Link) -> bool| {

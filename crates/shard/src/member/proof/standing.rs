@@ -21,7 +21,7 @@ impl Prover {
         let (shard, names) = (self.settings.shard, silent.join(", "));
         let is_settled = !self.has_changed && self.applied.position.index >= self.last_change;
         let (phase, problem) = match &self.history.stop {
-            Some(note::Stop { reason, .. }) if is_settled => {
+            Some(note::Stop { reason, .. }) if is_settled || self.is_scouting => {
                 (note::Phase::Stopped, format!("shard {shard} has gone back in time: {reason}"))
             }
             _ if is_asking && !silent.is_empty() => (

@@ -1,0 +1,61 @@
+//! A cold leader's check of its log, for when it can commit nothing.
+//!
+//! It may need a member whose log differs from its own, and that log may have the last copy of confirmed
+//! writes. So it first asks the witnesses whether its own log, committed or not, lacks any.
+
+use std::time::Instant;
+
+use keelhaul_catalog::evaluate::Effect;
+use keelhaul_model::Term;
+use keelhaul_model::note::{HISTORY_KEY, History};
+
+use super::consensus::Consensus;
+use super::message::Payload;
+use super::proof::{Prover, parse_history, read_history};
+use super::{Action, Applied, DiskError, LogPosition, LogReader, Settings, Store};
+
+pub(super) struct Scout {
+    pub(super) term: Term,
+    /// These are as they will be once the entries that have been read are applied.
+    history: History,
+    read: Applied,
+    /// Once the whole log has been read. It proposes nothing.
+    pub(super) prover: Option<Prover>,
+}
+
+impl Scout {
+    pub(super) fn new(term: Term, store: &impl Store) -> Result<Self, DiskError> {
+        Ok(Self { term, history: read_history(store)?, read: store.applied(), prover: None })
+    }
+
+    /// Reads a little more of the log, or asks the witnesses that are due.
+    pub(super) fn advance<C>(
+        &mut self,
+        settings: &Settings,
+        consensus: &Consensus<impl LogReader>,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) -> Result<(), DiskError> {
+        for entry in consensus.raft.some_entries_after(self.read.position.index) {
+            self.read.position = LogPosition::of(&entry);
+            for effect in Payload::parse(entry.data)?.into_effects() {
+                self.read.last_write = self.read.position.index;
+                if let Effect::Put(key, value) = effect?
+                    && key == HISTORY_KEY
+                {
+                    self.history = parse_history(value)?;
+                }
+            }
+        }
+        if self.read.position == consensus.raft.last() {
+            let new = || Prover::scouting(settings, self.history.clone(), self.read, now, actions);
+            self.prover.get_or_insert_with(new).advance(now, actions);
+        }
+        Ok(())
+    }
+
+    /// Whether enough witnesses have answered, and none knows of a write that the log lacks.
+    pub(super) fn lacks_nothing(&self, now: Instant) -> bool {
+        self.prover.as_ref().is_some_and(|it| it.may_begin(false, now))
+    }
+}
