@@ -390,6 +390,7 @@
 - [A copy could fail while one gateway was cut off from one shard](bugs/copy-stays-with-a-gateway-that-lacks-a-shard.md).
 - [`cp -r` of many large files failed behind its own uploads](bugs/cp-of-many-large-files-times-out-behind-itself.md).
 - [`cp -r` left out an object, or a whole source, and succeeded](bugs/cp-r-leaves-sources-out.md).
+- [Ctrl-C left a live upload open, and its program running](bugs/ctrl-c-leaves-a-live-upload-open.md).
 - [An S3 request that is held up can commit after its resend has failed for certain](bugs/delayed-s3-request-commits-after-a-definite-resend.md).
 - [A delete that was reported as a definite failure took effect later](bugs/delete-reported-as-failed-takes-effect.md).
 - [A download to `/dev/stdout` replaced the file behind it, and then the link](bugs/download-replaces-dev-stdout.md).
@@ -458,12 +459,12 @@
 - [Python's reader skipped bytes after a read that failed](bugs/python-reader-skips-bytes-after-a-failure.md).
 - [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
-- [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
+- [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).

@@ -10,6 +10,9 @@
 replaced a file. `Reel/1` could then land in `reel/`, and pass for `reel/1`: the test met that by chance. Comparing inodes would not do, since exfat-fuse
 gives each spelling its own. A sync could remove the old spelling first, but would then delete before its copies had succeeded. So it fails, and names the file.
 
+Two commands at once can still race. exfat-fuse cannot rename without replacing, and a lock on the folder would deadlock with a
+script that runs the command under `flock`.
+
 **Cost.** A download that replaces a file, or enters a folder that exists, lists the folder above, once for the command. Renames take turns.
 
 **Test.** `a_drive_that_ignores_case_keeps_the_file_of_another_name`.

@@ -9,6 +9,9 @@
 **Fix.** It renames the file aside, looks at that, and unlinks it or puts it back. A kill between those steps leaves one `.keelhaul-*.part`. Uploads of
 folders now pass over such names, which a killed download leaves too.
 
+An independent test of that fix found that it could not empty a full disk, or put a file back on exfat-fuse, and that overlayfs changes
+the inode. Each is allowed for. On a disk with no room for a name, the first race therefore remains.
+
 **Cost.** One rename for each file, and removals take turns.
 
 **Test.** `a_file_that_takes_the_name_after_the_last_look_stays`, and `what_a_killed_download_left_is_not_uploaded`.

@@ -7,7 +7,8 @@
 **Cause.** globset drops an empty alternative by default, and `takes/**/**` is `takes/**`. Three more exclusions spared nothing: `./masters`,
 `{tmp/,logs/}`, and `caf?.mov` for `café.mov`, since globset matches bytes.
 
-**Fix.** Each means what it says, but for a first or last slash inside braces, which is refused. For characters, globset's regex is compiled as
+**Fix.** Each means what it says, or is refused if a part of it is empty, `.` or `..`. Braces are expanded first. globset's own option for empty
+alternatives was tried, and an independent test of that fix showed `{*.log,}` excluding every folder. For characters, globset's regex is compiled as
 Unicode. The `glob` crate matches characters, but has no braces or escapes.
 
 **Test.** `patterns_match_as_in_gitignore`.

@@ -8,6 +8,8 @@
 
 **Fix.** `sync` looks for each name in SOURCE just before it deletes it. A folder that changed while it was read is read again, up to eight times, and
 the readings are joined. walkdir cannot do that, so the walk is our own. A copy can still miss a name that is replaced during all eight.
+The walk at first passed over any name that had gone. An independent test showed that a renamed folder was then left out, so only
+a file that the patterns do not choose may vanish.
 
 **Cost.** A walk holds the names of the folders that it is in.
 

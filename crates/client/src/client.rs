@@ -204,6 +204,14 @@ impl Client {
         self.pool().abort_all();
     }
 
+    /// Waits until no stream is open, so that the gateways have heard of every operation that was dropped.
+    /// If a program drops a live upload and exits without this, followers may wait for it to come back.
+    pub async fn idle(&self) {
+        while self.pool().has_streams() {
+            tokio::time::sleep(crate::timing::POLL_PERIOD / 10).await;
+        }
+    }
+
     /// The memory that this client's streams draw on.
     pub fn budget(&self) -> &Budget {
         &self.shared.budget

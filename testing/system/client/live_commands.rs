@@ -1,9 +1,11 @@
 //! `cp --live` and `cat --follow`
 
 use std::io::{Read, Write};
-use std::process::Child;
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
 
 use keelhaul_lab::random_bytes;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::shell::Shell;
 
@@ -39,4 +41,34 @@ fn p2_c_a_follower_fails_with_the_program_that_it_follows() {
     pass_on(&mut writer, &mut follower, b"half");
     assert_eq!([writer, follower].map(|mut it| it.wait().unwrap().code()), [Some(1); 2]);
     shell.fails("cat kh://farm/a --follow", 3, "not found");
+}
+
+#[test]
+fn o_167_a_signal_cancels_a_live_upload_and_ends_its_program() {
+    let shell = Shell::new();
+    let cases = [(Signal::INT, "-"), (Signal::TERM, "--exec=sleep 100 & cat; sleep 100")];
+    let followers = cases.map(|(signal, source)| {
+        let url = format!("kh://farm/{}", signal.as_raw());
+        let mut follower = shell.spawn(&format!("cat {url} --follow --wait 1m"));
+        let mut writer = shell.command("cp --live");
+        let mut writer = writer
+            .args([source, &url])
+            .stdin(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        pass_on(&mut writer, &mut follower, b"half");
+        let since = Instant::now();
+        kill_process(Pid::from_child(&writer), signal).unwrap();
+        // This closes its input at once, and waits for every process that shares its standard error.
+        assert!(!writer.wait_with_output().unwrap().status.success());
+        (follower, since)
+    });
+    for (mut follower, since) in followers {
+        assert_eq!(follower.wait().unwrap().code(), Some(1));
+        assert!(
+            since.elapsed() < Duration::from_secs(30),
+            "it was expected to resume, or its program ran on"
+        );
+    }
 }

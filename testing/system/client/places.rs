@@ -28,6 +28,10 @@ fn an_object_that_is_a_folder_too_is_copied_or_named() {
     shell.ok("cp -r kh://farm/film out --include *p");
     shell.ok("mv -r kh://farm/film kh://farm/to");
     assert_eq!(shell.names("ls -r kh://farm"), ["to", "to/720p"]);
+
+    let shell = with_objects(&["show/final", "show/final/final"]);
+    shell.fails("mv -r kh://farm/show/final kh://farm/show", 1, "also a source");
+    assert_eq!(shell.ok("cat kh://farm/show"), "show/final");
 }
 
 #[test]

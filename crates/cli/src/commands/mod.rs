@@ -139,7 +139,10 @@ impl Command {
             Self::Mb(args) => runtime::block_on(Some(1), mb::run(args)),
             Self::Rb(args) => runtime::block_on(Some(1), rb::run(args)),
             Self::Bucket(args) => runtime::block_on(Some(1), bucket::run(args)),
-            Self::Cp(args) => runtime::block_on(Some(CLIENT_THREADS), cp::run(args)),
+            Self::Cp(args) => {
+                args.block_signals()?;
+                runtime::block_on(Some(CLIENT_THREADS), cp::run(args))
+            }
             Self::Mv(args) => runtime::block_on(Some(CLIENT_THREADS), mv::run(args)),
             Self::Sync(args) => runtime::block_on(Some(CLIENT_THREADS), sync::run(args)),
             Self::Mirror(args) => mirror::run(&args),

@@ -5,7 +5,7 @@ use globset::GlobBuilder;
 use regex_automata::meta::Regex;
 
 /// The options that choose among the names under a folder. Their order does not matter.
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub(crate) struct Patterns {
     /// Only names that match, as in .gitignore: '*.ts', 'takes/**/final'. It can be repeated
     #[arg(long, value_name = "PATTERN", value_parser = parse)]
@@ -41,32 +41,53 @@ impl Patterns {
 /// A pattern with no slash before its end matches at any depth. One that matches a folder covers
 /// all that is under it, and one that ends with a slash matches only folders.
 fn parse(pattern: &str) -> anyhow::Result<Regex> {
-    let (stem, is_for_folders) = (pattern.trim_end_matches('/'), pattern.ends_with('/'));
-    ensure!(!stem.is_empty(), "the pattern is empty");
-    let first = stem.strip_prefix('{').and_then(|it| it.split('}').next()).unwrap_or("");
-    let last = stem.strip_suffix('}').and_then(|it| it.rsplit('{').next()).unwrap_or("");
-    ensure!(
-        !first.split(',').any(|it| it.starts_with('/'))
-            && !last.split(',').any(|it| it.ends_with('/')),
-        "a first or last slash cannot be in braces: give each alternative as a pattern of its own"
-    );
+    let stem = pattern.trim_end_matches('/');
     let depth = if stem.contains('/') { "" } else { "**/" };
-    let mut itself = format!("{depth}{}", stem.trim_start_matches("./").trim_start_matches('/'));
-    // Before another slash, `**` would stand for no folder too.
-    if is_for_folders && itself.ends_with("/**") {
-        itself.push_str("/*");
+    let mut regexes = Vec::new();
+    for choice in choices(stem.trim_start_matches("./").trim_start_matches('/')) {
+        if choice.is_empty() {
+            continue;
+        }
+        ensure!(
+            !choice.split('/').any(|part| matches!(part, "" | "." | "..")),
+            "{choice:?} has a part that is empty, . or ..; a first or last slash must be outside any braces"
+        );
+        // Before another slash, `**` would stand for no folder too.
+        let is_any = pattern.ends_with('/') && choice.rsplit('/').next() == Some("**");
+        regexes.push(regex_of(&format!("{depth}{choice}{}/**", if is_any { "/*" } else { "" }))?);
+        if !pattern.ends_with('/') {
+            regexes.push(regex_of(&format!("{depth}{choice}"))?);
+        }
     }
-    let mut regexes = vec![regex_of(&format!("{itself}/**"))?];
-    if !is_for_folders {
-        regexes.push(regex_of(&itself)?);
-    }
+    ensure!(!regexes.is_empty(), "the pattern is empty");
     Ok(Regex::new_many(&regexes)?)
+}
+
+/// Expands braces, as a shell does.
+fn choices(pattern: &str) -> Vec<String> {
+    let (mut marks, mut characters) = (Vec::new(), pattern.char_indices());
+    while let Some((at, character)) = characters.next() {
+        match character {
+            '\\' => _ = characters.next(),
+            '[' => _ = characters.by_ref().skip(1).find(|it| it.1 == ']'),
+            '{' => marks = vec![at],
+            ',' if !marks.is_empty() => marks.push(at),
+            '}' if !marks.is_empty() => {
+                marks.push(at);
+                let (before, after) = (&pattern[..marks[0]], &pattern[at + 1..]);
+                let each = marks.windows(2).map(|it| &pattern[it[0] + 1..it[1]]);
+                return each.flat_map(|it| choices(&format!("{before}{it}{after}"))).collect();
+            }
+            _ => {}
+        }
+    }
+    vec![pattern.to_owned()]
 }
 
 /// globset's regex is of bytes, so its `?` and `[..]` would match a part of a character. This is the
 /// same, of characters.
 fn regex_of(glob: &str) -> anyhow::Result<String> {
-    let glob = GlobBuilder::new(glob).literal_separator(true).empty_alternates(true).build()?;
+    let glob = GlobBuilder::new(glob).literal_separator(true).build()?;
     let mut rest = glob.regex().trim_start_matches("(?-u)").as_bytes();
     let mut regex = b"(?s)".to_vec();
     loop {
@@ -105,6 +126,9 @@ mod tests {
             ("a.mov{,.md5}", &["a.mov", "a.mov.md5"], &["a.mov.tmp"]),
             ("a/**/", &["a/b/c", "a/b/c/d"], &["a/b"]),
             ("**/", &["a/b"], &["a"]),
+            ("./**/", &["a/b"], &["a"]),
+            ("{*.log,}", &["x/a.log"], &["x/"]),
+            (r"{a,{b,c}d,[,}],\,e}", &["a", "cd", "}", ",e"], &["ad", "b", "e"]),
             ("./a", &["a", "a/b"], &["x/a"]),
             ("caf?", &["café", "caf\n"], &["cafés"]),
             ("[à-è]*", &["è.ts"], &["é.ts"]),
@@ -114,6 +138,8 @@ mod tests {
             assert!(hits.iter().all(|name| set.is_match(name)), "{pattern}");
             assert!(!misses.iter().any(|name| set.is_match(name)), "{pattern}");
         }
-        assert!(parse("{tmp/,*.log}").is_err() && parse("{a,/b}").is_err());
+        for pattern in ["{tmp/,*.log}", "{a,/b}", "{./a,./b}", "a//b", "{,}", "{a"] {
+            assert!(parse(pattern).is_err(), "{pattern}");
+        }
     }
 }

@@ -149,6 +149,10 @@ impl Pool {
         self.links().chain(retiring).chain(self.detour.link()).collect()
     }
 
+    pub(crate) fn has_streams(&self) -> bool {
+        self.all_links().iter().any(|link| link.connection.open_streams() > 0)
+    }
+
     fn set_status(&self, link: &Link, status: Status) {
         if link.status.send_if_modified(|old| std::mem::replace(old, status) != status) {
             tracing::debug!(gateway = %link.gateway, ?status, "a connection's status changed");

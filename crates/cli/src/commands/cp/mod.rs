@@ -8,6 +8,7 @@ pub(super) mod metadata;
 mod original;
 mod plan;
 mod program;
+mod signals;
 mod spelling;
 mod transfer;
 
@@ -124,8 +125,15 @@ pub(super) struct Job {
     dest_cluster: DestCluster,
 }
 
-/// How long an interrupted download gets to remove its temporary files.
+/// How long an interrupted command gets to remove its temporary files, or to cancel its uploads.
 const CLEAN_UP_TIME: Duration = Duration::from_secs(2);
+
+impl Args {
+    /// Call it before the runtime is started.
+    pub(crate) fn block_signals(&self) -> std::io::Result<()> {
+        if self.live || self.exec.is_some() { signals::block() } else { Ok(()) }
+    }
+}
 
 pub(crate) async fn run(
     Args { mut job, idempotency_key, size, version, exec, live, part }: Args,
@@ -193,8 +201,6 @@ impl Job {
             tasks: TaskTracker::new(),
         });
 
-        // An upload leaves the signals alone. Dying at once is its cleanest abort, since Ctrl-C also
-        // kills a pipe's writer, and the end of file that follows must never pass for the body's end.
         let makes_files = matches!(dest, Location::Local(_));
         // A move would otherwise remove files that are outside its folder.
         let follows_links = mode == Mode::Copy;
@@ -205,8 +211,14 @@ impl Job {
             plan::expect_apart(&roots)?;
         }
         let work = copy(copier.clone(), roots, tree, self.jobs);
-        let result =
-            if makes_files { until_interrupted(work, &copier.tasks).await } else { work.await };
+        let result = if makes_files {
+            until_interrupted(work, &copier.tasks).await
+        } else if copier.extras.live || copier.extras.exec.is_some() {
+            upload_or_cancel(work, &copier).await
+        } else {
+            // Dying at once is the cleanest abort.
+            work.await
+        };
         copier.bar.finish_and_clear();
         result
     }
@@ -258,6 +270,23 @@ pub(super) async fn until_interrupted(
     tasks.close();
     // One that is stuck on a dead disk must not keep the command from ending.
     _ = timeout(CLEAN_UP_TIME, tasks.wait()).await;
+    result
+}
+
+/// Runs `work`, or drops it at a [blocked signal](signals). If it fails, its gateways are told so, since
+/// followers would wait for a writer that had only lost its connection (O-167).
+async fn upload_or_cancel(
+    work: impl Future<Output = anyhow::Result<()>>,
+    copier: &Copier,
+) -> anyhow::Result<()> {
+    let result = tokio::select! {
+        biased;
+        result = work => result,
+        sent = signals::pending() => Err(sent.map_or_else(Into::into, |()| Interrupted.into())),
+    };
+    if result.is_err() {
+        _ = timeout(CLEAN_UP_TIME, copier.other.as_ref().unwrap_or(&copier.client).idle()).await;
+    }
     result
 }
 

@@ -1,5 +1,6 @@
 //! The source of a move, which may be removed only if it is still what was copied.
 
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
@@ -7,6 +8,7 @@ use std::{fs, io};
 use anyhow::{Context, bail, ensure};
 use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, FileChanged, ObjectInfo};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 
@@ -56,7 +58,10 @@ impl<'a> Original<'a> {
                 // One at a time, so that a kill leaves at most one under another name.
                 static TURN: Mutex<()> = Mutex::const_new(());
                 let _turn = TURN.lock().await;
-                block_in_place(|| stamp.remove(path))?;
+                block_in_place(|| {
+                    ensure!(Stamp::of(path)? == stamp, changed());
+                    stamp.remove(path, copy)
+                })?;
             }
         }
         Ok(())
@@ -81,14 +86,27 @@ impl Stamp {
 
     /// Removes the file that has this stamp. Another could take its name between a look and an unlink,
     /// so it first gets a name that nobody else uses.
-    fn remove(&self, path: &Path) -> anyhow::Result<()> {
+    fn remove(&self, path: &Path, copy: &ObjectInfo) -> anyhow::Result<()> {
         let aside = local::draft_beside(path);
-        fs::rename(path, &aside)?;
-        if Self::of(&aside).is_ok_and(|it| it == *self) {
+        match fs::rename(path, &aside) {
+            // A move must be able to empty a disk that has no room for another name.
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                ensure!(Self::of(path)? == *self, changed());
+                return Ok(fs::remove_file(path)?);
+            }
+            renamed => renamed?,
+        }
+        // Some file systems give a file another inode when it is renamed.
+        let is_copied = |now: Self| now == *self || now.holds(&aside, copy).unwrap_or(false);
+        if Self::of(&aside).is_ok_and(is_copied) {
             return Ok(fs::remove_file(aside)?);
         }
-        renameat_with(CWD, &aside, CWD, path, RenameFlags::NOREPLACE)
-            .with_context(|| format!("it has changed, and is left as {}", aside.display()))?;
+        let put_back = match renameat_with(CWD, &aside, CWD, path, RenameFlags::NOREPLACE) {
+            // NFS and many FUSE drivers lack the flag.
+            Err(Errno::INVAL) if !path.exists() => fs::rename(&aside, path),
+            renamed => renamed.map_err(Into::into),
+        };
+        put_back.with_context(|| format!("it has changed, and is left as {}", aside.display()))?;
         Err(changed().into())
     }
 }
@@ -106,9 +124,9 @@ mod tests {
         fs::write(&next, "new").unwrap();
         fs::rename(next, &path).unwrap();
 
-        assert!(stamp.remove(&path).is_err());
+        assert!(stamp.remove(&path, &ObjectInfo::default()).is_err());
         assert_eq!(fs::read(&path).unwrap(), b"new");
-        Stamp::of(&path).unwrap().remove(&path).unwrap();
+        Stamp::of(&path).unwrap().remove(&path, &ObjectInfo::default()).unwrap();
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
     }
 }

@@ -165,6 +165,13 @@ async fn expand(
                 let is_wanted = is_object && patterns.admit(url.base_name());
                 let itself = is_wanted.then(|| Ok(beside_its_folder(url, dest)));
                 let inside = list(&client, url.folder(), dest.clone(), patterns, are_apart)?;
+                let object = is_wanted.then(|| root.source.clone());
+                let inside = inside.map_ok(move |pair| match pair {
+                    Ok(Pair { source, dest }) if object.as_ref() == Some(&dest) => {
+                        bail!("cannot copy {source} over {dest}, which is also a source")
+                    }
+                    pair => pair,
+                });
                 return Ok(inside.chain(stream::iter(itself)).boxed());
             } else if !is_object {
                 let missing = anyhow!(keelhaul_model::Error::from(ErrorKind::NotFound));

@@ -1,11 +1,14 @@
 //! A program's output, as the source of an upload.
 
-use std::io;
 use std::process::Stdio;
+use std::{fs, io};
 
 use anyhow::Context;
 use keelhaul_client::{Pages, ReaderSource, Source};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, ChildStdout, Command};
+
+use super::signals;
 
 /// Its body ends only when the program has exited with 0, so a failed one's is never saved (P2.c).
 pub(super) struct Program {
@@ -18,14 +21,28 @@ impl Program {
     /// the failure of a pipeline's first commands.
     pub(super) fn start(line: &str) -> anyhow::Result<Self> {
         let mut shell = Command::new("bash");
-        shell
-            .args(["--posix", "-o", "pipefail", "-c", line])
-            .stdout(Stdio::piped())
-            .kill_on_drop(true);
-        let mut child = shell.spawn().context("cannot run bash")?;
+        shell.args(["--posix", "-o", "pipefail", "-c", line]).stdout(Stdio::piped());
+        let mut child = signals::unblocked(|| shell.spawn()).context("cannot run bash")?;
         let output = child.stdout.take().context("the command has no output")?;
         Ok(Self { child, output: ReaderSource::new(output, None) })
     }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        self.child.id().and_then(|id| Pid::from_raw(id as i32)).into_iter().for_each(kill_tree);
+    }
+}
+
+/// Kills a process and its descendants. In a process group of their own, they could not use the terminal.
+fn kill_tree(pid: Pid) {
+    // So that it starts no more.
+    _ = kill_process(pid, Signal::STOP);
+    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        children.split(' ').filter_map(|id| Pid::from_raw(id.parse().ok()?)).for_each(kill_tree);
+    }
+    _ = kill_process(pid, Signal::KILL);
 }
 
 impl Source for Program {

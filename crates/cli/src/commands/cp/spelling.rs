@@ -3,7 +3,7 @@
 //! A drive that ignores case takes `take.MP4` and `take.mp4` for one file. Only the names that a folder
 //! lists can tell that, since such a drive may give one file two inodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -18,7 +18,7 @@ use crate::remote::{Location, walk};
 const MAX_FOLDERS: usize = 64;
 
 /// The names in the folders that downloads have used lately.
-pub(super) struct Spellings(BTreeMap<PathBuf, BTreeSet<OsString>>);
+pub(super) struct Spellings(BTreeMap<PathBuf, BTreeMap<OsString, bool>>);
 
 impl Spellings {
     /// Hold it until the file is in place, so that no other download comes between.
@@ -39,7 +39,7 @@ impl Spellings {
         fs::create_dir_all(files::folder_of(dest))?;
         for folder in &missing {
             let names = self.0.entry(files::folder_of(folder).into()).or_default();
-            names.extend(folder.file_name().map(OsString::from));
+            names.extend(folder.file_name().map(|name| (name.into(), true)));
         }
         Ok(missing.into_iter().map(files::folder_of).collect())
     }
@@ -63,13 +63,13 @@ impl Spellings {
 
     fn lists(&mut self, folder: &Path, name: &OsStr) -> io::Result<bool> {
         let names = self.0.entry(folder.into()).or_default();
-        if !names.contains(name) {
+        if !names.contains_key(name) {
             *names = match walk::names_in(folder) {
                 // A drop box may be written to, and not read.
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(true),
                 names => names?,
             };
         }
-        Ok(names.contains(name))
+        Ok(names.contains_key(name))
     }
 }

@@ -18,6 +18,7 @@ use super::local::{self, Staged};
 use super::original::Original;
 use super::plan::{Pair, unless_resent};
 use super::program::Program;
+use super::signals::Interruptible;
 use super::{Extras, Mode, metadata};
 use crate::remote::Location::{self, Local, Remote, Standard};
 use crate::remote::{Clients, Url, output};
@@ -167,7 +168,7 @@ impl Copier {
     async fn upload(&self, source: &Location, url: &Url) -> anyhow::Result<ObjectInfo> {
         let stored = self.metadata_for(source, url);
         if let Some(line) = &self.extras.exec {
-            return self.send(Program::start(line)?, url, stored).await;
+            return self.send(Interruptible(Program::start(line)?), url, stored).await;
         }
         let file = match source.clone() {
             Local(path) => spawn_blocking(|| File::open(path)).await??,
@@ -176,7 +177,7 @@ impl Copier {
         if is_stream(&file)? {
             local::widen_pipe(&file);
             let pipe = ReaderSource::new(tokio::fs::File::from_std(file), None);
-            return self.send(pipe, url, stored).await;
+            return self.send(Interruptible(pipe), url, stored).await;
         }
         // Standard input may have been read from.
         let source = FileSource::rest_of(file)?;
