@@ -115,10 +115,11 @@ fn a_download_keeps_the_owner_of_the_file_that_it_replaces() {
 #[test]
 fn a_move_empties_a_disk_that_has_no_room_for_another_name() {
     with_drive(
-        "truncate -s 4M image && mkfs.ext4 -N 2000 image && mount -o loop image drive",
+        "truncate -s 4M image && mkfs.ext4 -N 2000 image && mount -o loop,nodelalloc image drive",
         |shell| {
             shell.write("drive/spool/first", "");
-            fs::write(shell.path("drive/filler"), vec![1; 4 << 20]).unwrap_err();
+            let mut filler = fs::File::create(shell.path("drive/filler")).unwrap();
+            while std::io::Write::write_all(&mut filler, &[1; 1024]).is_ok() {}
             (0..).find(|it| fs::write(shell.path(&format!("drive/spool/{it}")), "").is_err());
             shell.ok("mv -r drive/spool kh://farm");
             assert!(!shell.path("drive/spool").exists());

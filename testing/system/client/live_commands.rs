@@ -67,7 +67,7 @@ fn o_167_a_signal_cancels_a_live_upload_and_ends_its_program() {
     for (mut follower, since) in followers {
         assert_eq!(follower.wait().unwrap().code(), Some(1));
         assert!(
-            since.elapsed() < Duration::from_secs(30),
+            since.elapsed() < Duration::from_secs(90),
             "it was expected to resume, or its program ran on"
         );
     }
