@@ -19,6 +19,7 @@
 - [Over HTTP, a follow is a chunked answer, and a failed one is a reset](following-over-http.md). ffmpeg took a follow that was cut for a whole one.
 - [The S3 front is a role of the cluster, but has only a client's rights](front-as-a-role.md). It is the one process that anybody can reach.
 - [The Go client is written from the specification, in pure Go](go-client.md). It is about as fast as the Rust command line.
+- [HTTPS uses our own TLS records, and encrypts blocks out of their pages](https-records.md). Two copies fewer for each byte of a download.
 - [`cp` dies at once on Ctrl-C, unless it has files to remove](interrupting-cp.md). A signal handler could save half of a piped upload.
 - [A lifecycle rule is in force only while both its bucket and the cluster map have it](lifecycle-rules.md). In the map alone, they could outlive their bucket.
 - [Large S3 bodies are hashed together, beside their sending](md5-in-lanes.md). MD5 was 30% of a put.
@@ -92,6 +93,7 @@
 - [A part is an ordinary write, and completing an upload moves no bytes](multipart.md). A transaction cannot check 10,000 parts.
 - [A copy of an object onto itself commits only over the version that it read](self-copies.md). It could undo a write that came in between.
 - [A waiting request is told only that a key may have changed](waiting-for-a-write.md). Polling costs too much, and a pushed value could be stale.
+- [Flushes have their own share of the cores, and short ones need no read](what-a-flush-costs.md). Behind thousands of transfers, a live stream got one turn in 8 s.
 
 ### Running a cluster
 
@@ -141,6 +143,7 @@
 - [The gateway has one work-stealing runtime, with threads to spare](gateway-threads.md). Fewer threads are cheaper, but make small requests wait.
 - [The Go client dials all its connections, and counts streams that are about to open](go-spreads-a-burst.md). Eight downloads had shared one connection.
 - [A small get asks storage by name while it asks the catalog](guessing-a-chunk.md). It saves a round trip for recent objects, and the tail is spread over every hop.
+- [Removing a commit's hand-offs gains a tenth in all, and none was kept](hand-offs-in-a-commit.md). Nine shortcuts in a put's commit, timed second by second in one cluster.
 - [Small work first in the kernel](kernel-priorities.md). Servers ask for short turns on a core, and bulk threads interrupt nobody.
 - [A lone download starts with a wide window, and a copy reads ahead](lone-transfers.md). Both waited for round trips.
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.
@@ -153,6 +156,8 @@
 - [A gateway's threads grow with its memory](threads-for-a-full-gateway.md). Eight were too few for all of the farm's streams.
 - [Our own code frames TLS records, and rustls does the handshake](tls-records.md). It saves three copies of four, and a sixth of a download's CPU.
 - [The tuned build saves a fifth of a small operation's CPU, and the targets are still missed](tuned-build.md). PGO with full LTO cuts CPU and medians, but hardly the p99 beside bulk.
+- [Speed work that is kept as a patch](unlanded-speed-work.md). Correctness comes first.
+- [Verifying a cached block just before it is encrypted would save a tenth](verifying-as-it-leaves.md). Each popular byte came from memory twice.
 
 ### Storing bytes
 
@@ -189,6 +194,7 @@
 - [What we inherit from fsspec, `object_store`, the Go CDK and `s3s` was listed and tried](inherited-behaviour.md). Their defaults dropped conditions and skipped XML.
 - [Known issues that no design can remove became limits](limits-of-any-design.md). In each, two runs look the same to every node.
 - [The load generator is cheap, and counts time from when an operation was due](load-generator.md). Its own faults would become our published figures.
+- [Do the shorter waits hold when each node has a machine of its own?](own-cores-and-disks.md). Old and new builds in turn, on sixteen machines.
 - [Folders of earlier programs are kept packed in the tests](packed-old-folders.md). A format is only known to open if a real folder of it is opened.
 - [The code is also read against each promise](reading-against-promises.md). That found two ways to break one.
 - [Six reproductions of old bugs give way to ordinary tests](replaced-reproductions.md). Three of six replacements had lost a part of their scene.
@@ -197,10 +203,12 @@
 - [A catalog shard is tested by simulation, and the simulator by removing safeguards](shard-simulator.md). Random faults alone missed five of the removed safeguards.
 - [Rollbacks are simulated twice, with an oracle of their own](simulating-rollbacks.md). The checker cannot judge a catalog that may lose unconfirmed writes.
 - [A long run under faults fails if anything keeps growing](soak-fails-on-growth.md). Three leaks had gone unnoticed.
+- [Each of the ten steps was built, and each missed a target](targets-and-results.md). The targets beside what was measured, and the seeds that still fail.
 - [The tests run side by side, apart from the fault suite](test-time.md). Most of them wait, and the fault suite computes.
 - [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md). Three audits that only broke machines had missed twelve faults.
 - [The farm was run once, at the load that its network could carry](the-large-run.md). It stayed correct through twelve faults, and our short runs had counted bytes that never left the clients.
 - [A month is run as ten turnovers of very small disks](the-month.md). No run had kept full disks turning over through faults.
+- [Does a cluster carry the farm's 15 GB/s?](the-whole-farm.md). The farm at its full speed, and through faults.
 - [Three limits were judged against the promises, and stay](three-limits-that-stay.md). A cursor counts, a deleted bucket leaves rows, and a damaged record keeps its blocks.
 - [Each place where the documents promised less was judged](where-the-documents-promise-less.md). Of 29, two are closed, eleven are narrower, and sixteen break no promise or cannot be otherwise.
 
@@ -229,6 +237,7 @@
 - [Most writes' results are kept for 15 minutes, and not for a day](short-lived-receipts.md). A day of them would have been 1.2 billion keys.
 - [Gateways skip the refused dates that are still to come](skipping-dates.md). After clocks had been ahead, writes were refused when that time really came.
 - [A catalog leader that is slow hands over to a faster member](slow-leader.md). Raft replaces only a leader that is silent.
+- [Followers keep connections to the witnesses](standby-connections.md). A new leader's longest step was its handshakes.
 - [Followers suspect a leader early, by what they have measured](suspecting-a-leader.md). A short Raft timeout would also have applied to syncs.
 
 ### The servers' code
@@ -520,6 +529,7 @@
 - [Beside a hung disk, chunks never got their third copy](bugs/hung-disk-is-never-repaired.md).
 - [A storage node's index outgrew its memory budget](bugs/index-outgrows-the-budget.md).
 - [A keeper made an empty cluster in the middle of a recovery](bugs/keeper-founds-a-cluster-in-a-new-generation.md). New storage nodes cannot say that a catalog was lost.
+- [The keeper keeps moving groups among small, equal disks that have room](bugs/keeper-moves-groups-for-chance-differences.md).
 - [A keeper that reached no storage node kept the lead](bugs/keeper-that-reaches-no-disk-keeps-the-lead.md).
 - [A large cluster would have been unhealthy whenever groups moved](bugs/large-cluster-is-unhealthy-while-groups-move.md).
 - [An upload that committed after the audit hid the loss of its chunks](bugs/late-commit-escapes-the-audit.md).
@@ -561,8 +571,10 @@
 - [The audits of the promises, up to `ef32bf44`](runs/audits.md).
 - [Benchmarks of the catalog](runs/catalog.md).
 - [Benchmarks of erasure coding](runs/coding.md).
+- [Failover, the mirror, undo and links: the last runs, and the earlier ones](runs/failover-mirror-undo-and-links.md).
 - [Benchmarks of the first version, beside Ceph and SeaweedFS](runs/first-version.md).
 - [Benchmarks of overload](runs/overload.md).
+- [The runs behind the published figures](runs/published-figures.md).
 - [The farm on hundreds of machines](runs/scale.md).
 - [Benchmarks of small operations](runs/small-operations.md).
 

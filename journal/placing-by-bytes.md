@@ -40,6 +40,19 @@ The planner and the gateways' lottery, on disks that are only numbers (`crates/k
 Real processes, with disks of 128 to 384 MiB, are in [Planning](../docs/operate/planning.md#measured). Their disks
 differ more, by 81 to 90% at 85%. One upload is a much larger part of such a disk.
 
+## Moves for chance
+
+A hundred small disks at half full [keep moving groups](bugs/keeper-moves-groups-for-chance-differences.md). Two cures cost more than that does.
+
+| In the model | Copied in three turnovers at half full | Fullness after four machines are added | |
+|---|---|---|---|
+| **No cure** | 0.67% | 63.7 to 64.8% | The test of a small disk passed 45 times of 45 on a busy machine. |
+| Free room counts four times | 0 | 63.5 to 65.4% | A burst left a small disk with up to 43 MiB of 48, where its share was 13. |
+| [No move for under 2 points](patches/placement-tolerance.patch) at half full | 0.09% | 61.7 to 66.3% | |
+| For under 3.5 points | 0 | 57.6 to 66.4% | Filled again, the disks were from 89.5 to 97.1%. |
+
+We first blamed the test of the small disk, and compared it with the mean of the others. A second reader refused that as weaker, and it still failed 44 times in 90.
+
 ## Classes
 
 Putting all groups of copies on solid-state disks would have been simplest. But slow uploads are copies too, and

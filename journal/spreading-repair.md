@@ -56,4 +56,28 @@ raise the 5.6% above to about 7%.
 The scene flatters in one way: a disk's records are so few that they stay in its cache. A full disk would need one more seek
 for each dozen pieces.
 
+## Under the true load
+
+**We published 3.2 hours for the farm's load, and that was wrong.** The rig divided a class's rate by eight streams, where it is for each of four connections. So
+the rows for 6.4 and 1 MB/s had half of that, and nothing printed what the clients had moved. The rig now prints it, and fills its disks with paced uploads, whose cells lie apart.
+At the true load that build implied about 9 hours, in a run whose output we did not keep.
+
+Gateways then got streaks, and sources a read-ahead along the column. In a unit test, 16 pieces of one streak cost 4 seeks in place of 17. We have no
+comparison of the two builds on the same rig, so no gain in hours is shown. At the farm's load the disks are 84% busy before repair begins.
+
+These are all the runs of `45e89c68`, on six cores. Rates are in MB/s, and those of whole disks are for all twelve together.
+
+| Written to each disk | One column | Dead | Emptied | p99 of small gets in ms: no fault, then the same three | Of small puts |
+|---|---|---|---|---|---|
+| 6.4, with `--segments 5000` | 9.7 | 6.2 | 5.4 | 7.6, 6.5, 10.3, 20.5 | 10.3, 10.6, 15.0, 29.3 |
+| 6.4 | 4.5 | 5.2 | 5.2 | 5.4, 6.0, 6.5, 9.0 | 8.0, 9.1, 10.5, 14.2 |
+| 6.4 | 4.3 | 5.4 | 4.8 | 2.9, 4.5, 5.8, 5.3 | 4.8, 6.8, 10.0, 8.0 |
+| 3.2 | 15.0 | 11.8 | 9.9 | 5.0, 4.3, 6.7, 7.6 | 9.5, 7.5, 11.3, 12.2 |
+| 1 | 19.2 | 21.4 | 18.1 | 4.4, 6.8, 3.9, 4.7 | 7.3, 14.0, 7.3, 8.1 |
+| 1, without `--ssd` | 12.3 | 7.8 | 3.4 | 55, 47, 151, 285 | 237, 133, 434, 532 |
+
+The first row had half the data, so caches served more reads and the disks were only 69% busy. The guide leaves it out.
+
+The withdrawn figures, for one column and for each disk of a whole rebuild, were 11.0 and 1.1 to 1.2 at a true 3.2 MB/s. At 0.5 they were 16.2 and 1.9 to 2.1, or 9.7 and 0.9 to 1.0 with no solid-state disks.
+
 **Topic:** Failure, repair and collection. An emptied disk would have taken eleven days.
