@@ -382,6 +382,7 @@
 - [Storage nodes vouched for an era that had ended, if the root went back twice](bugs/storage-vouches-for-an-era-that-has-ended.md).
 - [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
 - [Two bad disks of five lost writes](bugs/two-bad-disks-of-five.md).
+- [A version forgot its earlier numbers, and when it was not current](bugs/version-forgot-its-past.md).
 - [Vouching stopped other shards when the root lost two machines](bugs/vouching-stops-other-shards-in-a-root-outage.md).
 - [A watch from the start expired, and one from before a restore was invalid](bugs/watch-gets-the-wrong-error.md).
 

@@ -55,6 +55,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     // Every request is as large as the largest.
     config.boxed(".keelhaul.object.Set.edit");
     config.boxed(".keelhaul.object.Request.via");
+    config.boxed(".keelhaul.object.ObjectInfo.past");
     for request in ["Put", "Set", "Copy", "CreateMultipart", "CompleteMultipart"] {
         config.boxed(format!(".keelhaul.object.{request}.retention"));
     }

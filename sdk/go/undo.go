@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,7 +77,10 @@ func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOpt
 		if err != nil {
 			return u.counts, err
 		}
-		u.plan(page)
+		if doubt := u.plan(page); doubt != "" {
+			_, err := refuse(ErrInvalid, doubt)
+			return u.counts, err
+		}
 		isLast := len(page.Next) == 0 || !u.Prefix && len(u.steps) > 0
 		if isLast || len(u.steps) >= plannedNames {
 			if err := u.takeSteps(ctx); err != nil {
@@ -110,9 +114,12 @@ type undoStep struct {
 	Undone
 	// latest is the version of the name's object or marker, when it was listed.
 	latest uint64
+	// isCopy says that the latest was made from the wanted version, so only their tags can differ.
+	isCopy bool
 }
 
-func (u *undo) plan(page *pb.VersionPage) {
+// plan stops, and says why, if two servers' clocks disagree on whether a version came before the time.
+func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 	if u.beganMs = cmp.Or(u.beganMs, page.TimeMs); u.Ago != 0 {
 		u.Time = time.UnixMilli(int64(u.beganMs)).Add(-u.Ago)
 	}
@@ -123,20 +130,25 @@ func (u *undo) plan(page *pb.VersionPage) {
 			}
 		}
 		latest, info := u.latest, entry.Object
+		if ms, then := info.GetPast().GetCommittedMs(), u.Time.UnixMilli(); u.Version == 0 && ms != 0 &&
+			(int64(ms) <= then) != (int64(info.ModifiedMs) <= then) {
+			return fmt.Sprintf("version %d of %q may be from before that time or after it, since two servers' clocks were apart", info.Version, entry.Name)
+		}
 		if latest == nil || !u.wants(entry) {
 			continue
 		}
 		if u.latest = nil; entry.Marker {
 			continue
 		}
-		outcome := Restored
-		if id := cmp.Or(info.GetFirstVersion(), info.GetVersion()); answersTo(latest, id) || latest.RestoredFrom == id {
+		outcome, id := Restored, cmp.Or(info.GetFirstVersion(), info.GetVersion())
+		if answersTo(latest, id) {
 			outcome = Unchanged
 		} else if latest.ModifiedMs > u.beganMs {
 			outcome = WrittenMeanwhile
 		}
-		u.steps = append(u.steps, undoStep{Undone{entry.Name, info.GetVersion(), int64(info.GetSize()), outcome}, latest.Version})
+		u.steps = append(u.steps, undoStep{Undone{entry.Name, info.GetVersion(), int64(info.GetSize()), outcome}, latest.Version, latest.RestoredFrom == id})
 	}
+	return ""
 }
 
 func (u *undo) wants(entry *pb.VersionEntry) bool {
@@ -144,6 +156,9 @@ func (u *undo) wants(entry *pb.VersionEntry) bool {
 		return answersTo(entry.Object, u.Version)
 	}
 	then := u.Time.UnixMilli()
+	if past := entry.Object.GetPast(); int64(past.GetLeftMs()) <= then && then < int64(past.GetReturnedMs()) {
+		return false
+	}
 	return int64(entry.Object.GetModifiedMs()) <= then && (entry.ReplacedMs == nil || then < int64(*entry.ReplacedMs))
 }
 
@@ -174,6 +189,13 @@ func (u *undo) takeSteps(ctx context.Context) (failure error) {
 }
 
 func (u *undo) take(ctx context.Context, step undoStep) (Undone, error) {
+	if step.isCopy {
+		if isSame, err := u.hasSameMetadata(ctx, step); err != nil {
+			return step.Undone, err
+		} else if isSame {
+			step.Outcome = Unchanged
+		}
+	}
 	if u.DryRun || step.Outcome != Restored {
 		return step.Undone, nil
 	}
@@ -186,4 +208,17 @@ func (u *undo) take(ctx context.Context, step undoStep) (Undone, error) {
 		step.Outcome, err = GoneMeanwhile, nil
 	}
 	return step.Undone, err
+}
+
+func (u *undo) hasSameMetadata(ctx context.Context, step undoStep) (bool, error) {
+	var found [2]ObjectInfo
+	for i, version := range []uint64{step.latest, step.Version} {
+		var err error
+		if found[i], err = u.client.Stat(ctx, u.bucket, step.Name, &StatOptions{Version: version}); errors.Is(err, ErrVersionGone) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return maps.Equal(found[0].Metadata.Attributes, found[1].Metadata.Attributes), nil
 }

@@ -117,7 +117,12 @@ func optional(version uint64) *uint64 {
 	return &version
 }
 
-// answersTo says whether number is a version's own, or the one that it was first given (O-131).
+// answersTo says whether number is one that a version has, or has had (O-131).
 func answersTo(info *pb.ObjectInfo, number uint64) bool {
+	for _, run := range info.GetPast().GetNumbers() {
+		if run.First <= number && number <= run.Last {
+			return true
+		}
+	}
 	return number != 0 && (info.GetVersion() == number || info.GetFirstVersion() == number)
 }

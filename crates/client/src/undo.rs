@@ -96,11 +96,24 @@ struct Step {
     undone: Undone,
     /// The `version` of the name's object or marker, when it was listed.
     latest: u64,
+    /// That was made from the wanted version, so only their tags can differ.
+    is_copy: bool,
 }
 
 impl Step {
     async fn take(self, client: Client, bucket: String, dry_run: bool) -> Result<Undone> {
-        let Self { undone, latest } = self;
+        let Self { mut undone, latest, is_copy } = self;
+        if is_copy {
+            let metadata =
+                async |id| match client.head_version(&bucket, &undone.name, id, None).await {
+                    Err(error) if error.kind() == ErrorKind::VersionGone => Ok(None),
+                    info => info.map(|it| Some(it.metadata.unwrap_or_default())),
+                };
+            let (now, then) = (metadata(latest).await?, metadata(undone.version).await?);
+            if now.is_some() && now == then {
+                undone.outcome = UndoOutcome::Unchanged;
+            }
+        }
         if dry_run || undone.outcome != UndoOutcome::WouldRestore {
             return Ok(undone);
         }
@@ -163,15 +176,37 @@ impl Planner {
             && let Some(page) = self.pages.try_next().await?
         {
             let began_ms = *self.began_ms.get_or_insert(page.time_ms);
-            steps.extend(
-                page.entries.into_iter().filter_map(|entry| self.consider(entry, began_ms)),
-            );
+            if let UndoTo::Ago(time) = self.to {
+                let ago_ms = time.as_millis().try_into().unwrap_or(u64::MAX);
+                self.to = UndoTo::Time(began_ms.saturating_sub(ago_ms));
+            }
+            for entry in page.entries {
+                self.check_clocks(&entry)?;
+                steps.extend(self.consider(entry, began_ms));
+            }
             self.has_planned |= !steps.is_empty();
         }
         if !self.has_planned && matches!(self.to, UndoTo::Version(_)) {
             return Err(Error::new(ErrorKind::VersionGone, "the name has no such version"));
         }
         Ok((!steps.is_empty()).then_some((steps, self)))
+    }
+
+    /// Fails if a gateway's clock and a shard's disagree on whether `entry` came before the wanted time.
+    fn check_clocks(&self, VersionEntry { name, object, .. }: &VersionEntry) -> Result<()> {
+        if let (UndoTo::Time(time_ms), Some(info)) = (self.to, object)
+            && let Some(committed_ms) = info.past.as_ref().and_then(|it| it.committed_ms)
+            && (committed_ms <= time_ms) != (info.modified_ms <= time_ms)
+        {
+            let seconds = committed_ms.abs_diff(info.modified_ms).div_ceil(1000);
+            let reason = format!(
+                "version {} of {name:?} may be from before that time or after it, since two servers' \
+                 clocks were {seconds} s apart: choose a time that is further from it, or a version",
+                info.version
+            );
+            return Err(Error::new(ErrorKind::Invalid, reason));
+        }
+        Ok(())
     }
 
     /// The step for its name, if `entry` is the version to go back to.
@@ -183,17 +218,19 @@ impl Planner {
             self.latest =
                 Some(if replaced_ms.is_none() { info.clone() } else { ObjectInfo::default() });
         }
-        let was_latest_at =
-            |time_ms| info.modified_ms <= time_ms && replaced_ms.is_none_or(|it| time_ms < it);
         let is_wanted = match self.to {
             UndoTo::Version(number) => info.answers_to(number),
-            UndoTo::Time(time_ms) => was_latest_at(time_ms),
-            UndoTo::Ago(time) => was_latest_at(
-                began_ms.saturating_sub(time.as_millis().try_into().unwrap_or(u64::MAX)),
-            ),
+            UndoTo::Time(time_ms) => {
+                (info.modified_ms..replaced_ms.unwrap_or(u64::MAX)).contains(&time_ms)
+                    && info
+                        .past
+                        .as_ref()
+                        .is_none_or(|it| !(it.left_ms..it.returned_ms).contains(&time_ms))
+            }
+            UndoTo::Ago(_) => unreachable!("the first page has made it a time"),
         };
         let latest = self.latest.take_if(|_| is_wanted).filter(|_| !marker)?;
-        let outcome = if [latest.id(), latest.restored_from].contains(&info.id()) {
+        let outcome = if latest.id() == info.id() {
             UndoOutcome::Unchanged
         } else if latest.modified_ms > began_ms {
             UndoOutcome::Changed
@@ -201,6 +238,6 @@ impl Planner {
             UndoOutcome::WouldRestore
         };
         let undone = Undone { name, version: info.version, size: info.size, outcome };
-        Some(Step { undone, latest: latest.version })
+        Some(Step { undone, latest: latest.version, is_copy: latest.restored_from == info.id() })
     }
 }

@@ -1,9 +1,13 @@
 //! The ids of versions, and what a bucket's lock allows.
 
+use crate::object::past::Run;
 use crate::object::{Edit, ObjectInfo, Versioning};
 
 /// The attribute in which the S3 front keeps an object's tags.
 pub const TAGS_ATTRIBUTE: &str = "s3:tagging";
+
+/// So many runs of its earlier numbers are kept with a version. Each return to being the latest begins one.
+const MAX_RUNS: usize = 32;
 
 impl ObjectInfo {
     /// The number that this version was first given. It gets a higher [`version`](Self::version)
@@ -14,7 +18,22 @@ impl ObjectInfo {
 
     /// Whether a request that names the version `number` means this one.
     pub fn answers_to(&self, number: u64) -> bool {
-        number == self.version || number == self.id()
+        let mut earlier = self.past.iter().flat_map(|past| &past.numbers);
+        number == self.version
+            || number == self.id()
+            || earlier.any(|run| (run.first..=run.last).contains(&number))
+    }
+
+    /// Gives it a higher `version`. It goes on answering to its own numbers, and not to those in between,
+    /// which were other versions'.
+    pub fn renumber(&mut self, version: u64) {
+        let runs = &mut self.past.get_or_insert_default().numbers;
+        match runs.last_mut() {
+            Some(run) if run.last.saturating_add(1) == self.version => run.last = self.version,
+            _ => runs.push(Run { first: self.version, last: self.version }),
+        }
+        runs.drain(..runs.len().saturating_sub(MAX_RUNS));
+        (self.first_version, self.version) = (self.id(), version);
     }
 
     /// The date on which its retention ends, in Unix milliseconds, if it has one.

@@ -142,3 +142,18 @@ fn o_2_a_client_that_met_a_wrong_clock_can_write_once_it_is_put_right() {
         });
     }
 }
+
+#[test]
+fn o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree() {
+    Lab::run(small(1), |lab| {
+        let (user, url) = (User::of(lab), format!("kh://{BUCKET}"));
+        lab.run(&["bucket", "set", &url, "--keep-old=30d"]);
+        user.put("name", &"draft".into(), TIMEOUT).unwrap();
+        skew_all(lab, &["gateway"], 600_000);
+        user.put("name", &"good".into(), TIMEOUT).unwrap();
+        skew_all(lab, &["gateway"], 0);
+        let undo = lab.command().args(["undo", "-r", &url, "--since=1ms"]).output().unwrap();
+        assert!(String::from_utf8(undo.stderr).unwrap().contains("clocks"));
+        assert!(user.holds("name", &"good".into()));
+    });
+}

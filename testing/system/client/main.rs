@@ -18,6 +18,7 @@ mod links;
 mod live_commands;
 mod memory;
 mod multipart;
+mod numbers;
 mod operations;
 mod parts;
 mod places;

@@ -11,33 +11,33 @@ use keelhaul_client::{
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::{Cluster, MIB, random_bytes};
 
-async fn keeping(farm: Farm) -> Farm {
+pub(crate) async fn keeping(farm: Farm) -> Farm {
     farm.client.set_versioning(BUCKET, |it| it.keep_ms = Versioning::FOREVER).await.unwrap();
     farm
 }
 
-async fn read_version(farm: &Farm, name: &str, id: u64) -> Result<Bytes, ErrorKind> {
+pub(crate) async fn read_version(farm: &Farm, name: &str, id: u64) -> Result<Bytes, ErrorKind> {
     farm.read_with(name, GetOptions { version_id: Some(id), ..GetOptions::default() }).await
 }
 
 /// A time that is after every earlier write, and before every later one.
-async fn moment() -> UndoTo {
+pub(crate) async fn moment() -> UndoTo {
     let time_ms = keelhaul_model::now_ms();
     tokio::time::sleep(Duration::from_millis(2)).await;
     UndoTo::Time(time_ms)
 }
 
-fn under(prefix: &str, to: UndoTo) -> UndoOptions {
+pub(crate) fn under(prefix: &str, to: UndoTo) -> UndoOptions {
     UndoOptions { name: prefix.into(), recursive: true, to, dry_run: false }
 }
 
-async fn undo(client: &Client, options: UndoOptions) -> Vec<UndoOutcome> {
+pub(crate) async fn undo(client: &Client, options: UndoOptions) -> Vec<UndoOutcome> {
     let mut steps: Vec<Undone> = client.undo(BUCKET, options).try_collect().await.unwrap();
     steps.sort_by(|a, b| a.name.cmp(&b.name));
     steps.iter().map(|step| step.outcome).collect()
 }
 
-fn with_attribute(name: &str, value: &str) -> SetOptions {
+pub(crate) fn with_attribute(name: &str, value: &str) -> SetOptions {
     SetOptions { attributes: [(name.into(), value.into())].into(), ..SetOptions::default() }
 }
 
@@ -243,7 +243,7 @@ async fn v_d_an_undo_is_refused_while_what_it_replaces_would_not_be_kept() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn o_131_a_version_that_is_current_again_answers_only_to_its_id_and_its_present_number() {
+async fn o_131_a_version_that_is_current_again_answers_only_to_its_own_numbers() {
     let farm = keeping(Farm::single().await).await;
     let remove = async |id| farm.client.remove_version(BUCKET, "a", id, None).await.unwrap().found;
     farm.put("a", &"old".into()).await;
@@ -251,6 +251,8 @@ async fn o_131_a_version_that_is_current_again_answers_only_to_its_id_and_its_pr
     assert!(remove(2).await);
     let tag = SetOptions { in_place: true, ..with_attribute(TAGS_ATTRIBUTE, "t") };
     assert_eq!(farm.client.set(BUCKET, "a", tag).await.unwrap().version, 4);
-    assert_eq!(read_version(&farm, "a", 3).await, Err(ErrorKind::VersionGone));
-    assert_eq!((remove(3).await, remove(4).await), (false, true));
+    assert_eq!(read_version(&farm, "a", 2).await, Err(ErrorKind::VersionGone));
+    // Not the row that it left among the kept ones, which has the number 3 and no tags.
+    assert_eq!(farm.client.head_version(BUCKET, "a", 3, None).await.unwrap().version, 4);
+    assert_eq!((remove(2).await, remove(4).await), (false, true));
 }

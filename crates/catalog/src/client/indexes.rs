@@ -15,7 +15,7 @@ use crate::format::commands::{Action, PurgeLimits};
 use crate::format::footprint::Footprint;
 use crate::format::index::{Expire, Index, IndexKeys, IndexList, Indexed, Reindex};
 use crate::format::keys::{self, KeySpan, NamePosition, Space};
-use crate::format::records::{BucketState, Counter};
+use crate::format::records::{BucketState, Counter, Kept};
 use crate::format::replies::Reply;
 use crate::map::routes::Range;
 use crate::transport::{Answer, Proof, Query};
@@ -281,8 +281,11 @@ impl<'a> Indexes<'a> {
     /// Gives back a delete marker's entry, if its name has no kept version.
     async fn if_lone(&self, key: Bytes) -> Result<Option<Bytes>> {
         let name = NamePosition::within(self.own(&key).map_or(&[], |it| it.position));
-        let kept = self.read(KeySpan::of_prefix(Space::Kept.key(name.as_bytes())), 1).await?;
-        Ok(kept.next.is_none().then_some(key))
+        let kept = self.read(KeySpan::of_prefix(Space::Kept.key(name.as_bytes())), 2).await?;
+        // A marker that has become the latest again has two rows.
+        let second =
+            kept.rows.get(1).map(|(_, value)| crate::format::decode::<Kept>(value)).transpose()?;
+        Ok((kept.next.is_none() && second.is_none_or(|it| it.replaced.is_none())).then_some(key))
     }
 
     async fn delete(&self, entries: Vec<Bytes>, retention: Retention) -> Result<u64> {

@@ -156,7 +156,7 @@ impl Scanner<'_> {
     /// The garbage notes.
     pub async fn garbage(self, cursor: &Cursor) -> Result<Page<Garbage>> {
         let parse = |scan: &Scan, owner, position: &Bytes, value: &Bytes| {
-            let GarbageRecord { stamp_ms, layout, info, result, brief, suspect, shared } =
+            let GarbageRecord { stamp_ms, layout, info, result, brief, suspect, shared, .. } =
                 decode(value)?;
             Ok(Garbage {
                 owner,

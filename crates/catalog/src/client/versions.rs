@@ -13,7 +13,7 @@ use super::request::request_digest;
 use super::router::{Bounds, Destination, Router, Scan};
 use crate::format::commands::{Intent, Removal, WriteStep};
 use crate::format::keys::{self, Note};
-use crate::format::records::{BucketState, GarbageRecord, Kept, Receipt};
+use crate::format::records::{BucketState, Counter, GarbageRecord, Kept, Receipt};
 use crate::format::{decode, decode_value};
 use crate::map::routes::Range;
 use crate::transport::{Query, Work};
@@ -44,6 +44,8 @@ struct Nearby {
     kept: Option<Kept>,
     /// The one with that number, if it has been discarded and not yet collected.
     discarded: Option<Object>,
+    /// Whether that has a shared layout.
+    is_shared: bool,
 }
 
 impl Nearby {
@@ -72,13 +74,18 @@ impl Objects<'_> {
         name: &str,
         version: Version,
     ) -> Result<Object> {
-        let nearby = self.nearby(bucket, name, version.0, false).await?;
-        let nearby = match nearby.discarded {
-            Some(object) => return Ok(object),
-            None if nearby.listed(version.0).is_some() => nearby,
-            None => self.nearby(bucket, name, version.0, true).await?,
-        };
-        nearby.object(version.0).ok().or(nearby.discarded).ok_or(Error::VersionGone)
+        let mut nearby = self.nearby(bucket, name, version.0, false).await?;
+        // Only a version that shares its chunks can have a note under one number, and be kept under another.
+        if nearby.listed(version.0).is_none() && (nearby.discarded.is_none() || nearby.is_shared) {
+            nearby = self.nearby(bucket, name, version.0, true).await?;
+        }
+        let found = nearby.object(version.0).ok().or(nearby.discarded);
+        let mut object = found.ok_or(Error::VersionGone)?;
+        if object.info.id() != version.0 {
+            // A download goes on under the number with which it began.
+            object.info.version = version.0;
+        }
+        Ok(object)
     }
 
     /// A version that is current or kept (O-132).
@@ -187,8 +194,12 @@ impl Objects<'_> {
         buckets.router.admit(Work::Read, &at, retry).await?;
         let query = |range: &Range| {
             let state = keys::bucket_state(&range.start, bucket.id);
-            let mut query =
-                Query::keys([state, at.object(), at.garbage(Note::Version(Version(number)))]);
+            let mut query = Query::keys([
+                state,
+                at.object(),
+                at.garbage(Note::Version(Version(number))),
+                keys::generation(&range.start, bucket.id),
+            ]);
             if with_kept {
                 query.keys.push(at.marker());
                 query.span =
@@ -204,10 +215,13 @@ impl Objects<'_> {
         }
         let latest = match decode_value(&answer.values[1])? {
             Some(record) => Some(Kept { record, is_marker: false, replaced: None }),
-            None => answer.values.get(3).map_or(Ok(None), decode_value)?,
+            None => answer.values.get(4).map_or(Ok(None), decode_value)?,
         };
         let note = decode_value::<GarbageRecord>(&answer.values[2])?;
+        let generation = decode_value::<Counter>(&answer.values[3])?.unwrap_or_default().value;
+        let note = note.filter(|note| note.generation.is_none_or(|it| it == generation));
         Ok(Nearby {
+            is_shared: note.as_ref().is_some_and(|note| note.shared.is_some()),
             latest,
             kept: answer.rows.first().map(|(_, value)| decode(value)).transpose()?,
             discarded: note.and_then(|note| Some(Object { info: note.info?, layout: note.layout })),

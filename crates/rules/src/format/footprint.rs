@@ -8,7 +8,7 @@ use keelhaul_model::cluster::ExpiryTarget;
 use keelhaul_model::object::Usage;
 
 use super::decode;
-use super::keys::Space;
+use super::keys::{Space, kept_suffix};
 use super::records::{Kept, Multipart, Progress, Record, Replaced, StoredPart};
 use crate::Result;
 
@@ -38,7 +38,7 @@ impl Footprint {
         let of_upload = |upload_bytes| Self::ageless(Usage { upload_bytes, ..Usage::default() });
         Ok(match Self::space_of(key).zip(value) {
             Some((Space::Object, value)) => Self::of_object(&decode(value)?),
-            Some((Space::Kept, value)) => Self::of_kept(&decode(value)?),
+            Some((Space::Kept, value)) => Self::of_kept(key, &decode(value)?),
             Some((Space::Multipart, value)) => Self::of_multipart(&decode(value)?),
             Some((Space::Part, value)) => of_upload(decode::<StoredPart>(value)?.info.size),
             Some((Space::Checkpoint, value)) => of_upload(decode::<Progress>(value)?.size),
@@ -59,17 +59,17 @@ impl Footprint {
         Self::born(usage, ExpiryTarget::Objects, record.stamp_ms, record.info.modified_ms)
     }
 
-    fn of_kept(Kept { record, is_marker, replaced, .. }: &Kept) -> Self {
+    fn of_kept(key: &[u8], Kept { record, is_marker, replaced, .. }: &Kept) -> Self {
         let (old_versions, old_bytes) = (u64::from(!is_marker), record.info.size);
         let usage = Usage { old_versions, old_bytes, ..Usage::default() };
         match *replaced {
             Some(Replaced { stamp_ms, date_ms }) => {
                 Self::born(usage, ExpiryTarget::OldVersions, stamp_ms, date_ms)
             }
-            None if *is_marker => {
+            None if *is_marker && key.ends_with(&kept_suffix(u64::MAX)) => {
                 Self::born(usage, ExpiryTarget::Markers, record.stamp_ms, record.info.modified_ms)
             }
-            // The name's object is this same version.
+            // The name's object or marker is this same version.
             None => Self::default(),
         }
     }

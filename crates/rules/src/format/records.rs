@@ -138,8 +138,8 @@ pub struct Kept {
     pub record: Record,
     #[prost(bool, tag = "2")]
     pub is_marker: bool,
-    /// None while it is the name's latest. A version that becomes current again leaves its row here
-    /// in that state, so that a scan which has already passed the objects still finds it.
+    /// None while it is the name's latest. One that becomes the latest again leaves its row here
+    /// in that state, so that a scan which has already passed its new place still finds it.
     #[prost(message, optional, tag = "3")]
     pub replaced: Option<Replaced>,
 }
@@ -475,6 +475,9 @@ pub struct GarbageRecord {
     /// As in [`Record`].
     #[prost(uint64, optional, tag = "8")]
     pub shared: Option<u64>,
+    /// A version can be read only in this [generation](Bucket::generation). Format 2 had none.
+    #[prost(uint64, optional, tag = "9")]
+    pub generation: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

@@ -2,7 +2,6 @@
 
 use keelhaul_model::Version;
 
-use super::revise::renumbered;
 use super::versions::Versions;
 use super::view::View;
 use crate::Result;
@@ -19,7 +18,7 @@ pub(super) fn raise(view: &mut View<'_>, versions: Versions<'_>) -> Result<()> {
     let (last, key) = (number(view, versions.at)?, versions.at.marker());
     match view.get::<Kept>(&key)? {
         Some(mut marker) => {
-            marker.record.info = renumbered(marker.record.info, last);
+            marker.record.info.renumber(Version(last).next().0);
             view.put(key, &marker);
         }
         None => versions.bury(view, Version(last).next().0),

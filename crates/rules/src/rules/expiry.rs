@@ -45,11 +45,11 @@ pub(super) fn expire(view: &mut View<'_>, command: Expire) -> Result<Reply> {
                     if versions.is_locked(view, &kept) {
                         return Ok(());
                     } else if kept.replaced.is_some() {
-                        versions.discard(view, kept);
+                        versions.discard(view, kept)?;
                     } else {
                         versions.bury(view, kept.record.info.version);
                         let marker = versions.vacate(view, kept);
-                        versions.discard(view, marker);
+                        versions.discard(view, marker)?;
                     }
                 }
                 ExpiryTarget::Uploads => {

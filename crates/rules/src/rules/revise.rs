@@ -39,7 +39,7 @@ pub(super) fn set(
             None if edit.version_id.is_some() => return Ok(Err(Outcome::VersionGone)),
             _ => return Ok(Err(Outcome::NotFound)),
         };
-    let mut info = match edited(versions, &source.record.info, edit, view.sent_ms) {
+    let mut info = match edited(versions, &source.record.info, edit, view) {
         Ok(info) => info,
         Err(outcome) => return Ok(Err(outcome)),
     };
@@ -67,9 +67,9 @@ pub(super) fn set(
     }
     let mut new = share(view, at, &mut source.record)?;
     if edit.in_place {
-        info = renumbered(info, source.record.info.version);
+        info.renumber(Version(info.version).next().0);
         let old = versions.vacate(view, source);
-        versions.note(view, old.record);
+        versions.note(view, old.record)?;
     } else {
         if !is_current {
             view.put(at.kept(source.record.info.id()), &source);
@@ -88,7 +88,7 @@ fn edited(
     versions: Versions<'_>,
     old: &ObjectInfo,
     edit: &Edit,
-    now_ms: u64,
+    view: &View<'_>,
 ) -> Decision<ObjectInfo> {
     let before = old.metadata.clone().unwrap_or_default();
     let metadata =
@@ -97,10 +97,11 @@ fn edited(
         return Err(Outcome::MetadataTooLarge);
     }
     let (is_same, tag) = (metadata == before, edit.tag.clone().or_else(|| old.tag.clone()));
-    let mut info = ObjectInfo { metadata: Some(metadata), tag, ..*old };
+    let mut info = ObjectInfo { metadata: Some(metadata), tag, past: old.past.clone(), ..*old };
     if !edit.in_place {
         info = ObjectInfo {
-            modified_ms: now_ms,
+            modified_ms: view.sent_ms,
+            past: view.new_past(),
             first_version: 0,
             versioned: versions.are_kept(),
             retention_ms: versions.retention_ms(),
@@ -146,7 +147,7 @@ pub(super) fn remove(
     if versions.is_locked(view, &old) {
         return Ok(Err(Outcome::Locked));
     } else if old.replaced.is_some() {
-        versions.discard(view, old.clone());
+        versions.discard(view, old.clone())?;
         return Ok(Ok(Some(old)));
     }
 
@@ -156,7 +157,7 @@ pub(super) fn remove(
         return Err(Error::SourceChanged);
     }
     let (old, next) = (versions.vacate(view, old), next.flatten());
-    versions.discard(view, old.clone());
+    versions.discard(view, old.clone())?;
     if !old.is_marker && next.as_ref().is_none_or(|next| next.is_marker) {
         view.remove(at.object());
         let gone = ObjectInfo { version: last, ..ObjectInfo::default() };
@@ -179,22 +180,21 @@ fn promote(
     let key = at.kept(next.record.info.id());
     if !next.is_marker {
         let under_old_number = share(view, at, &mut next.record)?;
-        Versions { at, versioning: bucket.versioning }.note(view, under_old_number);
+        Versions { at, versioning: bucket.versioning }.note(view, under_old_number)?;
     }
-    (next.record.info, next.replaced) = (renumbered(next.record.info, last), None);
+    next.record.info.renumber(Version(last).next().0);
+    let past = next.record.info.past.get_or_insert_default();
+    if let Some(replaced) = next.replaced.take().filter(|_| past.returned_ms == 0) {
+        past.left_ms = replaced.date_ms;
+    }
+    past.returned_ms = view.sent_ms;
+    view.put(key, &next);
     if next.is_marker {
-        view.remove(key);
         view.put(at.marker(), &next);
         return Ok(());
     }
-    view.put(key, &next);
     view.put(at.object(), &next.record);
     announce(view, (at, bucket), ChangeKind::Put, &next.record.info)
-}
-
-/// The same version, with the number that follows `last`.
-pub(super) fn renumbered(info: ObjectInfo, last: u64) -> ObjectInfo {
-    ObjectInfo { first_version: info.id(), version: Version(last).next().0, ..info }
 }
 
 fn find(

@@ -69,7 +69,7 @@ impl Versions<'_> {
             let replaced = Some(Replaced { stamp_ms: view.stamp_ms(), date_ms: view.sent_ms });
             view.put(self.at.kept(old.record.info.id()), &Kept { replaced, ..old });
         } else {
-            self.discard(view, old);
+            self.discard(view, old)?;
         }
         Ok(version.next())
     }
@@ -89,18 +89,17 @@ impl Versions<'_> {
     }
 
     /// Ends a version that is kept, or that has been vacated.
-    pub(super) fn discard(self, view: &mut View<'_>, old: Kept) {
+    pub(super) fn discard(self, view: &mut View<'_>, old: Kept) -> Result<()> {
         // One that has become current again has a row among the kept ones too.
         if old.replaced.is_some() || old.record.info.first_version != 0 {
             view.remove(self.at.kept(old.record.info.id()));
         }
-        if !old.is_marker {
-            self.note(view, old.record);
-        }
+        if old.is_marker { Ok(()) } else { self.note(view, old.record) }
     }
 
     /// Lets those who are reading `old` by its number go on for the grace time.
-    pub(super) fn note(self, view: &mut View<'_>, old: Record) {
+    pub(super) fn note(self, view: &mut View<'_>, old: Record) -> Result<()> {
+        let generation = Some(view.generation(self.at)?);
         let Record { info, layout, shared, .. } = old;
         let (key, stamp_ms) =
             (self.at.garbage(Note::Version(Version(info.version))), view.stamp_ms());
@@ -111,9 +110,11 @@ impl Versions<'_> {
                 layout,
                 info: Some(info),
                 shared,
+                generation,
                 ..GarbageRecord::default()
             },
         );
+        Ok(())
     }
 
     /// Deletes the name's `object`, and gives the id of the marker that takes its place, or 0.
@@ -127,7 +128,13 @@ impl Versions<'_> {
             return Ok(0);
         }
         let (modified_ms, versioned) = (view.sent_ms, self.are_kept());
-        let info = ObjectInfo { version, modified_ms, versioned, ..ObjectInfo::default() };
+        let info = ObjectInfo {
+            version,
+            modified_ms,
+            versioned,
+            past: view.new_past(),
+            ..ObjectInfo::default()
+        };
         let record = Record::bare(info, view.stamp_ms());
         view.put(self.at.marker(), &Kept { record, is_marker: true, replaced: None });
         Ok(version)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use keelhaul_model::object::Past;
 use keelhaul_model::{BucketId, Stamp, Version};
 use prost::Message;
 
@@ -92,6 +93,14 @@ impl<'a> View<'a> {
     /// The stamp for the records that this command writes.
     pub(super) fn stamp_ms(&self) -> Stamp {
         self.guard.stamp_ms(self.context.clock)
+    }
+
+    /// That of a version which this command writes. It has the leader's date, if the sender's is far off.
+    pub(super) fn new_past(&self) -> Option<Box<Past>> {
+        const TOLERANCE_MS: u64 = 2000;
+        let committed_ms = Some(self.context.wall_ms);
+        let is_far_off = self.context.wall_ms.abs_diff(self.sent_ms) > TOLERANCE_MS;
+        is_far_off.then(|| Box::new(Past { committed_ms, ..Past::default() }))
     }
 
     /// See [`Receipt::lasting`].

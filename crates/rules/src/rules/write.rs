@@ -222,7 +222,7 @@ fn store(
     // The receipt lives in the object's record, so a fresh upload adds one key.
     let Content { layout, metadata, tag, .. } = content;
     let mut record = Record::new(&intent.key, &receipt, layout, metadata, tag);
-    record.info.retention_ms = versions.retention_ms();
+    (record.info.retention_ms, record.info.past) = (versions.retention_ms(), view.new_past());
     let of_upload = upload.and_then(|it| retention::of_upload(view, &it));
     for asked in of_upload.iter().chain(intent.retention.as_deref()) {
         retention::raise(view, &mut record.info, record.stamp_ms, asked);

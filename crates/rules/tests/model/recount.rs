@@ -43,7 +43,10 @@ pub(crate) fn check(rows: &BTreeMap<Bytes, Bytes>) {
                 usage.old_bytes += record.info.size;
                 entries.insert((OldVersions, replaced.stamp_ms, &key[1..]));
             } else if is_marker {
-                entries.insert((Markers, record.stamp_ms, &key[1..]));
+                // One that is the latest again has two rows, and only one entry.
+                let own = keys::NamePosition::within(&key.slice(1..)).marker();
+                let (own, _) = rows.get_key_value(&own).expect("the marker's own row");
+                entries.insert((Markers, record.stamp_ms, &own[1..]));
             }
         }
     }

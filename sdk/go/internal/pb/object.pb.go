@@ -1211,6 +1211,7 @@ type ObjectInfo struct {
 	RetainUntilMs uint64 `protobuf:"varint,11,opt,name=retain_until_ms,json=retainUntilMs,proto3" json:"retain_until_ms,omitempty"`
 	// Only in the answer to a Copy: the id of the version that was copied, if that is `versioned`.
 	CopiedFrom    uint64 `protobuf:"varint,12,opt,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
+	Past          *Past  `protobuf:"bytes,13,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1330,85 @@ func (x *ObjectInfo) GetCopiedFrom() uint64 {
 	return 0
 }
 
+func (x *ObjectInfo) GetPast() *Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+// What a version's id, number and date do not tell. Most have none.
+type Past struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its earlier numbers, oldest first (O-131).
+	Numbers []*Past_Run `protobuf:"bytes,1,rep,name=numbers,proto3" json:"numbers,omitempty"`
+	// If it has become the latest again: when it was first replaced, and when it last returned.
+	LeftMs     uint64 `protobuf:"varint,2,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	ReturnedMs uint64 `protobuf:"varint,3,opt,name=returned_ms,json=returnedMs,proto3" json:"returned_ms,omitempty"`
+	// The shard's wall clock at its commit, if that was far from the gateway's, which is `modified_ms`.
+	CommittedMs   *uint64 `protobuf:"varint,4,opt,name=committed_ms,json=committedMs,proto3,oneof" json:"committed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_object_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Past) GetNumbers() []*Past_Run {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *Past) GetLeftMs() uint64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
+func (x *Past) GetReturnedMs() uint64 {
+	if x != nil {
+		return x.ReturnedMs
+	}
+	return 0
+}
+
+func (x *Past) GetCommittedMs() uint64 {
+	if x != nil && x.CommittedMs != nil {
+		return *x.CommittedMs
+	}
+	return 0
+}
+
 // A date before which a version is not to be removed (O-138).
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1342,7 +1422,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_object_proto_msgTypes[9]
+	mi := &file_object_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1434,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[9]
+	mi := &file_object_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1447,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{9}
+	return file_object_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Retention) GetUntilMs() uint64 {
@@ -1412,7 +1492,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_object_proto_msgTypes[10]
+	mi := &file_object_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1504,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[10]
+	mi := &file_object_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1517,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{10}
+	return file_object_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Put) GetBucket() string {
@@ -1537,7 +1617,7 @@ type PutStart struct {
 
 func (x *PutStart) Reset() {
 	*x = PutStart{}
-	mi := &file_object_proto_msgTypes[11]
+	mi := &file_object_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1629,7 @@ func (x *PutStart) String() string {
 func (*PutStart) ProtoMessage() {}
 
 func (x *PutStart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[11]
+	mi := &file_object_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1642,7 @@ func (x *PutStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutStart.ProtoReflect.Descriptor instead.
 func (*PutStart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{11}
+	return file_object_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PutStart) GetSaved() *Progress {
@@ -1593,7 +1673,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_object_proto_msgTypes[12]
+	mi := &file_object_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1685,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[12]
+	mi := &file_object_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1698,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{12}
+	return file_object_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetSize() uint64 {
@@ -1652,7 +1732,7 @@ type CheckpointWanted struct {
 
 func (x *CheckpointWanted) Reset() {
 	*x = CheckpointWanted{}
-	mi := &file_object_proto_msgTypes[13]
+	mi := &file_object_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1744,7 @@ func (x *CheckpointWanted) String() string {
 func (*CheckpointWanted) ProtoMessage() {}
 
 func (x *CheckpointWanted) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[13]
+	mi := &file_object_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1757,7 @@ func (x *CheckpointWanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointWanted.ProtoReflect.Descriptor instead.
 func (*CheckpointWanted) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{13}
+	return file_object_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointWanted) GetSize() uint64 {
@@ -1699,7 +1779,7 @@ type PutEnd struct {
 
 func (x *PutEnd) Reset() {
 	*x = PutEnd{}
-	mi := &file_object_proto_msgTypes[14]
+	mi := &file_object_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1791,7 @@ func (x *PutEnd) String() string {
 func (*PutEnd) ProtoMessage() {}
 
 func (x *PutEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[14]
+	mi := &file_object_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1804,7 @@ func (x *PutEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutEnd.ProtoReflect.Descriptor instead.
 func (*PutEnd) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{14}
+	return file_object_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutEnd) GetSize() uint64 {
@@ -1762,7 +1842,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_object_proto_msgTypes[15]
+	mi := &file_object_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1854,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[15]
+	mi := &file_object_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1867,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{15}
+	return file_object_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Written) GetVersion() uint64 {
@@ -1840,7 +1920,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_object_proto_msgTypes[16]
+	mi := &file_object_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1932,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[16]
+	mi := &file_object_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1945,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{16}
+	return file_object_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Range) GetKind() isRange_Kind {
@@ -1945,7 +2025,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_object_proto_msgTypes[17]
+	mi := &file_object_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2037,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[17]
+	mi := &file_object_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2050,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{17}
+	return file_object_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Get) GetBucket() string {
@@ -2039,7 +2119,7 @@ type GetStart struct {
 
 func (x *GetStart) Reset() {
 	*x = GetStart{}
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2131,7 @@ func (x *GetStart) String() string {
 func (*GetStart) ProtoMessage() {}
 
 func (x *GetStart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[18]
+	mi := &file_object_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2144,7 @@ func (x *GetStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStart.ProtoReflect.Descriptor instead.
 func (*GetStart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{18}
+	return file_object_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStart) GetObject() *ObjectInfo {
@@ -2120,7 +2200,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2212,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[19]
+	mi := &file_object_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2225,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{19}
+	return file_object_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Follow) GetBucket() string {
@@ -2199,7 +2279,7 @@ type FollowStart struct {
 
 func (x *FollowStart) Reset() {
 	*x = FollowStart{}
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2291,7 @@ func (x *FollowStart) String() string {
 func (*FollowStart) ProtoMessage() {}
 
 func (x *FollowStart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[20]
+	mi := &file_object_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2304,7 @@ func (x *FollowStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowStart.ProtoReflect.Descriptor instead.
 func (*FollowStart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{20}
+	return file_object_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FollowStart) GetUpload() []byte {
@@ -2269,7 +2349,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2361,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[21]
+	mi := &file_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2374,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{21}
+	return file_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Head) GetBucket() string {
@@ -2336,7 +2416,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2428,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[22]
+	mi := &file_object_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2441,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{22}
+	return file_object_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Probe) GetBucket() string {
@@ -2389,7 +2469,7 @@ type Probed struct {
 
 func (x *Probed) Reset() {
 	*x = Probed{}
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2481,7 @@ func (x *Probed) String() string {
 func (*Probed) ProtoMessage() {}
 
 func (x *Probed) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[23]
+	mi := &file_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2494,7 @@ func (x *Probed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probed.ProtoReflect.Descriptor instead.
 func (*Probed) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{23}
+	return file_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Probed) GetObject() *ObjectInfo {
@@ -2446,7 +2526,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2538,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[24]
+	mi := &file_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2551,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{24}
+	return file_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Delete) GetBucket() string {
@@ -2522,7 +2602,7 @@ type Deleted struct {
 
 func (x *Deleted) Reset() {
 	*x = Deleted{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2614,7 @@ func (x *Deleted) String() string {
 func (*Deleted) ProtoMessage() {}
 
 func (x *Deleted) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2627,7 @@ func (x *Deleted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deleted.ProtoReflect.Descriptor instead.
 func (*Deleted) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Deleted) GetVersion() uint64 {
@@ -2586,7 +2666,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2678,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2691,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Set) GetBucket() string {
@@ -2697,7 +2777,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2789,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2802,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Edit) GetVersionId() uint64 {
@@ -2801,7 +2881,7 @@ type RemoveVersion struct {
 
 func (x *RemoveVersion) Reset() {
 	*x = RemoveVersion{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2893,7 @@ func (x *RemoveVersion) String() string {
 func (*RemoveVersion) ProtoMessage() {}
 
 func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2906,7 @@ func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveVersion.ProtoReflect.Descriptor instead.
 func (*RemoveVersion) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveVersion) GetBucket() string {
@@ -2867,7 +2947,7 @@ type VersionRemoved struct {
 
 func (x *VersionRemoved) Reset() {
 	*x = VersionRemoved{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2959,7 @@ func (x *VersionRemoved) String() string {
 func (*VersionRemoved) ProtoMessage() {}
 
 func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2972,7 @@ func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRemoved.ProtoReflect.Descriptor instead.
 func (*VersionRemoved) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VersionRemoved) GetFound() bool {
@@ -2924,7 +3004,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3016,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3029,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListVersions) GetList() *List {
@@ -2987,7 +3067,7 @@ type VersionEntry struct {
 
 func (x *VersionEntry) Reset() {
 	*x = VersionEntry{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3079,7 @@ func (x *VersionEntry) String() string {
 func (*VersionEntry) ProtoMessage() {}
 
 func (x *VersionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3092,7 @@ func (x *VersionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionEntry.ProtoReflect.Descriptor instead.
 func (*VersionEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VersionEntry) GetName() string {
@@ -3057,7 +3137,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3149,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3162,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VersionPage) GetEntries() []*VersionEntry {
@@ -3125,7 +3205,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3217,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3230,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *List) GetBucket() string {
@@ -3207,7 +3287,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3299,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3312,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPage) GetEntries() []*ListPage_Entry {
@@ -3270,7 +3350,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3362,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3375,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Watch) GetBucket() string {
@@ -3381,7 +3461,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3473,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3486,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Change) GetName() string {
@@ -3465,7 +3545,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3557,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3570,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -3541,7 +3621,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3633,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3646,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Copy) GetBucket() string {
@@ -3681,7 +3761,7 @@ type CreateMultipart struct {
 
 func (x *CreateMultipart) Reset() {
 	*x = CreateMultipart{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3773,7 @@ func (x *CreateMultipart) String() string {
 func (*CreateMultipart) ProtoMessage() {}
 
 func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3786,7 @@ func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMultipart.ProtoReflect.Descriptor instead.
 func (*CreateMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateMultipart) GetBucket() string {
@@ -3775,7 +3855,7 @@ type MultipartCreated struct {
 
 func (x *MultipartCreated) Reset() {
 	*x = MultipartCreated{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3867,7 @@ func (x *MultipartCreated) String() string {
 func (*MultipartCreated) ProtoMessage() {}
 
 func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3880,7 @@ func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartCreated.ProtoReflect.Descriptor instead.
 func (*MultipartCreated) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MultipartCreated) GetId() []byte {
@@ -3822,7 +3902,7 @@ type PartId struct {
 
 func (x *PartId) Reset() {
 	*x = PartId{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3914,7 @@ func (x *PartId) String() string {
 func (*PartId) ProtoMessage() {}
 
 func (x *PartId) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3927,7 @@ func (x *PartId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartId.ProtoReflect.Descriptor instead.
 func (*PartId) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartId) GetMultipart() []byte {
@@ -3890,7 +3970,7 @@ type CompleteMultipart struct {
 
 func (x *CompleteMultipart) Reset() {
 	*x = CompleteMultipart{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3982,7 @@ func (x *CompleteMultipart) String() string {
 func (*CompleteMultipart) ProtoMessage() {}
 
 func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +3995,7 @@ func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMultipart.ProtoReflect.Descriptor instead.
 func (*CompleteMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CompleteMultipart) GetBucket() string {
@@ -4015,7 +4095,7 @@ type AbortMultipart struct {
 
 func (x *AbortMultipart) Reset() {
 	*x = AbortMultipart{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4107,7 @@ func (x *AbortMultipart) String() string {
 func (*AbortMultipart) ProtoMessage() {}
 
 func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4120,7 @@ func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMultipart.ProtoReflect.Descriptor instead.
 func (*AbortMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AbortMultipart) GetBucket() string {
@@ -4087,7 +4167,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4179,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4192,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListParts) GetBucket() string {
@@ -4164,7 +4244,7 @@ type PartInfo struct {
 
 func (x *PartInfo) Reset() {
 	*x = PartInfo{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4256,7 @@ func (x *PartInfo) String() string {
 func (*PartInfo) ProtoMessage() {}
 
 func (x *PartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4189,7 +4269,7 @@ func (x *PartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartInfo.ProtoReflect.Descriptor instead.
 func (*PartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PartInfo) GetNumber() uint32 {
@@ -4239,7 +4319,7 @@ type PartPage struct {
 
 func (x *PartPage) Reset() {
 	*x = PartPage{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4331,7 @@ func (x *PartPage) String() string {
 func (*PartPage) ProtoMessage() {}
 
 func (x *PartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4344,7 @@ func (x *PartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartPage.ProtoReflect.Descriptor instead.
 func (*PartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PartPage) GetUpload() *MultipartInfo {
@@ -4303,7 +4383,7 @@ type MultipartInfo struct {
 
 func (x *MultipartInfo) Reset() {
 	*x = MultipartInfo{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4395,7 @@ func (x *MultipartInfo) String() string {
 func (*MultipartInfo) ProtoMessage() {}
 
 func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4408,7 @@ func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartInfo.ProtoReflect.Descriptor instead.
 func (*MultipartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MultipartInfo) GetName() string {
@@ -4381,7 +4461,7 @@ type ListMultiparts struct {
 
 func (x *ListMultiparts) Reset() {
 	*x = ListMultiparts{}
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4473,7 @@ func (x *ListMultiparts) String() string {
 func (*ListMultiparts) ProtoMessage() {}
 
 func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4486,7 @@ func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultiparts.ProtoReflect.Descriptor instead.
 func (*ListMultiparts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListMultiparts) GetBucket() string {
@@ -4449,7 +4529,7 @@ type MultipartPage struct {
 
 func (x *MultipartPage) Reset() {
 	*x = MultipartPage{}
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4541,7 @@ func (x *MultipartPage) String() string {
 func (*MultipartPage) ProtoMessage() {}
 
 func (x *MultipartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4554,7 @@ func (x *MultipartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartPage.ProtoReflect.Descriptor instead.
 func (*MultipartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{49}
+	return file_object_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MultipartPage) GetUploads() []*MultipartInfo {
@@ -4505,7 +4585,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4597,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4610,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{50}
+	return file_object_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateBucket) GetBucket() string {
@@ -4566,7 +4646,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4658,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4671,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{51}
+	return file_object_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DeleteBucket) GetBucket() string {
@@ -4618,7 +4698,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4710,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4723,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{52}
+	return file_object_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListBuckets) GetStartAfter() string {
@@ -4665,7 +4745,7 @@ type BucketInfo struct {
 
 func (x *BucketInfo) Reset() {
 	*x = BucketInfo{}
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4757,7 @@ func (x *BucketInfo) String() string {
 func (*BucketInfo) ProtoMessage() {}
 
 func (x *BucketInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +4770,7 @@ func (x *BucketInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketInfo.ProtoReflect.Descriptor instead.
 func (*BucketInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{53}
+	return file_object_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BucketInfo) GetName() string {
@@ -4725,7 +4805,7 @@ type BucketPage struct {
 
 func (x *BucketPage) Reset() {
 	*x = BucketPage{}
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4817,7 @@ func (x *BucketPage) String() string {
 func (*BucketPage) ProtoMessage() {}
 
 func (x *BucketPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4830,7 @@ func (x *BucketPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPage.ProtoReflect.Descriptor instead.
 func (*BucketPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{54}
+	return file_object_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BucketPage) GetBuckets() []*BucketInfo {
@@ -4777,7 +4857,7 @@ type ListUsage struct {
 
 func (x *ListUsage) Reset() {
 	*x = ListUsage{}
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +4869,7 @@ func (x *ListUsage) String() string {
 func (*ListUsage) ProtoMessage() {}
 
 func (x *ListUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +4882,7 @@ func (x *ListUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsage.ProtoReflect.Descriptor instead.
 func (*ListUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{55}
+	return file_object_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListUsage) GetStartAfter() string {
@@ -4827,7 +4907,7 @@ type UsagePage struct {
 
 func (x *UsagePage) Reset() {
 	*x = UsagePage{}
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4839,7 +4919,7 @@ func (x *UsagePage) String() string {
 func (*UsagePage) ProtoMessage() {}
 
 func (x *UsagePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4852,7 +4932,7 @@ func (x *UsagePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsagePage.ProtoReflect.Descriptor instead.
 func (*UsagePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{56}
+	return file_object_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UsagePage) GetBuckets() []*BucketUsage {
@@ -4894,7 +4974,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4906,7 +4986,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4919,7 +4999,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{57}
+	return file_object_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BucketUsage) GetName() string {
@@ -4961,7 +5041,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4973,7 +5053,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4986,7 +5066,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{58}
+	return file_object_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Usage) GetObjects() uint64 {
@@ -5044,7 +5124,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5056,7 +5136,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5069,7 +5149,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{59}
+	return file_object_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Quota) GetSpaceBytes() uint64 {
@@ -5109,7 +5189,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5121,7 +5201,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5214,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{60}
+	return file_object_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ConfigureBucket) GetBucket() string {
@@ -5292,7 +5372,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5304,7 +5384,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5317,7 +5397,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{61}
+	return file_object_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -5421,7 +5501,7 @@ type Versioning struct {
 
 func (x *Versioning) Reset() {
 	*x = Versioning{}
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5433,7 +5513,7 @@ func (x *Versioning) String() string {
 func (*Versioning) ProtoMessage() {}
 
 func (x *Versioning) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5446,7 +5526,7 @@ func (x *Versioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versioning.ProtoReflect.Descriptor instead.
 func (*Versioning) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{62}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Versioning) GetKeepMs() uint64 {
@@ -5491,7 +5571,7 @@ type LogTo struct {
 
 func (x *LogTo) Reset() {
 	*x = LogTo{}
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5503,7 +5583,7 @@ func (x *LogTo) String() string {
 func (*LogTo) ProtoMessage() {}
 
 func (x *LogTo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5516,7 +5596,7 @@ func (x *LogTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTo.ProtoReflect.Descriptor instead.
 func (*LogTo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{63}
+	return file_object_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LogTo) GetBucket() string {
@@ -5554,7 +5634,7 @@ type Via struct {
 
 func (x *Via) Reset() {
 	*x = Via{}
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5646,7 @@ func (x *Via) String() string {
 func (*Via) ProtoMessage() {}
 
 func (x *Via) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5659,7 @@ func (x *Via) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Via.ProtoReflect.Descriptor instead.
 func (*Via) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{64}
+	return file_object_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Via) GetAddress() string {
@@ -5618,7 +5698,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5630,7 +5710,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5643,7 +5723,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{65}
+	return file_object_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReportRefusal) GetBucket() string {
@@ -5686,7 +5766,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5698,7 +5778,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5711,7 +5791,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{66}
+	return file_object_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -5749,7 +5829,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5761,7 +5841,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5774,7 +5854,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{67}
+	return file_object_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -5835,7 +5915,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5847,7 +5927,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5860,7 +5940,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{68}
+	return file_object_proto_rawDescGZIP(), []int{69}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -5874,7 +5954,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5886,7 +5966,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5899,7 +5979,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{69}
+	return file_object_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AdminView) GetText() string {
@@ -5920,7 +6000,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5932,7 +6012,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5945,7 +6025,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{70}
+	return file_object_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -5968,7 +6048,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5980,7 +6060,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5993,7 +6073,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{71}
+	return file_object_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -6010,6 +6090,59 @@ func (x *AdminPolicy) GetRevision() uint64 {
 	return 0
 }
 
+// The numbers from the first to the last, which a version has had in turn.
+type Past_Run struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past_Run) Reset() {
+	*x = Past_Run{}
+	mi := &file_object_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past_Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past_Run) ProtoMessage() {}
+
+func (x *Past_Run) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past_Run.ProtoReflect.Descriptor instead.
+func (*Past_Run) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Past_Run) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Past_Run) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // From `start` up to, but not including, `end`.
 type Range_Bounded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6021,7 +6154,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6033,7 +6166,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6046,7 +6179,7 @@ func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range_Bounded.ProtoReflect.Descriptor instead.
 func (*Range_Bounded) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{16, 0}
+	return file_object_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Range_Bounded) GetStart() uint64 {
@@ -6074,7 +6207,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[74]
+	mi := &file_object_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6086,7 +6219,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[74]
+	mi := &file_object_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6099,7 +6232,7 @@ func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage_Entry.ProtoReflect.Descriptor instead.
 func (*ListPage_Entry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34, 0}
+	return file_object_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *ListPage_Entry) GetName() string {
@@ -6127,7 +6260,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6139,7 +6272,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6152,7 +6285,7 @@ func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Document.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Document) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{60, 0}
+	return file_object_proto_rawDescGZIP(), []int{61, 0}
 }
 
 func (x *ConfigureBucket_Document) GetName() string {
@@ -6179,7 +6312,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6191,7 +6324,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6204,7 +6337,7 @@ func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Lifecycle.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Lifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{60, 1}
+	return file_object_proto_rawDescGZIP(), []int{61, 1}
 }
 
 func (x *ConfigureBucket_Lifecycle) GetRules() []*LifecycleRule {
@@ -6312,7 +6445,7 @@ const file_object_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"1\n" +
 	"\x03Tag\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\fR\x06detail\"\xaa\x03\n" +
+	"\x06detail\x18\x02 \x01(\fR\x06detail\"\xd5\x03\n" +
 	"\n" +
 	"ObjectInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -6329,7 +6462,18 @@ const file_object_proto_rawDesc = "" +
 	" \x01(\x04R\frestoredFrom\x12&\n" +
 	"\x0fretain_until_ms\x18\v \x01(\x04R\rretainUntilMs\x12\x1f\n" +
 	"\vcopied_from\x18\f \x01(\x04R\n" +
-	"copiedFrom\"?\n" +
+	"copiedFrom\x12)\n" +
+	"\x04past\x18\r \x01(\v2\x15.keelhaul.object.PastR\x04past\"\xdf\x01\n" +
+	"\x04Past\x123\n" +
+	"\anumbers\x18\x01 \x03(\v2\x19.keelhaul.object.Past.RunR\anumbers\x12\x17\n" +
+	"\aleft_ms\x18\x02 \x01(\x04R\x06leftMs\x12\x1f\n" +
+	"\vreturned_ms\x18\x03 \x01(\x04R\n" +
+	"returnedMs\x12&\n" +
+	"\fcommitted_ms\x18\x04 \x01(\x04H\x00R\vcommittedMs\x88\x01\x01\x1a/\n" +
+	"\x03Run\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04lastB\x0f\n" +
+	"\r_committed_ms\"?\n" +
 	"\tRetention\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x04R\auntilMs\x12\x17\n" +
 	"\aleft_ms\x18\x02 \x01(\x04R\x06leftMs\"\xbd\x03\n" +
@@ -6756,7 +6900,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -6768,191 +6912,195 @@ var file_object_proto_goTypes = []any{
 	(*Metadata)(nil),                  // 7: keelhaul.object.Metadata
 	(*Tag)(nil),                       // 8: keelhaul.object.Tag
 	(*ObjectInfo)(nil),                // 9: keelhaul.object.ObjectInfo
-	(*Retention)(nil),                 // 10: keelhaul.object.Retention
-	(*Put)(nil),                       // 11: keelhaul.object.Put
-	(*PutStart)(nil),                  // 12: keelhaul.object.PutStart
-	(*Progress)(nil),                  // 13: keelhaul.object.Progress
-	(*CheckpointWanted)(nil),          // 14: keelhaul.object.CheckpointWanted
-	(*PutEnd)(nil),                    // 15: keelhaul.object.PutEnd
-	(*Written)(nil),                   // 16: keelhaul.object.Written
-	(*Range)(nil),                     // 17: keelhaul.object.Range
-	(*Get)(nil),                       // 18: keelhaul.object.Get
-	(*GetStart)(nil),                  // 19: keelhaul.object.GetStart
-	(*Follow)(nil),                    // 20: keelhaul.object.Follow
-	(*FollowStart)(nil),               // 21: keelhaul.object.FollowStart
-	(*Head)(nil),                      // 22: keelhaul.object.Head
-	(*Probe)(nil),                     // 23: keelhaul.object.Probe
-	(*Probed)(nil),                    // 24: keelhaul.object.Probed
-	(*Delete)(nil),                    // 25: keelhaul.object.Delete
-	(*Deleted)(nil),                   // 26: keelhaul.object.Deleted
-	(*Set)(nil),                       // 27: keelhaul.object.Set
-	(*Edit)(nil),                      // 28: keelhaul.object.Edit
-	(*RemoveVersion)(nil),             // 29: keelhaul.object.RemoveVersion
-	(*VersionRemoved)(nil),            // 30: keelhaul.object.VersionRemoved
-	(*ListVersions)(nil),              // 31: keelhaul.object.ListVersions
-	(*VersionEntry)(nil),              // 32: keelhaul.object.VersionEntry
-	(*VersionPage)(nil),               // 33: keelhaul.object.VersionPage
-	(*List)(nil),                      // 34: keelhaul.object.List
-	(*ListPage)(nil),                  // 35: keelhaul.object.ListPage
-	(*Watch)(nil),                     // 36: keelhaul.object.Watch
-	(*Change)(nil),                    // 37: keelhaul.object.Change
-	(*ChangePage)(nil),                // 38: keelhaul.object.ChangePage
-	(*Copy)(nil),                      // 39: keelhaul.object.Copy
-	(*CreateMultipart)(nil),           // 40: keelhaul.object.CreateMultipart
-	(*MultipartCreated)(nil),          // 41: keelhaul.object.MultipartCreated
-	(*PartId)(nil),                    // 42: keelhaul.object.PartId
-	(*CompleteMultipart)(nil),         // 43: keelhaul.object.CompleteMultipart
-	(*AbortMultipart)(nil),            // 44: keelhaul.object.AbortMultipart
-	(*ListParts)(nil),                 // 45: keelhaul.object.ListParts
-	(*PartInfo)(nil),                  // 46: keelhaul.object.PartInfo
-	(*PartPage)(nil),                  // 47: keelhaul.object.PartPage
-	(*MultipartInfo)(nil),             // 48: keelhaul.object.MultipartInfo
-	(*ListMultiparts)(nil),            // 49: keelhaul.object.ListMultiparts
-	(*MultipartPage)(nil),             // 50: keelhaul.object.MultipartPage
-	(*CreateBucket)(nil),              // 51: keelhaul.object.CreateBucket
-	(*DeleteBucket)(nil),              // 52: keelhaul.object.DeleteBucket
-	(*ListBuckets)(nil),               // 53: keelhaul.object.ListBuckets
-	(*BucketInfo)(nil),                // 54: keelhaul.object.BucketInfo
-	(*BucketPage)(nil),                // 55: keelhaul.object.BucketPage
-	(*ListUsage)(nil),                 // 56: keelhaul.object.ListUsage
-	(*UsagePage)(nil),                 // 57: keelhaul.object.UsagePage
-	(*BucketUsage)(nil),               // 58: keelhaul.object.BucketUsage
-	(*Usage)(nil),                     // 59: keelhaul.object.Usage
-	(*Quota)(nil),                     // 60: keelhaul.object.Quota
-	(*ConfigureBucket)(nil),           // 61: keelhaul.object.ConfigureBucket
-	(*BucketSettings)(nil),            // 62: keelhaul.object.BucketSettings
-	(*Versioning)(nil),                // 63: keelhaul.object.Versioning
-	(*LogTo)(nil),                     // 64: keelhaul.object.LogTo
-	(*Via)(nil),                       // 65: keelhaul.object.Via
-	(*ReportRefusal)(nil),             // 66: keelhaul.object.ReportRefusal
-	(*RevokedUrl)(nil),                // 67: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 68: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 69: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 70: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 71: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 72: keelhaul.object.AdminPolicy
-	nil,                               // 73: keelhaul.object.Metadata.AttributesEntry
-	(*Range_Bounded)(nil),             // 74: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 75: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 76: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 77: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 78: keelhaul.object.BucketSettings.DocumentsEntry
+	(*Past)(nil),                      // 10: keelhaul.object.Past
+	(*Retention)(nil),                 // 11: keelhaul.object.Retention
+	(*Put)(nil),                       // 12: keelhaul.object.Put
+	(*PutStart)(nil),                  // 13: keelhaul.object.PutStart
+	(*Progress)(nil),                  // 14: keelhaul.object.Progress
+	(*CheckpointWanted)(nil),          // 15: keelhaul.object.CheckpointWanted
+	(*PutEnd)(nil),                    // 16: keelhaul.object.PutEnd
+	(*Written)(nil),                   // 17: keelhaul.object.Written
+	(*Range)(nil),                     // 18: keelhaul.object.Range
+	(*Get)(nil),                       // 19: keelhaul.object.Get
+	(*GetStart)(nil),                  // 20: keelhaul.object.GetStart
+	(*Follow)(nil),                    // 21: keelhaul.object.Follow
+	(*FollowStart)(nil),               // 22: keelhaul.object.FollowStart
+	(*Head)(nil),                      // 23: keelhaul.object.Head
+	(*Probe)(nil),                     // 24: keelhaul.object.Probe
+	(*Probed)(nil),                    // 25: keelhaul.object.Probed
+	(*Delete)(nil),                    // 26: keelhaul.object.Delete
+	(*Deleted)(nil),                   // 27: keelhaul.object.Deleted
+	(*Set)(nil),                       // 28: keelhaul.object.Set
+	(*Edit)(nil),                      // 29: keelhaul.object.Edit
+	(*RemoveVersion)(nil),             // 30: keelhaul.object.RemoveVersion
+	(*VersionRemoved)(nil),            // 31: keelhaul.object.VersionRemoved
+	(*ListVersions)(nil),              // 32: keelhaul.object.ListVersions
+	(*VersionEntry)(nil),              // 33: keelhaul.object.VersionEntry
+	(*VersionPage)(nil),               // 34: keelhaul.object.VersionPage
+	(*List)(nil),                      // 35: keelhaul.object.List
+	(*ListPage)(nil),                  // 36: keelhaul.object.ListPage
+	(*Watch)(nil),                     // 37: keelhaul.object.Watch
+	(*Change)(nil),                    // 38: keelhaul.object.Change
+	(*ChangePage)(nil),                // 39: keelhaul.object.ChangePage
+	(*Copy)(nil),                      // 40: keelhaul.object.Copy
+	(*CreateMultipart)(nil),           // 41: keelhaul.object.CreateMultipart
+	(*MultipartCreated)(nil),          // 42: keelhaul.object.MultipartCreated
+	(*PartId)(nil),                    // 43: keelhaul.object.PartId
+	(*CompleteMultipart)(nil),         // 44: keelhaul.object.CompleteMultipart
+	(*AbortMultipart)(nil),            // 45: keelhaul.object.AbortMultipart
+	(*ListParts)(nil),                 // 46: keelhaul.object.ListParts
+	(*PartInfo)(nil),                  // 47: keelhaul.object.PartInfo
+	(*PartPage)(nil),                  // 48: keelhaul.object.PartPage
+	(*MultipartInfo)(nil),             // 49: keelhaul.object.MultipartInfo
+	(*ListMultiparts)(nil),            // 50: keelhaul.object.ListMultiparts
+	(*MultipartPage)(nil),             // 51: keelhaul.object.MultipartPage
+	(*CreateBucket)(nil),              // 52: keelhaul.object.CreateBucket
+	(*DeleteBucket)(nil),              // 53: keelhaul.object.DeleteBucket
+	(*ListBuckets)(nil),               // 54: keelhaul.object.ListBuckets
+	(*BucketInfo)(nil),                // 55: keelhaul.object.BucketInfo
+	(*BucketPage)(nil),                // 56: keelhaul.object.BucketPage
+	(*ListUsage)(nil),                 // 57: keelhaul.object.ListUsage
+	(*UsagePage)(nil),                 // 58: keelhaul.object.UsagePage
+	(*BucketUsage)(nil),               // 59: keelhaul.object.BucketUsage
+	(*Usage)(nil),                     // 60: keelhaul.object.Usage
+	(*Quota)(nil),                     // 61: keelhaul.object.Quota
+	(*ConfigureBucket)(nil),           // 62: keelhaul.object.ConfigureBucket
+	(*BucketSettings)(nil),            // 63: keelhaul.object.BucketSettings
+	(*Versioning)(nil),                // 64: keelhaul.object.Versioning
+	(*LogTo)(nil),                     // 65: keelhaul.object.LogTo
+	(*Via)(nil),                       // 66: keelhaul.object.Via
+	(*ReportRefusal)(nil),             // 67: keelhaul.object.ReportRefusal
+	(*RevokedUrl)(nil),                // 68: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 69: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 70: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 71: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 72: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 73: keelhaul.object.AdminPolicy
+	nil,                               // 74: keelhaul.object.Metadata.AttributesEntry
+	(*Past_Run)(nil),                  // 75: keelhaul.object.Past.Run
+	(*Range_Bounded)(nil),             // 76: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 77: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 78: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 79: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 80: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	65,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
-	11,  // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
-	18,  // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
-	22,  // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
-	25,  // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
-	34,  // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
-	39,  // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
-	51,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
-	52,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
-	53,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	69,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
-	36,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
-	27,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
-	29,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
-	31,  // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
-	20,  // 15: keelhaul.object.Request.follow:type_name -> keelhaul.object.Follow
-	40,  // 16: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
-	43,  // 17: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
-	44,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
-	45,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
-	49,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	71,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	70,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	72,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	56,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
-	61,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	66,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
-	23,  // 27: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
-	73,  // 28: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	66,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
+	12,  // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
+	19,  // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
+	23,  // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
+	26,  // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
+	35,  // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
+	40,  // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
+	52,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
+	53,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
+	54,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
+	70,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	37,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
+	28,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
+	30,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
+	32,  // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
+	21,  // 15: keelhaul.object.Request.follow:type_name -> keelhaul.object.Follow
+	41,  // 16: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
+	44,  // 17: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
+	45,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
+	46,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
+	50,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
+	72,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	71,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	73,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	57,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
+	62,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	67,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
+	24,  // 27: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
+	74,  // 28: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
 	7,   // 29: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
 	8,   // 30: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	5,   // 31: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 32: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,   // 33: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	42,  // 34: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	10,  // 35: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
-	13,  // 36: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,   // 37: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	74,  // 38: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	17,  // 39: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,   // 40: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,   // 41: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	7,   // 42: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
-	9,   // 43: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,   // 44: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	9,   // 45: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
-	5,   // 46: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 47: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,   // 48: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,   // 49: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 50: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	28,  // 51: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	10,  // 52: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
-	7,   // 53: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,   // 54: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,   // 55: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,   // 56: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	34,  // 57: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,   // 58: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	32,  // 59: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	75,  // 60: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,   // 61: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	37,  // 62: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,   // 63: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 64: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,   // 65: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,   // 66: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,   // 67: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	10,  // 68: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
-	5,   // 69: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,   // 70: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,   // 71: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	6,   // 72: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
-	10,  // 73: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 74: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 75: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,   // 76: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	13,  // 77: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,   // 78: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	10,  // 79: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 80: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,   // 81: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	48,  // 82: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	46,  // 83: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,   // 84: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	48,  // 85: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	48,  // 86: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,   // 87: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,   // 88: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	54,  // 89: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	58,  // 90: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	60,  // 91: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	59,  // 92: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	60,  // 93: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	76,  // 94: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	67,  // 95: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	77,  // 96: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	63,  // 97: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	64,  // 98: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
-	61,  // 99: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
-	78,  // 100: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	67,  // 101: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	68,  // 102: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	63,  // 103: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	63,  // 104: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	64,  // 105: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
-	64,  // 106: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
-	9,   // 107: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	68,  // 108: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	10,  // 31: keelhaul.object.ObjectInfo.past:type_name -> keelhaul.object.Past
+	75,  // 32: keelhaul.object.Past.numbers:type_name -> keelhaul.object.Past.Run
+	5,   // 33: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 34: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,   // 35: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	43,  // 36: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	11,  // 37: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
+	14,  // 38: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,   // 39: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	76,  // 40: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	18,  // 41: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,   // 42: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,   // 43: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	7,   // 44: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
+	9,   // 45: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,   // 46: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	9,   // 47: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	5,   // 48: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 49: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,   // 50: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,   // 51: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 52: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	29,  // 53: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	11,  // 54: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
+	7,   // 55: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,   // 56: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,   // 57: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,   // 58: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	35,  // 59: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,   // 60: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	33,  // 61: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	77,  // 62: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,   // 63: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	38,  // 64: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,   // 65: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 66: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,   // 67: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,   // 68: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,   // 69: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	11,  // 70: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
+	5,   // 71: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,   // 72: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 73: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	6,   // 74: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
+	11,  // 75: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 76: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 77: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,   // 78: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	14,  // 79: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,   // 80: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	11,  // 81: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 82: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,   // 83: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	49,  // 84: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	47,  // 85: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,   // 86: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	49,  // 87: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	49,  // 88: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,   // 89: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,   // 90: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	55,  // 91: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	59,  // 92: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	61,  // 93: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	60,  // 94: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	61,  // 95: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	78,  // 96: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	68,  // 97: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	79,  // 98: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	64,  // 99: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	65,  // 100: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	62,  // 101: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
+	80,  // 102: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	68,  // 103: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	69,  // 104: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	64,  // 105: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	64,  // 106: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	65,  // 107: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	65,  // 108: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
+	9,   // 109: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	69,  // 110: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -7000,28 +7148,29 @@ func file_object_proto_init() {
 		(*Condition_Etag)(nil),
 		(*Condition_AbsentSince)(nil),
 	}
-	file_object_proto_msgTypes[10].OneofWrappers = []any{}
-	file_object_proto_msgTypes[16].OneofWrappers = []any{
+	file_object_proto_msgTypes[9].OneofWrappers = []any{}
+	file_object_proto_msgTypes[11].OneofWrappers = []any{}
+	file_object_proto_msgTypes[17].OneofWrappers = []any{
 		(*Range_Bounded_)(nil),
 		(*Range_From)(nil),
 		(*Range_Suffix)(nil),
 	}
-	file_object_proto_msgTypes[17].OneofWrappers = []any{}
-	file_object_proto_msgTypes[21].OneofWrappers = []any{}
-	file_object_proto_msgTypes[25].OneofWrappers = []any{}
+	file_object_proto_msgTypes[18].OneofWrappers = []any{}
+	file_object_proto_msgTypes[22].OneofWrappers = []any{}
 	file_object_proto_msgTypes[26].OneofWrappers = []any{}
 	file_object_proto_msgTypes[27].OneofWrappers = []any{}
-	file_object_proto_msgTypes[30].OneofWrappers = []any{}
+	file_object_proto_msgTypes[28].OneofWrappers = []any{}
 	file_object_proto_msgTypes[31].OneofWrappers = []any{}
-	file_object_proto_msgTypes[35].OneofWrappers = []any{
+	file_object_proto_msgTypes[32].OneofWrappers = []any{}
+	file_object_proto_msgTypes[36].OneofWrappers = []any{
 		(*Watch_Cursor)(nil),
 		(*Watch_Start)(nil),
 	}
-	file_object_proto_msgTypes[38].OneofWrappers = []any{}
-	file_object_proto_msgTypes[42].OneofWrappers = []any{}
-	file_object_proto_msgTypes[47].OneofWrappers = []any{}
-	file_object_proto_msgTypes[59].OneofWrappers = []any{}
-	file_object_proto_msgTypes[60].OneofWrappers = []any{
+	file_object_proto_msgTypes[39].OneofWrappers = []any{}
+	file_object_proto_msgTypes[43].OneofWrappers = []any{}
+	file_object_proto_msgTypes[48].OneofWrappers = []any{}
+	file_object_proto_msgTypes[60].OneofWrappers = []any{}
+	file_object_proto_msgTypes[61].OneofWrappers = []any{
 		(*ConfigureBucket_Document_)(nil),
 		(*ConfigureBucket_RevokeUrl)(nil),
 		(*ConfigureBucket_Lifecycle_)(nil),
@@ -7029,16 +7178,16 @@ func file_object_proto_init() {
 		(*ConfigureBucket_LogTo)(nil),
 		(*ConfigureBucket_Feed)(nil),
 	}
-	file_object_proto_msgTypes[62].OneofWrappers = []any{}
-	file_object_proto_msgTypes[64].OneofWrappers = []any{}
-	file_object_proto_msgTypes[71].OneofWrappers = []any{}
+	file_object_proto_msgTypes[63].OneofWrappers = []any{}
+	file_object_proto_msgTypes[65].OneofWrappers = []any{}
+	file_object_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   78,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -276,7 +276,7 @@ fn after_restore(
         let mut record: Record = format::decode(value)?;
         retentions.extend(key, &mut record.info)?;
         if buckets.states[&keys::owner_at(&key[1..])?.bucket_id].versioning.is_some() {
-            record.info.first_version = record.info.id();
+            record.info.renumber(leap);
         }
         (record.info.version, record.stamp_ms) = (leap, stamp_ms);
         Ok(Some(format::encode(&record)))
@@ -290,8 +290,7 @@ fn after_restore(
         }
         kept.record.stamp_ms = stamp_ms;
         if kept.replaced.is_none() {
-            let info = &mut kept.record.info;
-            (info.first_version, info.version) = (info.id(), leap);
+            kept.record.info.renumber(leap);
         }
         Ok(Some(format::encode(&kept)))
     } else if key[0] == Space::Receipt as u8 || key[0] == Space::BucketReceipt as u8 {
