@@ -306,6 +306,7 @@
 - [Downloads on sockets that were never read starved their own tenant](bugs/unread-sockets-starve-their-own-tenant.md).
 - [Uploads that ended during a pause of the catalog deadlocked their gateway](bugs/uploads-deadlock-on-working-memory.md).
 - [A URL for a put could lock its object for 100 years](bugs/url-for-a-put-locks-its-object.md).
+- [A revoked token's writes committed after the revocation had succeeded](bugs/write-committed-after-its-revocation.md).
 
 ### In the catalog
 
@@ -336,6 +337,7 @@
 - [A catalog member's cache was outside its budget](bugs/members-cache-is-outside-its-budget.md).
 - [A catalog member's program and indexes were outside its budget](bugs/members-program-is-outside-its-budget.md).
 - [A missing empty folder made members drop their data](bugs/missing-scratch-folder-is-taken-for-damage.md).
+- [A new bucket was as public as the one that had just been deleted](bugs/new-bucket-was-as-public-as-the-deleted-one.md).
 - [A thread that could not start counted as damage](bugs/no-thread-counts-as-damage.md).
 - [An old copy of a shard forgot the move of a range](bugs/old-copy-forgets-a-move.md).
 - [One old disk overwrote a shard that had been created again](bugs/old-disk-overwrites-a-restored-shard.md).

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep};
 use crate::policy::MAX_POLICY_BYTES;
 use crate::timers::CHECK_EVERY;
 use crate::validate;
+use crate::writes::Writes;
 
 /// A token that was good when it was shown.
 pub(crate) struct VerifiedToken {
@@ -31,6 +32,7 @@ pub(crate) struct VerifiedToken {
     key_id: String,
     /// Set if its connection has asked to revoke this very token, and is waiting for the answer.
     spared_until: OnceLock<Instant>,
+    pub(crate) writes: Writes,
 }
 
 impl VerifiedToken {
@@ -87,7 +89,12 @@ impl Access {
 
     pub(crate) fn check(&self, token: &str) -> Result<Arc<VerifiedToken>, Error> {
         let (claims, key_id) = self.verifier.read().verify(token).map_err(unauthenticated)?;
-        let pass = VerifiedToken { claims, key_id, spared_until: OnceLock::new() };
+        let pass = VerifiedToken {
+            claims,
+            key_id,
+            spared_until: OnceLock::new(),
+            writes: Writes::default(),
+        };
         self.recheck(&pass).map(|()| Arc::new(pass))
     }
 
@@ -120,10 +127,24 @@ impl Access {
         self.was_told.notify_one();
         let connections = self.connections.lock();
         for (pass, connection) in connections.iter().filter(|it| it.0.is_revoked_by(entry)) {
+            pass.writes.forbid();
             match caller.is_some_and(|caller| Arc::ptr_eq(caller, pass)) {
                 true => connection.go_away(),
                 false => _ = self.keeps(pass, connection),
             }
+        }
+        Ok(())
+    }
+
+    /// Fails while a write that a token of `entry` has begun here may still take effect.
+    pub(crate) fn check_settled(&self, entry: &Revocation) -> Result<(), Error> {
+        let is_open =
+            |pass: &VerifiedToken| pass.is_revoked_by(entry) && pass.writes.are_unsettled();
+        if self.connections.lock().iter().any(|(pass, _)| is_open(pass)) {
+            return Err(Error::new(
+                ErrorKind::Unavailable,
+                "a write of the token's may still commit",
+            ));
         }
         Ok(())
     }
@@ -183,7 +204,13 @@ impl Access {
 
     fn patrol(&self) {
         let mut connections = self.connections.lock();
-        connections.retain(|(pass, connection)| pass.is_spared() || self.keeps(pass, connection));
+        connections.retain(|(pass, connection)| {
+            pass.is_spared()
+                || !connection.is_dead() && self.keeps(pass, connection)
+                // A request that has yet to begin holds the pass too.
+                || Arc::strong_count(pass) > 1
+                || pass.writes.are_unsettled()
+        });
     }
 
     /// Ends `connection` unless `pass` is good. Returns whether it is still there.

@@ -52,6 +52,7 @@ mod versions;
 pub mod view;
 mod wait;
 mod without_map;
+mod writes;
 
 use std::sync::Arc;
 

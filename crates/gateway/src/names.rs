@@ -1,7 +1,7 @@
 //! The operations that need only the catalog.
 
 use bytes::Bytes;
-use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES, SETTINGS_LEASE};
+use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
 use keelhaul_model::object::{CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets, Probe};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
@@ -83,18 +83,9 @@ pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answe
 pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &delete.bucket, "")?;
     let (catalog, key) = (call.catalog(), call.key(delete.key.as_ref())?);
-    let has_documents = match catalog.buckets().settings(bucket).await {
-        // A resent delete gets its first result, whether or not the bucket is there.
-        Err(keelhaul_catalog::Error::BucketNotFound) => false,
-        settings => !settings?.documents.is_empty(),
-    };
     catalog.buckets().delete(bucket, key).await?;
     let forgotten = settings::forget_rules(call, bucket).await;
     forgotten.map_err(|error| Error::new(ErrorKind::OutcomeUnknown, error.to_string()))?;
-    if has_documents {
-        // They must not make public the objects of a later bucket of this name (O-122).
-        tokio::time::sleep(SETTINGS_LEASE).await;
-    }
     Ok(Bytes::new())
 }
 

@@ -62,7 +62,35 @@ pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Re
     let advice = "the revocation is recorded, but a gateway that has not confirmed it may take the token \
                   until it reaches the root shard or is stopped. If a former one has stopped, say so with \
                   `admin forget-gateway NAME`. Revoke again to check";
-    tell_others(call, Operation::Revoke(entry.clone()), advice).await
+    let own = await_writes(call.gateway, entry, limit(call));
+    let (others, own) =
+        tokio::join!(tell_others(call, Operation::Revoke(entry.clone()), advice), own);
+    let name = call.gateway.node.name();
+    others.and(own.map_err(|error| unconfirmed(advice, &[format!("{name} ({})", error.reason)])))
+}
+
+/// Waits, until `limit`, for the outcomes of the writes that the tokens of `entry` have begun here.
+pub(crate) async fn await_writes(
+    gateway: &Gateway,
+    entry: &Revocation,
+    limit: Instant,
+) -> Result<(), Error> {
+    loop {
+        match gateway.access.check_settled(entry) {
+            Err(_) if Instant::now() < limit => sleep(CHECK_EVERY / 10).await,
+            settled => return settled,
+        }
+    }
+}
+
+fn limit(call: Call<'_>) -> Instant {
+    let usual = Instant::now() + PATIENCE;
+    last_moment(call).map_or(usual, |it| it.min(usual))
+}
+
+/// The client must still be there to learn which gateways are missing.
+fn last_moment(call: Call<'_>) -> Option<Instant> {
+    call.context.deadline.map(|it| it - (it - Instant::now()) / 4)
 }
 
 /// Succeeds once every other gateway has done `request`. An error has the `advice`, and their names.
@@ -74,8 +102,7 @@ pub(crate) async fn tell_others(
     let (Gateway { maps, memory, node, .. }, request) = (&**call.gateway, &request);
     let (budget, at_once) = memory.for_gateways();
     let dialer = &Dialer { budget: budget.clone(), ..node.dialer(Default::default()) };
-    // The client must still be there to learn which gateways are missing.
-    let last_moment = call.context.deadline.map(|it| it - (it - Instant::now()) / 4);
+    let last_moment = last_moment(call);
     let others = to_tell(&maps.borrow(), node.name());
     let calls = stream::iter(others).map(|(label, other)| async move {
         let limit = Instant::now() + PATIENCE;

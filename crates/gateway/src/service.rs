@@ -52,11 +52,17 @@ impl Call<'_> {
             }
             _ => Step::Write,
         };
+        if self.activity.kind().may_write() {
+            self.session.pass.writes.begin()?;
+        }
         self.gateway.contact.check().await?;
         self.gateway.cpu.admit(self.context, step).await
     }
 
     fn finish(self, answer: Answer) {
+        if self.activity.kind().may_write() {
+            self.session.pass.writes.end(answer.as_ref().err());
+        }
         let (code, payload) = match answer {
             Ok(payload) => {
                 log_success(self.context, self.activity);

@@ -3,6 +3,8 @@
 use std::process::Output;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_lab::one_minute::eventually;
@@ -167,4 +169,30 @@ async fn s_6_a_dead_gateway_holds_up_no_revocation_once_it_is_known_to_have_stop
     assert!(said.contains("the former gateway-1") && !said.contains("gateway-2"), "{said}");
     cluster.run(&["admin", "forget-gateway", "gateway-1"]);
     assert!(revoke(&cluster, &stolen).status.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_a_revocation_is_not_confirmed_while_a_write_of_the_token_may_commit() {
+    let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(2).start();
+    let farm = Farm::on(cluster, |_| {}).await;
+    let cluster = &farm.cluster;
+    let (stolen, admin) = (mint(cluster, &[]), mint(cluster, &["--admin"]));
+    let thief = &client_at(cluster, "gateway-0", &stolen);
+    // Of so many names, each shard has some.
+    let delete_all = || {
+        let delete = async |n: u32| thief.delete(BUCKET, &n.to_string(), Default::default()).await;
+        FuturesUnordered::from_iter((0..32).map(delete))
+    };
+    delete_all().for_each(async |deleted| drop(deleted.unwrap())).await;
+    (0..3).for_each(|member| cluster.pause(&format!("catalog-1-{member}")));
+    let mut deletes = delete_all();
+    deletes.next().await.unwrap().unwrap();
+
+    for gateway in ["gateway-1", "gateway-0"] {
+        let revoke = Some(Change::Revoke(revocation_of(&stolen)));
+        let error = client_at(cluster, gateway, &admin).admin_policy(revoke).await.unwrap_err();
+        assert!(error.to_string().contains("Not confirmed by: gateway-0"), "{error}");
+    }
+    (0..3).for_each(|member| cluster.resume(&format!("catalog-1-{member}")));
+    assert!(revoke(cluster, &mint(cluster, &[])).status.success());
 }

@@ -126,3 +126,18 @@ async fn o_123_a_deleted_buckets_log_does_not_pass_to_its_successor() {
     let settings = farm.client.bucket_settings(BUCKET).await.unwrap();
     assert_eq!((settings.log_to, settings.pending_log_to), (None, None));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_122_no_bucket_is_made_while_a_front_may_act_on_its_predecessors_documents() {
+    let farm = Farm::single().await;
+    farm.client.set_document(BUCKET, "acl", b"public".into()).await.unwrap();
+    let began = std::time::Instant::now();
+    let (deleted, made_after) = tokio::join!(farm.client.delete_bucket(BUCKET), async {
+        while let Err(error) = farm.client.create_bucket(BUCKET).await {
+            assert_eq!(error.kind(), ErrorKind::BucketExists);
+        }
+        began.elapsed()
+    });
+    deleted.unwrap();
+    assert!(made_after >= keelhaul_model::limits::SETTINGS_LEASE, "after {made_after:?}");
+}

@@ -127,11 +127,16 @@ impl Buckets<'_> {
         let name = bucket.tuple();
         let request = BucketRequest { name: name.clone(), key, has_feed };
         let (digest, create) = (request.creation(), Action::CreateBucket(request));
-        let receipt =
-            match self.router.execute(Destination::Root, create, &mut self.router.retry()).await? {
-                Reply::Decided(receipt) => receipt,
+        let retry = &mut self.router.retry();
+        let receipt = loop {
+            match self.router.execute(Destination::Root, create.clone(), retry).await? {
+                Reply::Decided(receipt) => break receipt,
+                Reply::Declined(()) => {
+                    retry.pause("a bucket of that name has just been deleted").await?
+                }
                 other => return Err(other.unexpected()),
-            };
+            }
+        };
         self.cache.0.write().remove(&name);
         let retry = &mut self.router.retry();
         while let Ok(Lookup { clock, current: record, .. }) =

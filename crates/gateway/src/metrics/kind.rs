@@ -39,6 +39,11 @@ pub(super) const KINDS: [&str; 13] = [
 ];
 
 impl Kind {
+    /// Whether it may change what a tenant has.
+    pub(crate) fn may_write(self) -> bool {
+        matches!(self, Self::Put | Self::Copy | Self::Delete | Self::Multipart | Self::Bucket)
+    }
+
     pub(crate) fn of(operation: &Operation) -> Self {
         match operation {
             Operation::Put(_) => Self::Put,

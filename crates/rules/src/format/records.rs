@@ -503,6 +503,9 @@ pub struct Bucket {
     /// It is a plain number, since a [`Stamp`] of zero would be left out, and read as none.
     #[prost(uint64, optional, tag = "7")]
     pub refused_ms: Option<u64>,
+    /// The stamp of its delete, if it then had documents, on which a client may act a little longer (O-122).
+    #[prost(uint64, optional, tag = "8")]
+    pub unpublished_ms: Option<u64>,
 }
 
 /// What one range knows of a bucket. Every write reads it.

@@ -5,7 +5,7 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use keelhaul_model::checksum::crc32c;
-use keelhaul_model::limits::MAX_BUCKET_NAMES;
+use keelhaul_model::limits::{MAX_BUCKET_NAMES, SETTINGS_LEASE};
 use keelhaul_model::object::BucketSettings;
 
 use super::view::View;
@@ -18,6 +18,7 @@ use crate::format::replies::Reply;
 use crate::{Error, Result};
 use keelhaul_model::{BucketId, Stamp};
 
+/// It is declined if it must wait a little.
 pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Reply> {
     if let Break(reply) = admit(view, request)? {
         return Ok(reply);
@@ -27,8 +28,9 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
         return Ok(decide(view, name, key, request.creation(), Outcome::BucketExists));
     }
     view.need_room()?;
-    let record = match view.get(&Space::FormerBucket.key(name))? {
-        Some(former) => former,
+    let record = match view.get::<Bucket>(&Space::FormerBucket.key(name))? {
+        Some(former) if is_still_published(view, &former) => return Ok(Reply::DECLINED),
+        Some(former) => Bucket { unpublished_ms: None, ..former },
         None => {
             count_name(view, name)?;
             // A root that loses writes counts from an earlier id again, while the other shards still
@@ -46,6 +48,13 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
         &Bucket { created_ms: view.sent_ms, has_feed: *has_feed, refused_ms, ..record },
     );
     Ok(decide(view, name, key, request.creation(), Outcome::Done))
+}
+
+/// Whether a front may take a new bucket of this name to be as public as the `former` one was.
+fn is_still_published(view: &View<'_>, former: &Bucket) -> bool {
+    // A stamp that is yet to come is of a root from before a restore.
+    let deleted = former.unpublished_ms.map(Stamp).filter(|it| *it <= view.stamp_ms());
+    deleted.is_some_and(|it| view.guard.age(view.context.clock, it) < SETTINGS_LEASE)
 }
 
 /// Counts a new name against its tenant. The count never falls, so a repeat meets the same refusal.
@@ -113,14 +122,16 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     }
     decide(view, &name, &key, DELETE_BUCKET, Outcome::Done);
     view.remove(Space::Bucket.key(&name));
+    let mut unpublished_ms = None;
     // A later bucket of this name has none of these settings, but revoked URLs stay so.
     if let Some(old) = view.get::<BucketSettings>(&Space::Settings.key(&name))? {
+        unpublished_ms = (!old.documents.is_empty()).then(|| view.stamp_ms().0);
         let (revision, revoked_urls) = (old.revision.saturating_add(1), old.revoked_urls);
         let settings = BucketSettings { revision, revoked_urls, ..BucketSettings::default() };
         view.put(Space::Settings.key(&name), &settings);
     }
     let generation = marked.generation.saturating_add(1);
-    view.put(Space::FormerBucket.key(&name), &Bucket { generation, ..unmarked });
+    view.put(Space::FormerBucket.key(&name), &Bucket { generation, unpublished_ms, ..unmarked });
     Ok(Reply::DONE)
 }
 
