@@ -264,6 +264,7 @@
 ### In gateways and the S3 front
 
 - [A stranger at a metrics port could take all of a node's memory](bugs/abandoned-scrapes-fill-memory.md).
+- [The access log hid requests, and showed no gap](bugs/access-log-hid-requests.md).
 - [A change of a bucket's settings stayed half made, or undid a later one](bugs/change-of-settings-was-left-half-made.md).
 - [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).

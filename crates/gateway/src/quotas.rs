@@ -8,7 +8,6 @@ use keelhaul_model::{Error, ErrorKind};
 use prost::Message;
 
 use crate::call::{Answer, Call};
-use crate::state::Gateway;
 use crate::{body, validate};
 
 const PAGE_BYTES: usize = 48 << 10;
@@ -30,16 +29,7 @@ pub(crate) fn check(
     is_bucket: impl Fn(&str) -> bool,
     adding: Adding,
 ) -> Result<(), Error> {
-    check_tenant(call.gateway, &call.session.pass.claims.tenant, is_bucket, adding)
-}
-
-/// The same, for what the gateway writes by itself.
-pub(crate) fn check_tenant(
-    gateway: &Gateway,
-    tenant: &str,
-    is_bucket: impl Fn(&str) -> bool,
-    adding: Adding,
-) -> Result<(), Error> {
+    let (gateway, tenant) = (call.gateway, &*call.session.pass.claims.tenant);
     let stops = |rule: &&QuotaRule| {
         rule.tenant == tenant
             && (rule.bucket.is_empty() || is_bucket(&rule.bucket))

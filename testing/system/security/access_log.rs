@@ -9,6 +9,8 @@ use futures::{StreamExt, stream};
 use keelhaul_client::{ErrorKind, GetOptions};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::{Cluster, Front, MIB, random_bytes, wait_until};
+use keelhaul_model::log_batch::{LogBatch, timestamp};
+use keelhaul_model::now_ms;
 use serde_json::{Value, json};
 
 fn turn_on(cluster: &Cluster, bucket: &str) {
@@ -144,16 +146,17 @@ async fn o_184_a_full_buffer_a_crash_and_a_deleted_batch_each_show_as_a_gap() {
     let farm = Farm::on(cluster.start(), |_| {}).await;
     let cluster = &farm.cluster;
     turn_on(cluster, BUCKET);
+    wait_until("it has a batch", || !cluster.run(&["ls", "-r", "kh://audit"]).is_empty());
     let failed_saves = || cluster.metric("gateway-0", "keelhaul_access_log_failed_saves_total");
     let stop_saving = || {
         let before = failed_saves();
-        farm.admin(&["quota", "default", "--bucket=audit", "--objects=1"]);
+        cluster.names("storage")[1..].iter().for_each(|name| cluster.kill(name));
         wait_until("a save fails", || {
             cluster.run(&["bucket", "show", &format!("kh://{BUCKET}")]);
             failed_saves() > before
         });
     };
-    let allow_saving = || farm.admin(&["quota", "default", "--bucket=audit", "--objects=1000000"]);
+    let allow_saving = || cluster.start_all();
     let gaps = |records: &[Value], result: &str| {
         Vec::from_iter(
             records.iter().filter(|it| it["operation"] == "gap" && it["result"] == result).cloned(),
@@ -175,12 +178,18 @@ async fn o_184_a_full_buffer_a_crash_and_a_deleted_batch_each_show_as_a_gap() {
     assert_eq!(gaps(&records, "missing"), [Value::Null; 0]);
 
     stop_saving();
-    farm.put("unsaved", &random_bytes(1, 10)).await;
+    assert_eq!(farm.read("unsaved").await, Err(ErrorKind::NotFound));
     cluster.kill("gateway-0");
-    cluster.start_node("gateway-0");
     allow_saving();
     let records = await_log(cluster, "unsaved", |it| gaps(it, "missing").len() == 1);
     assert!(records.iter().all(|it| it["operation"] == "gap"));
+
+    let earlier = cluster.run(&["log", &format!("kh://{BUCKET}"), "--json", "--until=1h"]);
+    assert_eq!(
+        gaps(&json_lines(&earlier), "missing").len(),
+        1,
+        "a long request may have ended in it"
+    );
 
     let batches = json_lines(&cluster.run(&["ls", "-r", "--json", "kh://audit"]));
     cluster.run(&["rm", &format!("kh://audit/{}", batches[0]["name"].as_str().unwrap())]);
@@ -261,4 +270,46 @@ async fn a_place_that_has_no_log_does_not_pass_for_an_empty_one() {
     let search = ["log", &format!("kh://{BUCKET}"), "--from=kh://audit"];
     let output = farm.cluster.command().args(search).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("has no log of"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_183_no_quota_stops_the_log() {
+    let farm = Farm::single().await;
+    turn_on(&farm.cluster, BUCKET);
+    farm.admin(&["quota", "default", "--space=0"]);
+    let put = async || farm.client.put(BUCKET, "a", random_bytes(1, 1), Default::default()).await;
+    keelhaul_lab::eventually("it is reached", async || put().await.is_err()).await;
+    farm.client.delete(BUCKET, "hidden", Default::default()).await.unwrap();
+    await_log(&farm.cluster, "hidden", |it| it.iter().any(|it| it["operation"] == "delete"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_184_an_open_download_does_not_hide_that_the_log_was_off() {
+    let (farm, url) = (Farm::single().await, format!("kh://{BUCKET}"));
+    let cluster = &farm.cluster;
+    farm.put("film", &random_bytes(1, 32 * MIB)).await;
+    turn_on(cluster, BUCKET);
+    let download = farm.client.with_read_ahead(0).get(BUCKET, "film", GetOptions::default()).await;
+    cluster.run(&["bucket", "set", &url, "--log-to", "off"]);
+    let unlogged = timestamp(now_ms()).to_string();
+    drop(download.unwrap());
+    cluster.run(&["bucket", "set", &url, "--log-to", "kh://audit/logs"]);
+    let records = await_log(cluster, "film", |it| it.len() >= 2);
+    let gap = records.iter().find(|it| it["result"] == "stopped").unwrap();
+    assert!(gap["time"].as_str().unwrap() <= &*unlogged, "{gap} lacks {unlogged}");
+    assert!(records.iter().any(|it| it["operation"] == "get"), "{records:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_184_a_search_that_begins_within_a_long_gap_shows_it() {
+    let farm = Farm::single().await;
+    turn_on(&farm.cluster, BUCKET);
+    _ = farm.read("a").await;
+    let gateway = await_log(&farm.cluster, "a", |it| !it.is_empty())[0]["gateway"].clone();
+    let (gateway, until_ms) = (gateway.as_str().unwrap().into(), now_ms() - 3_600_000);
+    let old = LogBatch { gateway, from_ms: until_ms - 1000, until_ms, is_last: true };
+    let name = format!("logs/{BUCKET}/{old}");
+    farm.client.put("audit", &name, random_bytes(1, 0), Default::default()).await.unwrap();
+    let found = json_lines(&farm.cluster.run(&["log", "kh://farm/b", "--json", "--since=30m"]));
+    assert_eq!(pick(&found, &["operation"]), json!([["gap"]]));
 }

@@ -1,6 +1,7 @@
 //! One bucket's records, until they are saved.
 
 use std::mem;
+use std::sync::OnceLock;
 
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::cluster::AccessLog;
@@ -36,6 +37,8 @@ pub(super) struct Log {
     pub(super) to: LogTo,
     /// Told when a batch should not wait for its time.
     pub(super) due: Notify,
+    /// When new requests stopped being given to it.
+    pub(super) ended_ms: OnceLock<u64>,
     state: Mutex<State>,
     dropped: Counter,
 }
@@ -58,7 +61,14 @@ pub(super) struct Records {
 impl Log {
     pub(super) fn new(rule: AccessLog, dropped: Counter) -> Self {
         let to = rule.to.clone().unwrap_or_default();
-        Self { rule, to, due: Notify::new(), state: Mutex::default(), dropped }
+        Self {
+            rule,
+            to,
+            due: Notify::new(),
+            ended_ms: OnceLock::new(),
+            state: Mutex::default(),
+            dropped,
+        }
     }
 
     /// Until it has some, it drops every record.

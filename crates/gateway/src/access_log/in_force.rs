@@ -62,7 +62,12 @@ impl AccessLogs {
             });
             next.logs.entry(rule.tenant.clone()).or_default().insert(rule.bucket.clone(), log);
         }
-        self.in_force.send_replace(next);
+        let ended_ms = keelhaul_model::now_ms();
+        for log in self.in_force.send_replace(next).logs.values().flat_map(BTreeMap::values) {
+            if !map.policy.access_logs.contains(&log.rule) {
+                log.ended_ms.get_or_init(|| ended_ms);
+            }
+        }
         new
     }
 

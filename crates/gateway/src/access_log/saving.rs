@@ -19,20 +19,27 @@ use super::buffer::{Log, Records};
 use super::record::json_line;
 use crate::clock;
 use crate::put::driving;
-use crate::quotas::{self, Adding};
 use crate::state::Gateway;
 
 /// Shorter loses fewer records in a crash, and makes more objects.
 const INTERVAL: Duration = Duration::from_secs(1);
 
 /// Saves the records of the time from `from_ms` on, until nothing else holds `log`.
+///
+/// The chain ends with the setting. Requests that outlast it are saved in batches that cover no time.
 pub(super) async fn run(gateway: &Gateway, log: Arc<Log>, mut from_ms: u64) {
     let (mut saved_at, bucket) = (None::<Instant>, &log.rule.bucket);
+    let mut has_ended = false;
     loop {
-        let (is_last, records) = (Arc::strong_count(&log) == 1, log.take());
-        if is_last || !records.is_empty() || saved_at.is_none_or(|it| it.elapsed() >= HEARTBEAT) {
+        let (is_unused, ended_ms) = (Arc::strong_count(&log) == 1, log.ended_ms.get().copied());
+        let (is_last, records) = (is_unused || ended_ms.is_some(), log.take());
+        let is_due = is_last || saved_at.is_none_or(|it| it.elapsed() >= HEARTBEAT);
+        if !records.is_empty() || is_due && !has_ended {
             // Names stay distinct, and in order, though the clock steps back.
-            let until_ms = now_ms().max(from_ms + 1);
+            let until_ms = ended_ms.filter(|_| !has_ended).unwrap_or_else(now_ms).max(from_ms + 1);
+            if has_ended {
+                from_ms = until_ms;
+            }
             let batch =
                 LogBatch { gateway: gateway.node.name().into(), from_ms, until_ms, is_last };
             let mut failures = 0_u32;
@@ -49,16 +56,17 @@ pub(super) async fn run(gateway: &Gateway, log: Arc<Log>, mut from_ms: u64) {
                 }
                 sleep(INTERVAL).await;
             }
-            (from_ms, saved_at) = (until_ms, Some(Instant::now()));
+            (from_ms, saved_at, has_ended) = (until_ms, Some(Instant::now()), is_last);
         }
-        if is_last {
+        if is_unused {
             return;
         }
         _ = timeout(INTERVAL, log.due.notified()).await;
     }
 }
 
-/// A repeat writes the same bytes under the same name.
+/// A repeat writes the same bytes under the same name. No quota refuses it, or whoever could fill one could
+/// hide their requests.
 async fn save(
     gateway: &Gateway,
     log: &Log,
@@ -69,7 +77,6 @@ async fn save(
     log.give_memory(memory);
     let memory = memory.ok_or_else(|| Error::new(ErrorKind::Busy, "there is no memory for it"))?;
     let bucket = BucketName { tenant: &log.rule.tenant, name: &log.to.bucket };
-    quotas::check_tenant(gateway, bucket.tenant, |name| name == bucket.name, Adding::Object)?;
 
     let gap = (records.dropped > 0).then(|| {
         json_line(&json!({

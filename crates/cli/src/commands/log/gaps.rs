@@ -24,6 +24,10 @@ pub(super) struct Gaps {
 impl Gaps {
     /// The gap that `batch` ends, if there is one.
     pub(super) fn before(&mut self, batch: &LogBatch) -> Option<Value> {
+        if batch.from_ms == batch.until_ms {
+            // It has requests that outlasted their chain.
+            return None;
+        }
         let ends = self.latest.entry(batch.gateway.clone()).or_default();
         let begins = if let Some(at) = ends.iter().position(|it| it.until_ms == batch.from_ms) {
             ends.remove(at);

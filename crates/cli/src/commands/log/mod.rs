@@ -83,14 +83,15 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     let (is_on, place) = (args.from.is_none(), format!("the log in kh://{}", to.bucket));
+    let first = pin!(list(&client, &to, &url.bucket, None)).try_next().await;
+    let first_ms = first.context(place.clone())?.map(|(_, batch, _)| batch.from_ms);
     if let Some(from) = &args.from {
         // A mistyped place must not pass for the log of a bucket that nobody has read.
-        let first = pin!(list(&client, &to, &url.bucket, None)).try_next().await;
-        let exists = first.context(place.clone())?.is_some();
-        anyhow::ensure!(exists, "{from} has no log of kh://{}", url.bucket);
+        anyhow::ensure!(first_ms.is_some(), "{from} has no log of kh://{}", url.bucket);
     }
     let since_ms = args.since.unwrap_or(0);
-    let expected_from_ms = is_on.then(|| to.since_ms.max(since_ms));
+    let log_began_ms = first_ms.into_iter().chain(is_on.then_some(to.since_ms)).min();
+    let expected_from_ms = log_began_ms.map(|it| it.max(since_ms));
     let mut gaps = Gaps { since_ms, expected_from_ms, ..Gaps::default() };
     let (client, to, args) = (&client, &to, &args);
     let read = move |(name, batch, object): (String, LogBatch, ObjectInfo)| async move {
@@ -113,7 +114,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
             }
         }
     }
-    gaps.at_end(began_ms, is_on).try_for_each(|gap| args.show_gap(&gap))?;
+    gaps.at_end(began_ms, is_on || args.since.is_some()).try_for_each(|gap| args.show_gap(&gap))?;
     unreadable
         .map_or(Ok(()), |name| anyhow::bail!("{place}: {name:?} has lines that are no records"))
 }
@@ -154,19 +155,19 @@ impl Args {
         Ok(if self.json { output::line(line) } else { output::line(printable(&describe(record))) }?)
     }
 
-    /// A gap may hide any name and any subject.
+    /// A gap may hide any name and any subject, and the end of a request that began at any earlier time.
     fn wants(&self, record: &Record) -> bool {
         let began_before = |ms: u64| record.time < timestamp(ms).to_string();
         let is_by = |who: &String| {
             record.subject == *who || record.via.as_ref().is_some_and(|it| it.access_key == *who)
         };
-        self.until.is_none_or(began_before)
-            && (record.operation == "gap"
-                || record.name.starts_with(&self.url.name)
-                    && self.subject.as_ref().is_none_or(is_by)
-                    && !self
-                        .since
-                        .is_some_and(|ms| began_before(ms.saturating_sub(record.duration_ms))))
+        record.operation == "gap"
+            || (self.until.is_none_or(began_before)
+                && record.name.starts_with(&self.url.name)
+                && self.subject.as_ref().is_none_or(is_by)
+                && !self
+                    .since
+                    .is_some_and(|ms| began_before(ms.saturating_sub(record.duration_ms))))
     }
 }
 
