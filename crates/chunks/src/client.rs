@@ -179,9 +179,10 @@ impl StorageClient {
     }
 
     /// Whether this node serves the least of requests just now.
-    pub async fn serves(&self, node: NodeId) -> bool {
+    /// It must also know of no later revocation than that of the policy's revision `revoked_in`.
+    pub async fn serves(&self, node: NodeId, revoked_in: u64) -> bool {
         let Ok(node) = self.topology().node(node) else { return false };
-        node.call(&self.scope, Operation::Echo(Vec::new()), Vec::new()).await.is_ok()
+        node.call(&self.scope, Operation::Vouch(revoked_in), Vec::new()).await.is_ok()
     }
 
     /// Whether a request to this node is answered. Several are sent together, to fill the largest

@@ -4,6 +4,8 @@
 //! it has missed too. But it does retire the root shard, and the storage nodes of all failure domains
 //! but one, and then waits for twice [`LIMIT`]. So a gateway serves only if it has lately heard from
 //! the root, or from half of the storage nodes, in two domains.
+//!
+//! A storage node whose map has a later revocation does not count, so a gateway that has missed one stops too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,7 +28,7 @@ const ASK_STORAGE_AFTER: Duration = Duration::from_secs(4);
 const PARALLEL_QUESTIONS: usize = 128;
 
 const ALONE: &str = "this gateway has heard from neither the root shard nor half of the storage \
-                     nodes for 10 s, so the cluster may have been recovered without it";
+                     nodes for 10 s, so it may have missed a recovery or a revocation";
 
 /// When something began, by both clocks. Either may stand still while the machine is suspended.
 #[derive(Clone, Copy)]
@@ -114,7 +116,7 @@ async fn enough_serve(map: &ClusterMap, storage: &StorageClient) -> bool {
     all.sort_by_key(|node| node.down);
     let ask = |at: usize| {
         let id = all[at].id;
-        async move { storage.serves(id).await.then_some(at) }
+        async move { storage.serves(id, map.policy.revoked_in).await.then_some(at) }
     };
     let mut answers = stream::iter(0..all.len()).map(ask).buffer_unordered(PARALLEL_QUESTIONS);
     let mut heard = Vec::new();

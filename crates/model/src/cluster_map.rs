@@ -59,7 +59,7 @@ impl Message for ClusterMap {
         context: DecodeContext,
     ) -> Result<(), DecodeError> {
         match tag {
-            20..=22 | 65 | 70 | 80 | 81 => self.policy.merge_field(tag, wire_type, buf, context),
+            20..=22 | 65 | 70 | 80..=82 => self.policy.merge_field(tag, wire_type, buf, context),
             11 | 15 | 16 | 18 | 19 | 23..=27 | 32 | 50 | 60 | 61 | 71 => {
                 self.keeper.merge_field(tag, wire_type, buf, context)
             }

@@ -183,7 +183,7 @@ async fn s_6_a_revocation_is_not_confirmed_while_a_write_of_the_token_may_commit
         let delete = async |n: u32| thief.delete(BUCKET, &n.to_string(), Default::default()).await;
         FuturesUnordered::from_iter((0..32).map(delete))
     };
-    delete_all().for_each(async |deleted| drop(deleted.unwrap())).await;
+    delete_all().for_each(async |deleted| assert!(deleted.is_ok())).await;
     (0..3).for_each(|member| cluster.pause(&format!("catalog-1-{member}")));
     let mut deletes = delete_all();
     deletes.next().await.unwrap().unwrap();
@@ -195,4 +195,36 @@ async fn s_6_a_revocation_is_not_confirmed_while_a_write_of_the_token_may_commit
     }
     (0..3).for_each(|member| cluster.resume(&format!("catalog-1-{member}")));
     assert!(revoke(cluster, &mint(cluster, &[])).status.success());
+}
+
+#[test]
+fn s_6_a_gateway_that_has_missed_a_revocation_stops_serving() {
+    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+        Runtime::new().unwrap().block_on(async {
+            let (stolen, admin) = (mint(lab, &[]), mint(lab, &["--admin"]));
+            let thief = client_at(lab, "gateway-0", &stolen);
+            thief.create_bucket(BUCKET).await.unwrap();
+            let thief = &thief.with_timeout(Duration::from_secs(3));
+            // Of so many names, each shard has some.
+            let is_served = async || {
+                let head = async |n: u32| thief.head(BUCKET, &n.to_string(), None).await;
+                let heads = FuturesUnordered::from_iter((0..32).map(head));
+                heads.any(async |it| it.is_err_and(|it| it.kind() == ErrorKind::NotFound)).await
+            };
+            eventually("it serves", is_served).await;
+            let others = ["catalog-0-0", "catalog-0-1", "catalog-0-2", "gateway-1"];
+            lab.network().partition(&["gateway-0"], &others);
+            // So that it cannot be told.
+            lab.pause("gateway-0");
+            let revoke = Some(Change::Revoke(revocation_of(&stolen)));
+            client_at(lab, "gateway-1", &admin).admin_policy(revoke).await.unwrap_err();
+            lab.resume("gateway-0");
+            let is_alone = async || {
+                let error = thief.head(BUCKET, "a", None).await.unwrap_err();
+                error.to_string().contains("may have missed")
+            };
+            eventually("it stops", is_alone).await;
+            assert!(!is_served().await);
+        });
+    });
 }

@@ -79,6 +79,7 @@ impl StorageService {
             | Operation::Read(_)
             | Operation::ReadLatest(_)
             | Operation::Abandon(_)
+            | Operation::Vouch(_)
             | Operation::Echo(_) => Err(ErrorKind::Unsupported.into()),
         }
     }

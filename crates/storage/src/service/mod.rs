@@ -247,6 +247,11 @@ impl Service for StorageService {
                 stream.send_head(bytes.clone());
                 return stream.finish(Code::OK, bytes);
             }
+            Ok(Request { operation: Some(Operation::Vouch(revoked_in)), .. }) => {
+                let is_stale = revoked_in < self.store.revoked_in();
+                let code = if is_stale { ErrorKind::StaleEpoch.code() } else { Code::OK };
+                return stream.finish(code, Bytes::new());
+            }
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
                 let (tenant, priority) = (Tenant(tenant), caller.priority());

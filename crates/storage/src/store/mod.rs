@@ -206,6 +206,7 @@ impl Store {
             has_forgotten_damage: superblock.has_unlisted_damage.into(),
             scrub_place: Mutex::new(superblock.scrub_place),
             is_spinning: false.into(),
+            revoked_in: 0.into(),
             superblock: Mutex::new(superblock),
             superblock_stamp: Mutex::new(Some(disk.stamp(SUPERBLOCK)?)),
             files: Files::new(disk, &files)?,
@@ -263,6 +264,12 @@ impl Store {
         let name = self.core.superblock.lock().node_name.clone();
         let is_spinning = map.storage_nodes.iter().any(|node| node.spinning && node.name == name);
         self.core.is_spinning.store(is_spinning, Ordering::Relaxed);
+        self.core.revoked_in.store(map.policy.revoked_in, Ordering::Relaxed);
+    }
+
+    /// Tells a gateway that has lost the root shard whether it has missed a revocation.
+    pub(crate) fn revoked_in(&self) -> u64 {
+        self.core.revoked_in.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -83,6 +83,8 @@ pub(super) struct Core {
     pub(super) relapses: Mutex<Relapses>,
     /// The cluster map says that each seek is dear.
     pub(super) is_spinning: AtomicBool,
+    /// That of the latest map's policy.
+    pub(super) revoked_in: std::sync::atomic::AtomicU64,
     pub(super) witnesses: Mutex<Witnesses>,
     pub(super) heap: Heap,
     pub(super) open: OpenChunks,

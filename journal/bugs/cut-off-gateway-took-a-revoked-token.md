@@ -1,0 +1,19 @@
+# A gateway that was cut off took a revoked token for ever
+
+**Status:** fixed.
+
+**How it showed.** An independent test of the admitted limits. A gateway had lost the root shard and the other gateway. A minute
+after the revocation, new connections with the token read and replaced objects of another shard.
+
+**Cause.** Hearing from half of the storage nodes was enough to go on serving, whatever they knew.
+
+**Fix.** The map says which revision of the policy last revoked something. A storage node that has a later one than the gateway's
+no longer counts as contact. Comparing the maps' epochs would have stopped every gateway that missed the last change before an
+outage of the root.
+
+**Cost.** Such a gateway serves nobody, even one that was told of the revocation directly. One that is cut off together with half
+of the storage nodes still cannot know, and `admin revoke` goes on naming it.
+
+**Test.** `s_6_a_gateway_that_has_missed_a_revocation_stops_serving`.
+
+**Topic:** In gateways and the S3 front.
