@@ -389,6 +389,7 @@
 - [A version forgot its earlier numbers, and when it was not current](bugs/version-forgot-its-past.md).
 - [Vouching stopped other shards when the root lost two machines](bugs/vouching-stops-other-shards-in-a-root-outage.md).
 - [A watch from the start expired, and one from before a restore was invalid](bugs/watch-gets-the-wrong-error.md).
+- [A keeper that woke deleted by a rule which had been removed](bugs/woken-keeper-expired-by-a-removed-rule.md).
 
 ### In the clients and commands
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::{Catalog, trouble_of};
+use keelhaul_catalog::{BucketName, Catalog, trouble_of};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{Keeper, PolicyChange};
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
@@ -111,6 +111,12 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
                 catalog.order(shard, order, PEER_TIMEOUT).await?;
             }
             catalog.confirm_map().await?;
+        }
+        if let Some(Change::Expire(rule)) = &change {
+            catalog
+                .buckets()
+                .fence_expiry(BucketName { tenant: &rule.tenant, name: &rule.bucket })
+                .await?;
         }
         Ok(policy.encode_to_vec())
     })

@@ -72,8 +72,12 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         }
     }
     let permit = if is_of_map || is_of_log { Some(queue_for_lifecycle(call).await?) } else { None };
+    let is_of_lifecycle = changes.iter().any(|it| matches!(it, Change::Lifecycle(_)));
     commit(catalog, bucket, revision, changes).await?;
     let rest = async {
+        if is_of_lifecycle {
+            catalog.buckets().fence_expiry(bucket).await?;
+        }
         if is_of_ranges {
             catalog.buckets().finish_pending(bucket).await?;
         }

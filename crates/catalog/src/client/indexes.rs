@@ -41,6 +41,7 @@ pub struct Indexes<'a> {
     list: IndexList,
     /// Of the bucket's state.
     revision: u64,
+    fence: u64,
     /// The range's time.
     now_ms: u64,
 }
@@ -99,9 +100,17 @@ impl<'a> Indexes<'a> {
         ]);
         let (guard, answer) = router.read_in(&range, query).await?;
         let list = format::decode_value(&answer.values[0])?.unwrap_or_default();
-        let BucketState { revision, .. } =
+        let BucketState { revision, expiry_fence: fence, .. } =
             format::decode_value(&answer.values[1])?.unwrap_or_default();
-        Ok(Self { catalog, range, bucket, list, revision, now_ms: guard.now_ms(answer.clock) })
+        Ok(Self {
+            catalog,
+            range,
+            bucket,
+            list,
+            revision,
+            fence,
+            now_ms: guard.now_ms(answer.clock),
+        })
     }
 
     /// Whether they are those that `rules` need, or will be once they are [built](Self::build).
@@ -294,7 +303,15 @@ impl<'a> Indexes<'a> {
         let name = NamePosition::within(first.map_or(&[], |it| it.position));
         let (PurgeLimits { brief_ms, lasting_ms, .. }, revision) =
             (retention.limits(), self.revision);
-        let expire = Expire { bucket_id, has_feed, entries, revision, brief_ms, lasting_ms };
+        let expire = Expire {
+            bucket_id,
+            has_feed,
+            entries,
+            revision,
+            brief_ms,
+            lasting_ms,
+            fence: self.fence,
+        };
         match router.execute_in(&self.range, Action::Expire(expire)).await? {
             Reply::Removed(count) => Ok(count),
             Reply::Declined(()) => Err(Error::Conflict),

@@ -117,6 +117,16 @@ impl Buckets<'_> {
         }
     }
 
+    /// Sees that no keeper goes on to delete by a rule which the bucket has lost by now (O-123).
+    pub async fn fence_expiry(self, bucket: BucketName<'_>) -> Result<()> {
+        let (root, retry) =
+            (self.router.maps.root.shard.with(Proof::Confirmed), &mut self.router.retry());
+        match root.get(Space::Bucket.key(&bucket.tuple()), retry).await? {
+            Some(record) => self.everywhere(Action::FenceExpiry(record)).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
     /// Gives a bucket a feed (O-107). Any number of processes may do so at once.
     ///
     /// The root's record changes last. A range with no state takes each caller's word for whether there

@@ -30,7 +30,7 @@ pub struct Command {
     pub sent_ms: u64,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30, 31, 32, 40, 41, 42"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30, 31, 32, 39, 40, 41, 42"
     )]
     pub action: Option<Action>,
 }
@@ -66,6 +66,8 @@ pub enum Action {
     /// Has this range record the changes of the bucket that has this unmarked record.
     #[prost(message, tag = "32")]
     AddFeed(Bucket),
+    #[prost(message, tag = "39")]
+    FenceExpiry(Bucket),
 
     #[prost(message, tag = "13")]
     Suspect(Suspect),

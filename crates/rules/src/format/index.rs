@@ -187,4 +187,7 @@ pub struct Expire {
     pub brief_ms: u64,
     #[prost(uint64, tag = "6")]
     pub lasting_ms: u64,
+    /// The same for the state's `expiry_fence`, as it was before the rules were read.
+    #[prost(uint64, tag = "20")]
+    pub fence: u64,
 }

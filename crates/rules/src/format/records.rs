@@ -533,6 +533,9 @@ pub struct BucketState {
     /// Of the settings that `versioning` was copied from.
     #[prost(uint64, tag = "7")]
     pub revision: u64,
+    /// Rises after each change of the bucket's expiry rules.
+    #[prost(uint64, tag = "8")]
+    pub expiry_fence: u64,
 }
 
 impl BucketState {

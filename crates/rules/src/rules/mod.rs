@@ -110,6 +110,7 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::SetAuditFence(set) => Ok(collect::set_audit_fence(view, set)),
         Action::Count(count) => ledger::count(view, count),
         Action::Reindex(reindex) => ledger::reindex(view, reindex),
+        Action::FenceExpiry(bucket) => expiry::fence(view, &bucket),
         Action::Expire(expire) => expiry::expire(view, expire),
         Action::BeginMove(departure) => Ok(moves::begin(view, departure)),
         Action::Freeze(epoch) => Ok(moves::freeze(view, Epoch(epoch))),
