@@ -379,6 +379,7 @@
 - [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
 - [A rolled-back leader overwrote the only copy of saved writes](bugs/rolled-back-leader-overwrites-the-only-copy.md).
 - [`keelhaul serve` silently lost the end of its log](bugs/serve-loses-the-end-of-its-log.md).
+- [Sets passed a quota without bound](bugs/set-passed-a-quota.md).
 - [The Rust library reported a change of settings as failed, and it was in force](bugs/settings-change-reported-as-failed-takes-effect.md).
 - [A shard that every other disk had forgotten went on confirming puts](bugs/shard-forgotten-by-every-disk.md). A shard that gets a range records the root's mark, and storage nodes hold the root to it.
 - [A gateway gave up writes that were only slow, and their repeats fared worse](bugs/slow-commit-is-given-up-and-sent-again.md).

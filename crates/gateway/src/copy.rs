@@ -7,7 +7,7 @@ use keelhaul_catalog::{Body, BucketName, Object, Refusal, Source, Write, WriteRe
 use keelhaul_chunks::{ReadAhead, Reader, Saved, Upload, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
-use keelhaul_model::object::{Copy, Edit, Progress};
+use keelhaul_model::object::{Copy, Edit, Progress, Written};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
@@ -75,7 +75,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
         Some(source) if copy.based_on.is_some_and(|it| it != source.info.version) => {
             write.lookup().await?.ok_or(ErrorKind::SourceChanged)?
         }
-        Some(source) if is_onto_itself => write.set(edit_of(copy, &source)).await?,
+        Some(source) if is_onto_itself => set(call, &write, edit_of(copy, &source)).await?,
         Some(Object { info, layout }) => {
             quotas::check_write(call, &write, Adding::Object)?;
             let sum = BodySum { size: info.size, checksum: info.checksum };
@@ -112,6 +112,11 @@ async fn find(
         Err(VersionGone | NotFound) => Ok(None),
         source => source.map(Some),
     }
+}
+
+async fn set(call: Call<'_>, write: &Write, edit: Edit) -> Result<Written, Error> {
+    let room = quotas::check_write(call, write, Adding::Object);
+    quotas::explain(write.set(edit, room.is_ok()).await, room)
 }
 
 /// What a copy onto its own name does to its `source`.

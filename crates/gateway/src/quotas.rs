@@ -48,6 +48,17 @@ pub(crate) fn check_write(call: Call<'_>, write: &Write, adding: Adding) -> Resu
     check(call, |name| write.is_in_bucket(name), adding)
 }
 
+/// The `result` of a set. If that was refused for want of `room`, the error names the quota.
+pub(crate) fn explain<T>(
+    result: Result<T, keelhaul_catalog::Error>,
+    room: Result<(), Error>,
+) -> Result<T, Error> {
+    match (result, room) {
+        (Err(keelhaul_catalog::Error::WouldGrow), Err(reached)) => Err(reached),
+        (result, _) => Ok(result?),
+    }
+}
+
 /// Shows the buckets in which the token has some right.
 pub(crate) async fn list_usage(call: Call<'_>, list: ListUsage) -> Answer {
     validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;

@@ -7,6 +7,7 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::call::{Answer, Call, encode};
+use crate::quotas::{self, Adding};
 use crate::{names, validate};
 
 pub(crate) async fn set(call: Call<'_>, set: Set) -> Answer {
@@ -20,10 +21,19 @@ pub(crate) async fn set(call: Call<'_>, set: Set) -> Answer {
     call.session.object(Verb::Read, &bucket, &name)?;
     let bucket = call.session.object(Verb::Write, &bucket, &name)?;
     let key = call.key(key.as_ref())?;
-    let request = SetRequest { key, condition, edit, based_on, purpose, retention };
+    let room = quotas::check(call, |name| name == bucket.name, Adding::Object);
+    let request = SetRequest {
+        key,
+        condition,
+        edit,
+        based_on,
+        purpose,
+        retention,
+        is_at_quota: room.is_err(),
+    };
     match call.catalog().objects().set(bucket, &name, request).await {
         Err(keelhaul_catalog::Error::SourceChanged) => Err(ErrorKind::SourceChanged.into()),
-        info => Ok(encode(&info?)),
+        info => Ok(encode(&quotas::explain(info, room)?)),
     }
 }
 

@@ -65,6 +65,12 @@ impl Versioning {
 }
 
 impl Edit {
+    /// Whether it only puts a version back, as O-137 has it.
+    pub fn is_undo(&self) -> bool {
+        let adds = self.add.as_ref().is_some_and(|it| !it.attributes.is_empty());
+        self.version_id.is_some() && self.if_latest.is_some() && self.only_tags() && !adds
+    }
+
     /// Whether it changes no more than may be changed in place.
     pub fn only_tags(&self) -> bool {
         let mut attributes =

@@ -82,6 +82,9 @@ pub enum Error {
         "a catalog shard is nearly full, and takes no new objects: delete some, or add a shard"
     )]
     Full,
+    /// A set that was to add no version would have. This is no result of its key.
+    #[error("it would add a version")]
+    WouldGrow,
     /// The tenant's requests are queueing for a shard already, so this one was not begun.
     #[error("a catalog shard is overloaded")]
     Busy,
@@ -144,6 +147,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,
             Error::Unavailable(_) | Error::Full => ErrorKind::Unavailable,
+            Error::WouldGrow => ErrorKind::StorageFull,
             Error::Corrupt(_) => ErrorKind::Internal,
             Error::Unknown(_) => ErrorKind::OutcomeUnknown,
         };

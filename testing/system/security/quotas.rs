@@ -136,3 +136,25 @@ async fn o_140_the_uploads_of_a_deleted_bucket_soon_stop_counting() {
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     upload.complete(&[part], Default::default()).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_141_at_the_quota_a_set_adds_no_version_but_an_undo_and_a_repeat_go_on() {
+    use keelhaul_client::{KeepOld, Key, SetOptions};
+    let farm = Farm::single().await;
+    farm.client.keep_old(BUCKET, KeepOld::Forever, false).await.unwrap();
+    let version_id = Some(farm.put("a", &"frames".into()).await.version);
+    let set = async |options| farm.client.set(BUCKET, "a", options).await;
+    let keyed = SetOptions { key: Some(Key::new("once")), ..SetOptions::default() };
+    let first = set(keyed.clone()).await.unwrap();
+    farm.admin(&["quota", "default", "--objects=1"]);
+    let is_refused = async || set(SetOptions::default()).await.is_err_and(|it| it.is_over_quota());
+    eventually("a set is refused", is_refused).await;
+    let copy = farm.client.copy(BUCKET, "a", BUCKET, "a", Default::default()).await;
+    assert!(copy.unwrap_err().is_over_quota());
+
+    assert_eq!(set(keyed).await.unwrap(), first);
+    let tagged = set(SetOptions { in_place: true, ..SetOptions::default() }).await.unwrap();
+    set(SetOptions { version_id, if_latest: Some(tagged.version), ..SetOptions::default() })
+        .await
+        .unwrap();
+}

@@ -34,6 +34,8 @@ pub struct SetRequest {
     pub purpose: Option<u64>,
     /// For the version that it makes or changes.
     pub retention: Option<Box<Retention>>,
+    /// Fail with [`Error::WouldGrow`] in place of adding a version, unless it is an undo.
+    pub is_at_quota: bool,
 }
 
 /// What one read shows of the versions around a number.
@@ -100,7 +102,8 @@ impl Objects<'_> {
         name: &str,
         request: SetRequest,
     ) -> Result<ObjectInfo> {
-        let SetRequest { key, condition, mut edit, based_on, purpose, retention } = request;
+        let SetRequest { key, condition, mut edit, based_on, purpose, retention, is_at_quota } =
+            request;
         let what = purpose.map_or_else(|| edit.encode_to_vec(), |it| it.to_be_bytes().into());
         let request =
             request_digest(&[b"set", &condition.unwrap_or_default().encode_to_vec(), &what]);
@@ -108,7 +111,8 @@ impl Objects<'_> {
             edit.version_id = Some(self.identify(bucket, name, number).await?.0);
         }
         let intent = Intent { key, request, condition, based_on, retention, ..Intent::default() };
-        let (step, retry) = (|| WriteStep::Set(Box::new(edit.clone())), &mut self.0.router.retry());
+        let (step, retry) =
+            (|| WriteStep::set(edit.clone(), !is_at_quota), &mut self.0.router.retry());
         let receipt = self.decide((bucket, name), intent, step, retry).await?;
         Ok(ObjectInfo { tag: receipt.tag.as_deref().cloned(), ..receipt.untagged_info() })
     }

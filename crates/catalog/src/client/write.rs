@@ -258,8 +258,8 @@ impl Write {
     }
 
     /// The commit point of a copy onto its source's own name, which shares that one's chunks.
-    pub async fn set(&self, edit: Edit) -> Result<Written> {
-        self.written(self.finish(WriteStep::Set(Box::new(edit)), || true).await?)
+    pub async fn set(&self, edit: Edit, may_grow: bool) -> Result<Written> {
+        self.written(self.finish(WriteStep::set(edit, may_grow), || true).await?)
     }
 
     /// Makes `refusal` the key's result, and returns it; or the result that the key already had.

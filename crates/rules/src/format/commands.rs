@@ -137,7 +137,7 @@ pub struct SetVersioning {
 pub struct Write {
     #[prost(message, required, tag = "1")]
     pub intent: Intent,
-    #[prost(oneof = "WriteStep", tags = "2, 3, 4, 5, 6, 7, 8, 9, 11, 12, 13")]
+    #[prost(oneof = "WriteStep", tags = "2, 3, 4, 5, 6, 7, 8, 9, 11, 12, 13, 19")]
     pub step: Option<WriteStep>,
     /// A gateway sets it in the steps that name chunks.
     #[prost(message, optional, tag = "10")]
@@ -204,6 +204,9 @@ pub enum WriteStep {
     DeleteAndMark(()),
     #[prost(message, tag = "12")]
     Set(Box<Edit>),
+    /// A set that fails if the version which it replaces would be kept.
+    #[prost(message, tag = "19")]
+    SetWithoutGrowth(Box<Edit>),
     #[prost(message, tag = "13")]
     RemoveVersion(Removal),
     #[prost(enumeration = "Outcome", tag = "4")]
@@ -218,6 +221,12 @@ pub enum WriteStep {
     StartOver(()),
     #[prost(message, tag = "9")]
     Checkpoint(Progress),
+}
+
+impl WriteStep {
+    pub fn set(edit: Edit, may_grow: bool) -> Self {
+        if may_grow { Self::Set(Box::new(edit)) } else { Self::SetWithoutGrowth(Box::new(edit)) }
+    }
 }
 
 /// A rule cannot scan, so the sender says what it has seen of the name's versions.

@@ -102,7 +102,7 @@ pub struct Failure {
 }
 
 /// The order is part of the format, so add only at the end.
-const ERRORS: [fn(String) -> Error; 9] = [
+const ERRORS: [fn(String) -> Error; 10] = [
     Error::Invalid,
     Error::Corrupt,
     |_| Error::UploadNotFound,
@@ -112,6 +112,7 @@ const ERRORS: [fn(String) -> Error; 9] = [
     |_| Error::KeyExpired,
     |_| Error::Superseded,
     |_| Error::Full,
+    |_| Error::WouldGrow,
 ];
 
 impl From<Error> for Failure {

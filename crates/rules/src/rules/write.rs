@@ -69,6 +69,14 @@ impl State {
         !self.is_disturbed && self.passes(intent.condition.as_ref())
     }
 
+    /// Whether a set that is no undo would leave the name with one more version.
+    fn would_grow(&self, intent: &Intent, edit: &Edit) -> bool {
+        let is_kept = |old| self.versions(intent).would_keep(old);
+        !edit.in_place
+            && !edit.is_undo()
+            && self.record.as_ref().map_or(edit.version_id.is_some(), is_kept)
+    }
+
     fn passes(&self, condition: Option<&Condition>) -> bool {
         holds(condition, self.record.as_ref().map(|record| &record.info))
     }
@@ -117,7 +125,12 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
         WriteStep::Store(content) => store(view, &intent, &mut state, *content)?,
         WriteStep::Delete(()) => delete(view, &intent, &mut state, false)?,
         WriteStep::DeleteAndMark(()) => delete(view, &intent, &mut state, true)?,
-        WriteStep::Set(edit) => set(view, &intent, &state, &edit)?,
+        WriteStep::SetWithoutGrowth(edit) if state.would_grow(&intent, &edit) => {
+            return Err(Error::WouldGrow);
+        }
+        WriteStep::Set(edit) | WriteStep::SetWithoutGrowth(edit) => {
+            set(view, &intent, &state, &edit)?
+        }
         WriteStep::RemoveVersion(removal) => remove_version(view, &intent, &state, removal)?,
         WriteStep::Refuse(outcome) => {
             keep(view, &intent, Receipt { outcome, ..new_receipt(view, &intent) })
