@@ -130,7 +130,10 @@ fn o_181_without_faults_the_log_has_exactly_the_loads_own_history() {
         }
         counts
     };
-    let sent = count(&json_lines(&fs::read_to_string(history).unwrap()), ["op", "key"]);
+    let mut attempts = json_lines(&fs::read_to_string(history).unwrap());
+    // On slow disks, some are still waiting for their turn when the run ends.
+    attempts.retain(|it| it["error"] != "NotSent");
+    let sent = count(&attempts, ["op", "key"]);
     assert!(sent.len() > 500, "{}", sent.len());
     cluster.names("gateway").iter().for_each(|name| cluster.terminate(name));
     cluster.start_down_nodes();

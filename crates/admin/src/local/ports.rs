@@ -61,7 +61,7 @@ fn claim_in(claims: &Path, cluster: &Path, nodes: usize, afresh: bool) -> anyhow
     candidates.sort_by_key(|&first| run(first).any(|port| ephemeral.contains(&port)));
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
     let ports: Vec<_> = (candidates.into_iter())
-        .filter(|&first| !claims.join(first.to_string()).exists() && run(first).all(is_free))
+        .filter(|&first| !claims.join(first.to_string()).is_symlink() && run(first).all(is_free))
         .take(nodes)
         .collect();
     ensure!(ports.len() == nodes, "there are not enough free ports for {nodes} nodes");

@@ -263,7 +263,9 @@ type Failure struct {
 	// time has passed since then. A call that has been running for as long must not go on (O-74).
 	SinceRefusalMs *uint32 `protobuf:"varint,5,opt,name=since_refusal_ms,json=sinceRefusalMs,proto3,oneof" json:"since_refusal_ms,omitempty"`
 	// With StorageFull: it is the tenant or the bucket that has reached its quota (O-141).
-	OverQuota     bool `protobuf:"varint,6,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	OverQuota bool `protobuf:"varint,6,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	// With CursorExpired: the cursor has passed changes that the feed has never had (O-105).
+	WentBack      bool `protobuf:"varint,20,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *Failure) GetSinceRefusalMs() uint32 {
 func (x *Failure) GetOverQuota() bool {
 	if x != nil {
 		return x.OverQuota
+	}
+	return false
+}
+
+func (x *Failure) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
 	}
 	return false
 }
@@ -1137,7 +1146,9 @@ type Tag struct {
 	// What HTTP calls the body, without quotes.
 	Etag string `protobuf:"bytes,1,opt,name=etag,proto3" json:"etag,omitempty"`
 	// Anything else. The S3 front keeps S3's checksum and the sizes of the parts here.
-	Detail        []byte `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail []byte `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// A mirror's mark, by which it knows its own copies. Up to 16 bytes, beyond the limit on the rest.
+	CopyOf        []byte `protobuf:"bytes,3,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1193,13 @@ func (x *Tag) GetEtag() string {
 func (x *Tag) GetDetail() []byte {
 	if x != nil {
 		return x.Detail
+	}
+	return nil
+}
+
+func (x *Tag) GetCopyOf() []byte {
+	if x != nil {
+		return x.CopyOf
 	}
 	return nil
 }
@@ -6366,7 +6384,7 @@ const file_object_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x1b\n" +
 	"\x06origin\x18\n" +
 	" \x01(\x04H\x00R\x06origin\x88\x01\x01B\t\n" +
-	"\a_origin\"\x83\x02\n" +
+	"\a_origin\"\xa0\x02\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12#\n" +
@@ -6376,7 +6394,8 @@ const file_object_proto_rawDesc = "" +
 	"generation\x88\x01\x01\x12-\n" +
 	"\x10since_refusal_ms\x18\x05 \x01(\rH\x01R\x0esinceRefusalMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"over_quota\x18\x06 \x01(\bR\toverQuotaB\r\n" +
+	"over_quota\x18\x06 \x01(\bR\toverQuota\x12\x1b\n" +
+	"\twent_back\x18\x14 \x01(\bR\bwentBackB\r\n" +
 	"\v_generationB\x13\n" +
 	"\x11_since_refusal_ms\"\xea\r\n" +
 	"\aRequest\x12\x0e\n" +
@@ -6442,10 +6461,11 @@ const file_object_proto_rawDesc = "" +
 	"attributes\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"1\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
 	"\x03Tag\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\fR\x06detail\"\xd5\x03\n" +
+	"\x06detail\x18\x02 \x01(\fR\x06detail\x12\x17\n" +
+	"\acopy_of\x18\x03 \x01(\fR\x06copyOf\"\xd5\x03\n" +
 	"\n" +
 	"ObjectInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
