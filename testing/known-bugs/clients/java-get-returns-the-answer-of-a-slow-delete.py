@@ -8,6 +8,8 @@ Right: the GET gives the object or fails.
 Control: the gateway is paused for 3 s, and not 15.
 """
 
+# Takes about 50 s.
+
 import aws_java
 import scene
 

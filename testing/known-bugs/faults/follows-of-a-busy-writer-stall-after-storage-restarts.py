@@ -9,6 +9,8 @@ go on: each flushes 70 KB every 4 s, so most restarts fall between two flushes.
 All settings have their defaults. --control restarts nothing.
 """
 
+# Takes about 70 s.
+
 import signal
 import subprocess
 import threading

@@ -4,6 +4,8 @@ Promises 27, 63 and 248. `--never` has succeeded, and a list 1 s later shows whi
 It depends on a race, and is tried twelve times. A pause of 5 s did not show it. With --control the keeper is killed, and not paused.
 """
 
+# Takes about 70 s.
+
 import signal
 import time
 

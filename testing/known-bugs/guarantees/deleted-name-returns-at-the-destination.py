@@ -7,6 +7,8 @@ With `--cut` the first can no longer reach the source, and the name then stays.
 Right: the destination's feed shows no put of the name. In the control the source's feed keeps its changes for the usual day.
 """
 
+# Takes about 60 s.
+
 from scene import *
 
 

@@ -6,6 +6,8 @@ Right: the follow gives the saved bytes, or the upload fails too, or the follow'
 In the control the pause lasts 5 s.
 """
 
+# Takes about 40 s.
+
 from scene import *
 
 

@@ -6,6 +6,8 @@ restores a backup onto new members, with `--abandon`. Then the network mends, an
 Right: the old gateway serves nothing, or the recovery is refused. In the control only that gateway is out of reach.
 """
 
+# Takes about 80 s.
+
 from scene import *
 
 

@@ -6,6 +6,8 @@ Promise 362. The first put was deleted before the bucket was published. The repe
 Right: the repeat is replayed or refused. In the control its head comes late too.
 """
 
+# Takes about 60 s.
+
 from scene import *
 
 

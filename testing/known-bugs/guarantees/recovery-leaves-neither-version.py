@@ -6,6 +6,8 @@ The storage nodes lose nothing: the newer bytes are still on their disks.
 Right: the overwritten name can be read. In the control the members keep their disks.
 """
 
+# Takes about 70 s.
+
 from scene import *
 
 

@@ -6,6 +6,8 @@ says that every member is down and no shard has a leader, while clients read and
 Right: the report blames no sound shard, and the removal ends. In the control the other keeper is the one cut off.
 """
 
+# Takes about 100 s.
+
 import time
 
 from scene import CONTROL, main, need, said

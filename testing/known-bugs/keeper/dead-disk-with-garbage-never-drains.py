@@ -7,6 +7,8 @@ to name its owner, so repair cannot prove it garbage, and waits for ever to copy
 Right: `cluster remove` ends. In the control nothing is deleted. With `--defaults` no time is shortened.
 """
 
+# Takes about 90 s.
+
 import sys
 import time
 

@@ -7,6 +7,8 @@ the catalog whether that is garbage, and each question waits for the dead shard.
 Right: repair never stands still for 30 s, and ends. In the control the shard's members stay up.
 """
 
+# Takes about 80 s.
+
 import time
 
 from scene import CONTROL, main, need

@@ -7,6 +7,8 @@ their groups' new members look as if they were still being rebuilt.
 Right: the command ends, and `changes` is empty when nothing moves. In the control only two nodes die.
 """
 
+# Takes about 130 s.
+
 from scene import CONTROL, main, must, need, note, said
 
 

@@ -7,6 +7,8 @@ of each other, but not whether a shard reaches its witnesses. Here a firewall ru
 Right: the status is unhealthy, or puts go on while storage-0 is stopped. The control has no such rule.
 """
 
+# Takes about 80 s.
+
 import time
 
 from scene import CONTROL, main, must, said

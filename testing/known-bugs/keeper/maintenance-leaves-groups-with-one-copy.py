@@ -7,6 +7,8 @@ to be gone". So chunks stay on one disk, beside a healthy node with room.
 Right: every object gets a second copy. The control has no announcement, and the same two nodes stop.
 """
 
+# Takes about 80 s.
+
 import time
 
 from scene import CONTROL, main, must, until

@@ -6,6 +6,8 @@ Promises 315 and 26. A node does not come back from maintenance, and is removed.
 Right: the new node is rebuilt after `dead_after`. In the control nothing was announced.
 """
 
+# Takes about 60 s.
+
 from scene import CONTROL, main, must, said, until
 
 OBJECTS = 200

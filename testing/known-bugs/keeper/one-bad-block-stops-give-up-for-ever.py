@@ -7,6 +7,8 @@ dead nodes never leave the map. The status goes on advising the `--give-up` that
 Right: the command ends, either way, and names the object. In the control no bit is flipped.
 """
 
+# Takes about 100 s.
+
 from scene import CONTROL, main, must, need, note, said
 
 NODES = [f"storage-{n}" for n in range(6)]

@@ -7,6 +7,8 @@ Right: the new node gets groups that have nothing to do with the two. In the con
 after the first has been replaced.
 """
 
+# Takes about 80 s.
+
 from scene import CONTROL, main, must, need, until
 
 OBJECTS = 400

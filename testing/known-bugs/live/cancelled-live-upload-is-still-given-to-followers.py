@@ -6,6 +6,8 @@ Forty Go programs call `Abort` and then `Close`, and four runs of `cp --live` ge
 follow of each name should give its old object. With --control, Go waits 0.3 s before `Close`, and no `cp` runs.
 """
 
+# Takes about 90 s.
+
 import signal
 import subprocess
 import time

@@ -8,6 +8,8 @@ Within three minutes, which is time enough for TCP's probes, the front should se
 With --control, they ask for no range.
 """
 
+# Takes about 180 s.
+
 import json
 import os
 import time

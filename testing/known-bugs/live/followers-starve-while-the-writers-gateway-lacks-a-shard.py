@@ -7,6 +7,8 @@ The follower's own gateway is sound. Within 30 s, which is a client's timeout, t
 there. Every setting has its default. With --control, nothing is cut.
 """
 
+# Takes about 80 s.
+
 import time
 
 import scene

@@ -7,6 +7,8 @@ other. That one is restarted 25 s later. The copy should begin a third time, and
 its default timeout. With --control, only the first gateway is restarted.
 """
 
+# Takes about 90 s.
+
 import os
 import signal
 import time

@@ -8,6 +8,8 @@ succeed, and the last live upload should be followed, or be refused in plain wor
 With --control, the 2,200 uploads are not live, and each sends a block and three bytes.
 """
 
+# Takes about 70 s.
+
 import os
 import select
 import time

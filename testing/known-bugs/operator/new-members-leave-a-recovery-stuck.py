@@ -12,6 +12,8 @@ Right behaviour: after the four steps are taken again, the recovery ends, and th
 --control, the topology is edited before any member is created.
 """
 
+# Takes about 100 s.
+
 from scene import *
 
 enter()

@@ -10,6 +10,8 @@ saved manifest is the final one (type="static").
 With --control the pause is as long, and ffmpeg has -http_persistent 0. It needs ffmpeg with libx264.
 """
 
+# Takes about 80 s.
+
 import os
 import subprocess
 import time

@@ -6,6 +6,8 @@ The cluster should then take a third as many as it first did. A node that refuse
 The control uses ext4. The trigger needs `mkfs.btrfs`.
 """
 
+# Takes about 60 s.
+
 from concurrent.futures import ThreadPoolExecutor
 
 from scene import *

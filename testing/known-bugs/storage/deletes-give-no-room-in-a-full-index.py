@@ -6,6 +6,8 @@ temporary, and those are then deleted. At least half as many new ones should fit
 In the control the temporary objects are written first, and not among the others.
 """
 
+# Takes about 90 s.
+
 from scene import *
 
 NODE = "storage-0"

@@ -7,6 +7,8 @@ The damage should be found within `scrub_period`; this allows a quarter more.
 In the control the chunk is saved just before the pass.
 """
 
+# Takes about 190 s.
+
 from scene import *
 
 NODE, PERIOD = "storage-0", 60

@@ -7,6 +7,8 @@ The cluster should be healthy again, with a warning, as it is if the node starts
 The control deletes nothing.
 """
 
+# Takes about 120 s.
+
 from scene import *
 
 NODE = "storage-0"

@@ -6,6 +6,8 @@
 The control leaves the refused `sync` out.
 """
 
+# Takes about 120 s.
+
 from scene import *
 
 MIB = 1 << 20

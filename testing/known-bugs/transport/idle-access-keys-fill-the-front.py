@@ -5,6 +5,8 @@ Then 20 of the keys each put and get 1 MB. Right: all succeed, or the front refu
 at its start. --control has 50 keys.
 """
 
+# Takes about 50 s.
+
 from concurrent.futures import ThreadPoolExecutor
 
 from scene import *

@@ -7,6 +7,8 @@ With --wait, they ask instead for a name that does not exist yet, through a `--w
 With --control they read a saved object.
 """
 
+# Takes about 170 s.
+
 from scene import *
 
 
