@@ -268,12 +268,14 @@
 - [A change of a bucket's settings stayed half made, or undid a later one](bugs/change-of-settings-was-left-half-made.md).
 - [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
+- [An S3 copy onto itself erased tags, or cut a newer put short](bugs/copy-onto-itself-undoes-a-write.md).
 - [A gateway that was cut off took a revoked token for ever](bugs/cut-off-gateway-took-a-revoked-token.md).
 - [A download that had to be decoded waited for credit that was never given back](bugs/decoding-waits-for-unanswered-take-backs.md).
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
+- [The front closed connections that had work, and kept those whose viewers had left](bugs/front-ends-the-wrong-connections.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
@@ -282,7 +284,10 @@
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
 - [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
+- [A URL said NoSuchBucket after a put in that bucket had succeeded](bugs/missing-bucket-is-remembered.md).
+- [A delete with an empty or misspelt version id removed the current object](bugs/misspelt-version-id-deletes-the-object.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
+- [A PUT that a later one overtook got 200, and was never stored](bugs/overtaken-put-is-confirmed.md).
 - [Overtaken uploads froze a gateway for all tenants](bugs/overtaken-uploads-freeze-a-gateway.md).
 - [A body that failed its digest was saved](bugs/payload-hash-not-checked.md).
 - [A policy with CR LF came back as text that was not JSON](bugs/policy-with-crlf-comes-back-corrupt.md).
@@ -296,6 +301,8 @@
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 - [A revoked URL went on feeding followers, and following](bugs/revoked-url-stays-live.md).
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
+- [The front saved a version, and then its retention](bugs/s3-retention-is-a-second-commit.md).
+- [An SDK's own retry undid a newer write](bugs/sdk-retry-is-applied-twice.md).
 - [After a restore, clocks decided which writes were refused](bugs/slow-gateway-refuses-writes-after-a-restore.md).
 - [A small body that arrived in parts went to the spinning disks](bugs/small-body-in-parts-goes-to-spinning-disks.md). An open chunk's class of disk follows the declared size.
 - [A nearly full gateway answered small downloads too early, and they ended as busy](bugs/small-download-is-answered-too-early.md).
@@ -308,6 +315,7 @@
 - [Downloads on sockets that were never read starved their own tenant](bugs/unread-sockets-starve-their-own-tenant.md).
 - [Uploads that ended during a pause of the catalog deadlocked their gateway](bugs/uploads-deadlock-on-working-memory.md).
 - [A URL for a put could lock its object for 100 years](bugs/url-for-a-put-locks-its-object.md).
+- [A list of versions had all its markers first](bugs/versions-are-listed-out-of-order.md).
 - [A revoked token's writes committed after the revocation had succeeded](bugs/write-committed-after-its-revocation.md).
 
 ### In the catalog

@@ -105,12 +105,12 @@ class Front:
             "AWS_SECRET_ACCESS_KEY": self.keys[1],
         }
 
-    def client(self, keys=None, **settings):
+    def client(self, keys=None, endpoint=None, **settings):
         access_key, secret_key = keys or self.keys
         settings = {"retries": {"total_max_attempts": 1}, "signature_version": "s3v4"} | settings
         return boto3.client(
             "s3",
-            endpoint_url=self.endpoint,
+            endpoint_url=endpoint or self.endpoint,
             aws_access_key_id=access_key,
             aws_secret_access_key=secret_key,
             config=Config(**settings),

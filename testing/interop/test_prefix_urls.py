@@ -42,6 +42,15 @@ class Use(PrefixCase):
         self.assertEqual(fetch("DELETE", writing + "720p/0+1.ts")[0], 204)
         self.assert_error(fetch("GET", segment), 404, "NoSuchKey")
 
+    def test_p4_a_bucket_is_not_missing_once_a_put_in_it_has_succeeded(self):
+        for _ in range(5):
+            self.bucket += "x"
+            url = self.prefix_url("") + "a"
+            self.assert_error(fetch("GET", url), 404, "NoSuchBucket")
+            self.s3.create_bucket(Bucket=self.bucket)
+            self.put("a", b"x")
+            self.assertEqual(fetch("GET", url), (200, b"x"))
+
     def test_cp_and_sync_take_content_types_from_names(self):
         types = {
             "a.m3u8": "application/vnd.apple.mpegurl",
@@ -65,7 +74,7 @@ class Use(PrefixCase):
         self.assertEqual(earlier.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
         self.assertEqual(fetch("PUT", target, b"later")[0], 200)
         earlier.sendall(b"earlier")
-        self.assertEqual(earlier.recv(12), b"HTTP/1.1 200")
+        self.assertEqual(earlier.recv(12), b"HTTP/1.1 409")
         self.assert_holds("index.m3u8", b"later")
 
     @needs_ffmpeg

@@ -44,6 +44,16 @@ class Refusals(RawCase):
         self.assert_refused(self.signed("DELETE", "/a?x-amz-if-match-size=7"))
         self.assertEqual(self.signed("PUT", "/a?x-id=PutObject&x-trace=1", b"new")[0], 200)
 
+    def test_an_empty_or_misspelt_version_id_is_not_the_current_version(self):
+        for query in ["versionId=", "versionId", "VersionId=1", "versionid=", "version-id=1"]:
+            for method, more in [("DELETE", ""), ("GET", ""), ("DELETE", "&tagging")]:
+                with self.subTest(method=method, query=query + more):
+                    self.put("a", b"old")
+                    self.assert_refused(self.signed(method, f"/a?{query}{more}"))
+        doom = {"Objects": [{"Key": "a", "VersionId": ""}]}
+        self.assertIn("Errors", self.s3.delete_objects(Bucket=self.bucket, Delete=doom))
+        self.assert_holds("a", b"old")
+
     def test_a_write_with_a_header_that_it_would_not_heed_does_nothing(self):
         long_ago = {"If-Unmodified-Since": "Sat, 01 Jan 2000 00:00:00 GMT"}
         framed = {"x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER"}

@@ -2,8 +2,9 @@
 
 import base64
 import hashlib
+import tomllib
 
-from .harness import MIB, RawCase, exchange, noise
+from .harness import MIB, RawCase, cluster, exchange, noise, run
 
 
 def tagging(state: str) -> bytes:
@@ -146,3 +147,51 @@ class Repeats(RawCase):
         self.assert_error(self.signed("PUT", "/a", damaged, headers), 400, "BadDigest")
         self.assertEqual(self.signed("PUT", "/a", true, headers), (200, b""))
         self.assert_holds("a", true)
+
+    def test_p3_a_a_completion_with_a_key_is_a_put_with_that_key(self):
+        def job(body):
+            upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]
+            part = self.s3.upload_part(**self.at("a"), UploadId=upload, PartNumber=1, Body=body)
+            return self.signed(
+                "POST",
+                f"/a?uploadId={upload}",
+                completion(part["ETag"]),
+                {"Idempotency-Key": "job"},
+            )
+
+        first = job(b"output")
+        self.assert_holds("a", b"output")
+        self.put("a", b"newer")
+        self.assertEqual(job(b"output"), first)
+        self.assert_error(job(b"other"), 400, "IdempotencyParameterMismatch")
+        self.assert_holds("a", b"newer")
+
+    def test_p3_a_a_front_knows_its_keys_after_its_token_is_renewed(self):
+        gateways = tomllib.loads((cluster() / "client.toml").read_text())["gateways"]
+        for expected in [b"first", b"newer"]:
+            token = run("keelhaul", "token", cluster(), "--subject=job", "--grant=all:*").strip()
+            config = f'gateways = {gateways}\nca = "{cluster()}/ca.pem"\ntoken = "{token}"\n'
+            (self.folder / "client.toml").write_text(config)
+            self.use_front("--config", self.folder / "client.toml")
+            self.first(200, "PUT", "/a", b"first")
+            self.assert_holds("a", expected)
+            self.put("a", b"newer")
+
+    def test_p2_e_a_repeat_that_has_lost_its_rights_is_not_told_that_it_failed(self):
+        self.put("source", b"x")
+        upload = f"/a?uploadId={self.s3.create_multipart_upload(**self.at('a'))['UploadId']}"
+        self.front = self.front_with_grants("all:another")
+        self.first(500, "PUT", "/copy", b"", {"x-amz-copy-source": f"{self.bucket}/source"})
+        self.first(500, "PUT", f"{upload}&partNumber=1", b"x")
+        self.first(500, "POST", upload, completion("0"))
+
+    def test_p3_the_key_of_a_put_removes_no_version(self):
+        self.put("old")
+        self.s3.put_bucket_versioning(
+            Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"}
+        )
+        self.first(200, "PUT", "/a", b"x")
+        target = f"/a?versionId={self.s3.head_object(**self.at('a'))['VersionId']}"
+        answer = self.signed("DELETE", target, headers={"Idempotency-Key": "/a"})
+        self.assert_error(answer, 400, "IdempotencyParameterMismatch")
+        self.first(501, "PUT", "/old?tagging&versionId=null", tagging("queued"))

@@ -211,11 +211,13 @@ class Transport(RawCase):
 
         status = Path(f"/proc/{self.front.process.pid}/status").read_text()
         self.assertLess(int(status.split("RssAnon:")[1].split()[0]) * 1024, 96 * MIB)
-        # There is a limit on the size of a chunk.
+        # One chunk may be the whole body, as from AWS's SDK for Go, and is not held either.
         headers = {
             "x-amz-decoded-content-length": str(len(body)),
             "x-amz-trailer": "x-amz-checksum-crc32",
         }
-        framed = b"%x\r\n%s" % (len(body), body)
+        crc = base64.b64encode(zlib.crc32(body).to_bytes(4))
+        framed = b"%x\r\n%s\r\n0\r\nx-amz-checksum-crc32:%s\r\n\r\n" % (len(body), body, crc)
         answer = self.signed("PUT", "/a", framed, headers, "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
-        self.assert_error(answer, 400, "EntityTooLarge")
+        self.assertEqual(answer, (200, b""))
+        self.assertLess(self.front.memory(), 96 * MIB)

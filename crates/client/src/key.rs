@@ -64,6 +64,18 @@ impl Key {
         Self { began: Some(Arc::new(began)), ..self }
     }
 
+    /// The same key, for a caller that knows that no earlier call has had it.
+    #[must_use]
+    pub fn unused(self) -> Self {
+        Self { calls: Arc::default(), ..self }
+    }
+
+    /// The same key, for a write that only gets the key's result, and fails if there is none (O-72).
+    #[must_use]
+    pub fn only_to_replay(self) -> Self {
+        self.bound_to(keelhaul_model::limits::FIRST_QUESTION)
+    }
+
     /// The same key, for a call that begins now unless it has begun already.
     pub(crate) fn begun(self) -> Self {
         match self.needs_binding() && self.began.is_none() {
@@ -106,6 +118,11 @@ impl Key {
 
     pub(crate) fn begin_call(&self) {
         self.calls.fetch_add(1, SeqCst);
+    }
+
+    /// Takes back the count of a call that has only asked a question.
+    pub(crate) fn end_question(&self) {
+        self.calls.fetch_sub(1, SeqCst);
     }
 
     pub(crate) fn calls(&self) -> u64 {

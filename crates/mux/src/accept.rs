@@ -32,6 +32,9 @@ const MAX_SILENT: u32 = 4096;
 /// to show their credentials. Without this, a reconnect storm could evict its own handshakes.
 const GRACE_FACTOR: u32 = 4;
 
+/// A connection that is silent for so long was not opened for the request that then comes.
+const SILENCE: Duration = Duration::from_millis(200);
+
 /// A connection that has sent its first bytes.
 #[derive(Debug)]
 pub struct Incoming {
@@ -39,7 +42,7 @@ pub struct Incoming {
     pub socket: TcpStream,
     /// Where the peer is.
     pub address: SocketAddr,
-    /// When it was accepted. Connections come in the order of their first bytes, which may differ.
+    /// See [`date_first_bytes`]. Connections come in the order of their first bytes, which may differ.
     pub accepted: Instant,
     /// Keep this for as long as the connection counts against the limit.
     pub permit: Permit,
@@ -136,10 +139,28 @@ async fn first_bytes(
     let Incoming { socket, address, accepted, permit } = incoming;
     tokio::select! {
         biased;
-        readable = socket.readable() => readable.ok().map(|()| (socket, address, accepted)),
+        (readable, accepted) = date_first_bytes(accepted, socket.readable()) => readable.ok().map(|()| (socket, address, accepted)),
         () = permit.evicted() => None,
         () = sleep(timeout) => None,
     }
+}
+
+/// Waits for a connection's `first_bytes`, and gives them a date by which to order connections.
+///
+/// That is when it was `accepted`, since the kernel keeps that order and tasks do not. But one that
+/// has been seen to be silent was opened ahead of its use, and counts from its bytes.
+pub async fn date_first_bytes<T>(
+    accepted: Instant,
+    first_bytes: impl Future<Output = T>,
+) -> (T, Instant) {
+    let mut first_bytes = std::pin::pin!(first_bytes);
+    // A process that was paused can see one timer before it sees its sockets.
+    for _ in 0..2 {
+        if let Ok(found) = tokio::time::timeout(SILENCE / 2, &mut first_bytes).await {
+            return (found, accepted);
+        }
+    }
+    (first_bytes.await, Instant::now())
 }
 
 /// A bound on a number of connections, which makes room by evicting.

@@ -33,7 +33,7 @@ mod state;
 mod stream;
 pub mod task;
 
-pub use accept::{Incoming, Permit, accept, accept_until, accept_within};
+pub use accept::{Incoming, Permit, accept, accept_until, accept_within, date_first_bytes};
 pub use budget::{
     Account, Block, Borrower, Budget, Charge, Lease, LinkMemory, Loan, Page, Quota,
     RESTING_PER_LINK, SharedBlock, Usage, trim_free_pages,

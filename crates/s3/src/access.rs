@@ -28,6 +28,7 @@ use crate::keep_alive::KeepAlive;
 use crate::overwrites::{Overwrite, Overwrites};
 use crate::prefix_url::{PrefixUrl, has_dot_segment};
 use crate::query::{pairs, parameters};
+use crate::retries::Attempt;
 use crate::{body, signed, unsupported, xml_body};
 
 /// All that a URL for a prefix can do. Its methods narrow that.
@@ -110,7 +111,12 @@ impl Access {
     }
 
     /// Verifies `url`, and makes `request` an ordinary one for the same object, with no signature.
-    pub(crate) async fn admit<B>(&self, url: &PrefixUrl, request: &mut Request<B>) -> S3Result<()> {
+    pub(crate) async fn admit<B>(
+        &self,
+        url: &PrefixUrl,
+        request: &mut Request<B>,
+        attempt: &Attempt,
+    ) -> S3Result<()> {
         let account = self.accounts.get(url.access_key())?;
         url.verify(&account.key, request.method())?;
         let follows = url.delivery().follow && request.method() == Method::GET;
@@ -124,7 +130,7 @@ impl Access {
         let overwrite = arrival.map(|it| self.overwrites.begin(url.id(), url.ordinary_path(), *it));
         let admitted =
             ByPrefixUrl { accounts: self.accounts.clone(), account, url: url.clone(), overwrite };
-        admitted.check_in_force().await?;
+        admitted.check_in_force().await.map_err(|error| attempt.unless_denied(error))?;
         let query = request.uri().query().map(|it| format!("?{it}")).unwrap_or_default();
         let uri = Uri::try_from(url.ordinary_path() + &query);
         *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI))?;
@@ -229,14 +235,22 @@ impl S3Auth for Access {
 impl S3Access for Access {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         let head = Head::take(request);
-        let account = self.account(request, &head).await?;
+        let mut account = self.account(request, &head).await?;
+        let attempt: Attempt =
+            request.extensions_mut().get().cloned().ok_or_else(|| s3_error!(InternalError))?;
         unsupported::check(request.s3_op().name(), request.method(), &head.headers, &head.uri)?;
         if encryption::is_asked(&head.headers, &head.uri) {
             Box::pin(encryption::expect(
                 &account,
                 request.s3_path().get_bucket_name().unwrap_or_default(),
             ))
-            .await?;
+            .await
+            .map_err(|error| attempt.unless_denied(error))?;
+        }
+        if let S3Path::Object { bucket, key } = request.s3_path()
+            && attempt.is_keyed
+        {
+            account = Box::pin(account.that_knows(&attempt, (bucket, key))).await;
         }
         let is_object = ["PostObject", "PutObject", "UploadPart"].contains(&request.s3_op().name());
         if [Method::POST, Method::PUT].contains(request.method()) && !is_object {

@@ -17,6 +17,7 @@ use crate::clients::{ClientLease, Clients};
 use crate::error::to_s3;
 use crate::hashing::Hashers;
 use crate::keys::AccessKey;
+use crate::retries::Attempt;
 use crate::settings::{Settings, SettingsCache};
 use crate::setup_error::Error;
 use crate::{intake, prefix_url};
@@ -41,6 +42,8 @@ pub(crate) struct Account {
     pub(crate) hashers: Arc<Hashers>,
     clients: Clients,
     settings: SettingsCache,
+    /// Of a derived pair: the same under the label of its own name, which its keys had up to `195dfb0a`.
+    by_name: Option<Arc<Self>>,
 }
 
 impl Accounts {
@@ -113,24 +116,57 @@ impl Account {
         budget: &Budget,
         hashers: Arc<Hashers>,
     ) -> Arc<Self> {
-        let mut config = config.clone();
+        // Access keys that share a token must not see each other's idempotency keys (P3.f). The
+        // config's own label is left out, because every front must know a key's earlier writes.
+        let labelled = |name| {
+            Self::labelled(format!("/s3/{name}"), key.clone(), config, budget, hashers.clone())
+        };
+        let by_name = Arc::new(labelled(&*key.access_key));
+        // A derived pair gets another name whenever its token is renewed.
+        match key.is_derived() {
+            true => Arc::new(Self { by_name: Some(by_name), ..labelled("") }),
+            false => by_name,
+        }
+    }
+
+    fn labelled(
+        label: String,
+        key: AccessKey,
+        config: &keelhaul_client::Config,
+        budget: &Budget,
+        hashers: Arc<Hashers>,
+    ) -> Self {
+        let mut config = keelhaul_client::Config { label, ..config.clone() };
         if let Some(token) = &key.token {
             (config.token, config.token_file) = (token.clone(), None);
         }
-        // Access keys that share a token must not see each other's idempotency keys (P3.f). The
-        // config's own label is left out, because every front must know a key's earlier writes.
-        config.label = format!("/s3/{}", key.access_key);
         let allowance = Arc::new(Semaphore::new(intake::allowance_of_a_key(config.memory)));
         let tenant = prefix_url::tenant_of(&config.token);
         let clients = Clients::new(config, budget.clone());
-        Arc::new(Self {
+        Self {
             key,
             allowance,
             tenant,
             hashers,
             clients,
             settings: SettingsCache::default(),
-        })
+            by_name: None,
+        }
+    }
+
+    /// The account under whose label an earlier attempt has left its result, or else this one.
+    pub(crate) async fn that_knows(
+        self: Arc<Self>,
+        attempt: &Attempt,
+        at: (&str, &str),
+    ) -> Arc<Self> {
+        if let Some(by_name) = &self.by_name
+            && let Ok(client) = by_name.clients.lease()
+            && attempt.has_result(&client, at).await
+        {
+            return by_name.clone();
+        }
+        self
     }
 
     /// This waits for one connection, so a gateway that is down delays nothing.

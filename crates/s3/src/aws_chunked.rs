@@ -19,9 +19,6 @@ use crate::keys::{AccessKey, hex};
 use crate::presign;
 use crate::region::Authorization;
 
-/// Far more than any client sends. A larger size is more likely to be damage.
-const MAX_CHUNK_BYTES: usize = 32 << 20;
-
 /// The most that a chunk's first line may have, or all the trailers together.
 const MAX_TEXT_BYTES: usize = 1024;
 
@@ -96,9 +93,7 @@ impl Decoder {
         };
         self.left = usize::from_str_radix(size, 16).map_err(|_| malformed())?;
         self.signature = Some(signature.to_owned());
-        if self.left > MAX_CHUNK_BYTES {
-            return Err(s3_error!(EntityTooLarge, "A chunk may not exceed 32 MiB."));
-        }
+
         Ok(())
     }
 

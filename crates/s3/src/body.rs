@@ -21,7 +21,7 @@ use crate::access::ByPrefixUrl;
 use crate::accounts::Account;
 use crate::aws_chunked::{self, Trailer, bad_trailer};
 use crate::checksum::{self, Algorithm, Checksum, Hasher};
-use crate::detail::Detail;
+use crate::detail::{Detail, Found};
 use crate::error::{custom, to_s3};
 use crate::hashing::Md5;
 use crate::headers;
@@ -168,6 +168,7 @@ pub(crate) struct Body {
     end: Option<S3Result<()>>,
     /// See [`Detail::based_on`].
     based_on: Option<u64>,
+    found: Option<Found>,
     pub(crate) order: Order,
     /// The URL that it came by, until that has been checked again at the body's end. Its holder
     /// could otherwise keep a put open, and end it long after the URL had been revoked.
@@ -179,7 +180,6 @@ pub(crate) enum Order {
     Any,
     Waiting(Overwrite),
     Next(CommitPermit),
-    Overtaken,
 }
 
 impl Body {
@@ -249,6 +249,7 @@ impl Body {
             current: Bytes::new(),
             end: None,
             based_on: None,
+            found: None,
             order: Order::Any,
             url: None,
         }
@@ -262,9 +263,9 @@ impl Body {
         Self { url: url.map(Box::new), ..self }
     }
 
-    /// Notes the version that a part is copied from, if that is of the object which it is for.
-    pub(crate) fn based_on(self, based_on: Option<u64>) -> Self {
-        Self { based_on, ..self }
+    /// Notes what a part is copied from.
+    pub(crate) fn of_source(self, based_on: Option<u64>, found: Option<Found>) -> Self {
+        Self { based_on, found, ..self }
     }
 
     /// Reads the whole body, only to learn its digests.
@@ -289,7 +290,7 @@ impl Body {
 
     fn describe(&self) -> Tag {
         let mut detail = Detail::new(self.checksum(), &[]);
-        detail.based_on = self.based_on;
+        (detail.based_on, detail.found) = (self.based_on, self.found);
         detail.into_tag(self.etag())
     }
 
@@ -337,14 +338,17 @@ impl Source for &mut Body {
             (self.end, self.url) = (Some(Box::pin(url.check_in_force()).await), None);
         }
         if let (Some(Ok(())), Order::Waiting(overwrite)) = (&self.end, &self.order) {
-            self.order = overwrite.permit().await.map_or(Order::Overtaken, Order::Next);
+            match overwrite.permit().await {
+                Ok(permit) => self.order = Order::Next(permit),
+                Err(error) => self.end = Some(Err(error)),
+            }
         }
-        match (&self.end, &self.order) {
+        match &self.end {
             // What came before the cut may be worth resuming from. After any other failure it is not.
-            (Some(Err(error)), _) if *error.code() == S3ErrorCode::IncompleteBody => {
+            Some(Err(error)) if *error.code() == S3ErrorCode::IncompleteBody => {
                 Err(io::ErrorKind::UnexpectedEof.into())
             }
-            (Some(Err(_)), _) | (_, Order::Overtaken) => Err(io::ErrorKind::InvalidData.into()),
+            Some(Err(_)) => Err(io::ErrorKind::InvalidData.into()),
             _ => Ok(self.current.len() as u64),
         }
     }

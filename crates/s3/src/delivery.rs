@@ -10,7 +10,7 @@ use wildmatch::WildMatch;
 
 use crate::setup_error::Error;
 
-/// A request waits on after its client has left, since a half-closed connection may still be read.
+/// Each request that waits has one of the front's places, and a stream of a gateway's.
 const MAX_WAIT: Duration = Duration::from_mins(10);
 
 /// It is in every request's path, of which proxies take 8 KiB.

@@ -25,9 +25,24 @@ pub(crate) struct Detail {
     /// Of an upload that was begun with a condition: how its id ends. See [`crate::upload_id`].
     #[prost(string, tag = "5")]
     pub(crate) id_suffix: String,
-    /// Of an upload that was begun with a retention, and of its object, for a repeated completion.
+    /// Of an upload that was begun with a retention. Up to `195dfb0a`, the cluster kept none for it.
     #[prost(uint64, optional, tag = "6")]
     pub(crate) retain_until_ms: Option<u64>,
+    /// Of a part that was copied with neither a condition nor a version's id.
+    #[prost(message, optional, tag = "7")]
+    pub(crate) found: Option<Found>,
+}
+
+/// The whole object that a part's source turned out to be.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Found {
+    /// A digest of its bucket and name.
+    #[prost(fixed64, tag = "1")]
+    pub(crate) name: u64,
+    #[prost(fixed64, tag = "2")]
+    pub(crate) checksum: u64,
+    #[prost(uint64, tag = "3")]
+    pub(crate) size: u64,
 }
 
 /// Neighbouring parts of one size.

@@ -21,13 +21,18 @@ pub(crate) struct Drain {
     pub(crate) announced: CancellationToken,
     /// New connections are refused.
     pub(crate) refusing: CancellationToken,
-    /// Idle connections are closed.
-    pub(crate) closing: CancellationToken,
 }
 
 impl Drain {
     pub(crate) fn new(announced: CancellationToken) -> Self {
-        Self { announced, refusing: CancellationToken::new(), closing: CancellationToken::new() }
+        Self { announced, refusing: CancellationToken::new() }
+    }
+
+    /// Waits until a connection that is idle from now on is to be closed. One that has more
+    /// requests behind its present one is not idle.
+    pub(crate) async fn last_call(&self) {
+        self.refusing.cancelled().await;
+        sleep(LAST_CALL).await;
     }
 
     /// Goes through the stages after the first, until the last connection has been `served`.
@@ -36,9 +41,7 @@ impl Drain {
         let stages = async {
             sleep(delay).await;
             self.refusing.cancel();
-            sleep(LAST_CALL).await;
-            self.closing.cancel();
-            sleep(FINISHING_TIME).await;
+            sleep(LAST_CALL + FINISHING_TIME).await;
             tracing::warn!("stopping with requests under way");
         };
         tokio::select! {

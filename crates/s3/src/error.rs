@@ -50,6 +50,10 @@ pub(crate) fn condition_failed() -> S3Error {
     s3_error!(PreconditionFailed, "At least one of the pre-conditions you specified did not hold")
 }
 
+pub(crate) fn key_reused(message: String) -> S3Error {
+    custom(StatusCode::BAD_REQUEST, "IdempotencyParameterMismatch", message)
+}
+
 /// S3 clients retry a 500 or a 503, and take any other status to mean that nothing happened.
 pub(crate) fn to_s3(error: Error) -> S3Error {
     // S3 answers an If-Match that finds no object with a 404.
@@ -74,9 +78,7 @@ pub(crate) fn to_s3(error: Error) -> S3Error {
         ErrorKind::BadRange => Code::InvalidRange,
         ErrorKind::PartMismatch => Code::InvalidPart,
         ErrorKind::SizeMismatch => Code::IncompleteBody,
-        ErrorKind::KeyReused => {
-            return custom(StatusCode::BAD_REQUEST, "IdempotencyParameterMismatch", message);
-        }
+        ErrorKind::KeyReused => return key_reused(message),
         ErrorKind::StorageFull if error.is_over_quota() => {
             return custom(StatusCode::FORBIDDEN, "QuotaExceeded", message);
         }

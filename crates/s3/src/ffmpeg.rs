@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use http::header::{CONNECTION, EXPECT, TRANSFER_ENCODING, USER_AGENT};
-use http::{Method, Request};
+use http::{Method, Request, StatusCode};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::prefix_url;
@@ -33,9 +33,14 @@ pub(crate) fn ignores_answer<B>(request: &Request<B>) -> bool {
         && version().is_some_and(|version| VERSIONS.contains(&version))
 }
 
+/// Whether a put has been saved, or has been overtaken by a later one that has.
+pub(crate) fn is_no_news(status: StatusCode) -> bool {
+    status.is_success() || status == StatusCode::CONFLICT
+}
+
 /// A socket that discards what is written to it while `is_muted`.
 pub(crate) struct MutedSocket<'a, S> {
-    pub(crate) socket: &'a mut S,
+    pub(crate) socket: S,
     pub(crate) is_muted: &'a AtomicBool,
 }
 

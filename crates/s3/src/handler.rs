@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::access::Access;
 use crate::access_log::{Refusals, Sender};
 use crate::accounts::{Account, Accounts};
-use crate::api::{Api, Posted};
+use crate::api::{Api, Posted, VersionRows};
 use crate::config::Config;
 use crate::cors::CrossOrigin;
 use crate::domain::{Domain, Scheme};
@@ -28,9 +28,11 @@ use crate::head::{self, FirstPass};
 use crate::intake::{self, INTAKE, Intake, MAX_DOCUMENT_BYTES};
 use crate::keep_alive::KeepAlive;
 use crate::metrics::Metrics;
+use crate::overwrites::Arrival;
 use crate::prefix_url::{self, PrefixUrl};
 use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
+use crate::retries::Attempt;
 use crate::{encryption, headers, region, signed};
 
 pub(crate) struct Handler {
@@ -171,9 +173,12 @@ impl Handler {
         url: Option<S3Result<PrefixUrl>>,
         intake: &Arc<Intake>,
     ) -> S3Result<HttpResponse> {
+        let began = request.extensions().get().map_or_else(Instant::now, |it: &Arrival| it.sent_by);
+        let attempt = Attempt::of(request.method(), request.headers(), request.uri(), began.into());
         if let Some(url) = url.transpose()? {
-            self.access.admit(&url, &mut request).await?;
+            self.access.admit(&url, &mut request, &attempt).await?;
         }
+        request.extensions_mut().insert(attempt);
         headers::check(request.method(), request.headers())?;
         signed::check_cost(request.headers(), request.uri())?;
         region::normalize(&mut request, &self.access.accounts)?;
@@ -252,6 +257,9 @@ fn common_headers(id: u64) -> [(HeaderName, HeaderValue); 3] {
 fn amend(answer: &mut HttpResponse, uri: &Uri, (id, path): (u64, &str)) {
     if let Some(posted) = answer.extensions_mut().remove::<Posted>() {
         posted.locate(answer);
+    }
+    if let Some(rows) = answer.extensions_mut().remove::<VersionRows>() {
+        rows.insert_in(answer);
     }
     let status = answer.status();
     if status == StatusCode::OK && answer.headers().contains_key(CONTENT_RANGE) {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::setup_error::Error;
 
+const NAME_DIGITS: usize = 18;
+
 /// A pair of S3 credentials.
 #[derive(Clone, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
@@ -28,10 +30,16 @@ impl AccessKey {
         let key = hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes());
         let derive = |purpose: &str| hex(hmac::sign(&key, purpose.as_bytes()).as_ref());
         Self {
-            access_key: format!("KH{}", derive("S3 access key")[..18].to_uppercase()),
+            access_key: format!("KH{}", derive("S3 access key")[..NAME_DIGITS].to_uppercase()),
             secret_key: derive("S3 secret key")[..40].to_owned(),
             token: Some(token.to_owned()),
         }
+    }
+
+    /// Whether it is named as a derived pair is. A topology gives such a pair a narrower token than its source.
+    pub(crate) fn is_derived(&self) -> bool {
+        let digits = self.access_key.strip_prefix("KH").unwrap_or_default();
+        digits.len() == NAME_DIGITS && digits.bytes().all(|it| it.is_ascii_hexdigit())
     }
 
     /// The lines of shell that point S3 clients at `endpoint` with this pair.

@@ -3,7 +3,7 @@
 //! It is an application of the client library, and keeps no state, so any instance can take any
 //! request. Bodies stream through it in both directions. `docs/guide/s3.md` says what it supports.
 //!
-//! A request passes through `server` (connections), `handler` (HTTP, CORS and URLs for a prefix),
+//! A request passes through `server`, `connection`, `handler` (HTTP, CORS and URLs for a prefix),
 //! the `s3s` crate (signatures and parsing: see `head`), `access` (whose rights it has),
 //! `unsupported` (what is refused outright), and then `api`.
 
@@ -17,6 +17,7 @@ mod checksum;
 mod clients;
 mod conditions;
 mod config;
+mod connection;
 mod content_type;
 mod cors;
 mod delivery;
@@ -36,14 +37,17 @@ mod intake;
 mod interim;
 mod keep_alive;
 mod keys;
+mod lull;
 mod metadata;
 mod metrics;
 mod overwrites;
+mod parameters;
 mod policy;
 mod prefix_url;
 mod presign;
 mod query;
 mod region;
+mod retries;
 mod server;
 mod settings;
 mod setup_error;

@@ -4,13 +4,13 @@
 //! an answer. Left alone, those puts commit in any order, and an early playlist often stays.
 //!
 //! A put that stalls must not hold up a later one (P5.e), so none waits for another's body. Those
-//! whose bodies have ended commit one at a time. One that a later put has overtaken is not stored,
-//! and succeeds: the two overlapped, so it counts as written and at once replaced.
+//! whose bodies have ended commit one at a time. One that a later put has overtaken is refused.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use s3s::{S3Result, s3_error};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
@@ -42,6 +42,8 @@ pub(crate) struct Overwrites(Mutex<HashMap<(u64, String), Weak<LastCommit>>>);
 pub(crate) struct Overwrite {
     last: Arc<LastCommit>,
     arrival: Arrival,
+    /// A condition must be tested, and a key may have a result, so the cluster judges such a put.
+    pub(crate) is_never_refused: bool,
 }
 
 /// The right to commit a name next.
@@ -59,20 +61,27 @@ impl Overwrites {
         let entry = names.entry((url_id, path)).or_default();
         let last = entry.upgrade().unwrap_or_default();
         *entry = Arc::downgrade(&last);
-        Overwrite { last, arrival }
+        Overwrite { last, arrival, is_never_refused: false }
     }
 }
 
 impl Overwrite {
-    /// Waits for the commits that are under way. Gives `None` if this put has been overtaken.
-    pub(crate) async fn permit(&self) -> Option<CommitPermit> {
+    /// Waits for the commits that are under way. Fails if this put has been overtaken.
+    pub(crate) async fn permit(&self) -> S3Result<CommitPermit> {
         let last = self.last.clone().lock_owned().await;
         let Arrival { order, sent_by } = self.arrival;
         // On an old connection, this put may have been sent after a reader saw the last commit, and
         // must then replace it (P4).
         let overtook = |it: &Commit| it.order > order && it.began > sent_by;
+        let order = last.as_ref().map_or(order, |it| it.order.max(order));
         let commit = Commit { order, began: Instant::now() };
-        (!last.as_ref().is_some_and(overtook)).then_some(CommitPermit(last, commit))
+        if !self.is_never_refused && last.as_ref().is_some_and(overtook) {
+            return Err(s3_error!(
+                OperationAborted,
+                "A later put of this name has been saved, so this one is not."
+            ));
+        }
+        Ok(CommitPermit(last, commit))
     }
 }
 
@@ -97,11 +106,11 @@ mod tests {
         };
         let (stalled, second, third) = (begin(1), begin(2), begin(3));
         second.permit().await.unwrap().committed();
-        assert!(stalled.permit().await.is_none());
+        assert!(stalled.permit().await.is_err());
         // What the third writes can be read before the front hears that it has committed.
         let committing = third.permit().await.unwrap();
         let on_an_old_connection = begin(0);
         committing.committed();
-        assert!(on_an_old_connection.permit().await.is_some());
+        assert!(on_an_old_connection.permit().await.is_ok());
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use keelhaul_client::{BucketInfo, BucketSettings, Result};
+use futures::TryFutureExt;
+use keelhaul_client::{BucketInfo, BucketSettings, ErrorKind, Result};
 use keelhaul_model::limits::SETTINGS_LEASE;
 use parking_lot::Mutex;
 use s3s::dto::CORSConfiguration;
@@ -67,12 +68,20 @@ pub(crate) struct SettingsCache {
 }
 
 impl SettingsCache {
-    pub(crate) async fn get(
+    pub(crate) async fn get<F: Future<Output = Result<BucketSettings>>>(
         &self,
         bucket: &str,
-        fetch: impl AsyncFnOnce() -> Result<BucketSettings>,
+        fetch: impl Fn() -> F,
     ) -> Result<Arc<Settings>> {
-        self.settings.get(bucket, async || Ok(Settings::new(bucket, &fetch().await?))).await
+        let read = || fetch().map_ok(|stored| Settings::new(bucket, &stored));
+        let (asked, lease) = (Instant::now(), self.settings.lease(bucket, None));
+        match lease.get(&read).await {
+            // Making a bucket waits for no lease, so only a later read shows that there is none.
+            Err(error) if error.kind() == ErrorKind::BucketNotFound && lease.began < asked => {
+                self.settings.lease(bucket, Some(asked)).get(&read).await
+            }
+            found => found,
+        }
     }
 
     /// Whether the bucket's settings are worth reading. However many names are asked about that do
@@ -87,8 +96,8 @@ impl SettingsCache {
         if self.last_listed.lock().contains(bucket) {
             return Ok(true);
         }
-        let list = async || Ok(list().await?.into_iter().map(|it| it.name).collect());
-        let names = self.listing.get("", list).await?;
+        let list = || async { Ok(list().await?.into_iter().map(|it| it.name).collect()) };
+        let names = self.listing.lease("", None).get(list).await?;
         *self.last_listed.lock() = names.clone();
         Ok(names.contains(bucket))
     }
@@ -99,7 +108,7 @@ impl SettingsCache {
 struct Leases<T>(Mutex<HashMap<String, Arc<Lease<T>>>>);
 
 struct Lease<T> {
-    ends: Instant,
+    began: Instant,
     value: OnceCell<Result<Arc<T>>>,
 }
 
@@ -109,26 +118,30 @@ impl<T> Default for Leases<T> {
     }
 }
 
-impl<T> Leases<T> {
-    async fn get(&self, key: &str, read: impl AsyncFnOnce() -> Result<T>) -> Result<Arc<T>> {
+impl<T> Lease<T> {
+    async fn get<F: Future<Output = Result<T>>>(&self, read: impl FnOnce() -> F) -> Result<Arc<T>> {
         // Boxed, so that the many requests that find the value here do not carry room for it.
         let read = || Box::pin(async { read().await.map(Arc::new) });
-        self.lease(key).value.get_or_init(read).await.clone()
+        self.value.get_or_init(read).await.clone()
     }
+}
 
-    fn lease(&self, key: &str) -> Arc<Lease<T>> {
+impl<T> Leases<T> {
+    /// One that has not ended, and did not begin before `since`.
+    fn lease(&self, key: &str, since: Option<Instant>) -> Arc<Lease<T>> {
         let (mut leases, now) = (self.0.lock(), Instant::now());
-        if let Some(lease) = leases.get(key).filter(|lease| now < lease.ends) {
+        let lasts = |lease: &Lease<T>| now < lease.began + SETTINGS_LEASE;
+        if let Some(lease) = leases.get(key).filter(|it| lasts(it) && Some(it.began) >= since) {
             return lease.clone();
         }
         // Only keys that were asked for within one lease make the table grow.
         if leases.len() == leases.capacity() {
-            leases.retain(|_, lease| now < lease.ends);
+            leases.retain(|_, lease| lasts(lease));
             // As much room again, so that this is rare.
             let live = leases.len();
             leases.reserve(live);
         }
-        let lease = Arc::new(Lease { ends: now + SETTINGS_LEASE, value: OnceCell::new() });
+        let lease = Arc::new(Lease { began: now, value: OnceCell::new() });
         leases.insert(key.to_owned(), lease.clone());
         lease
     }

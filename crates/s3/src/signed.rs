@@ -53,11 +53,13 @@ pub(crate) fn check(headers: &HeaderMap, uri: &Uri, is_form: bool) -> S3Result<(
     }
     let is_version_2 = authorization.is_some_and(|text| text.starts_with("AWS "));
     if authorization.is_some() {
-        check_date(headers, is_version_2)?;
+        check_date(headers)?;
     }
     let query: Vec<_> = parameters(uri).collect();
     let is_covered = !(is_form || is_version_2 || query.iter().any(|it| it.0 == "signature"));
-    check_query(headers, &query, is_covered)
+    // None of a form's headers is signed, so none can vouch for a parameter.
+    let none = HeaderMap::new();
+    check_query(if is_form { &none } else { headers }, &query, is_covered)
 }
 
 /// The header, if it cannot be read in two ways. `s3s` takes text that is not ASCII, passes over a
@@ -84,13 +86,18 @@ fn check_listed(headers: &HeaderMap, signed: &str) -> S3Result<()> {
     }
 }
 
-fn check_date(headers: &HeaderMap, is_version_2: bool) -> S3Result<()> {
-    let text = headers.get("x-amz-date").or(headers.get(DATE)).and_then(|it| it.to_str().ok());
-    let date = text.and_then(|text| match is_version_2 {
+/// When a request whose signature is in its headers says that it was signed.
+pub(crate) fn date(headers: &HeaderMap) -> Option<OffsetDateTime> {
+    let text = headers.get("x-amz-date").or(headers.get(DATE))?.to_str().ok()?;
+    match headers.get(AUTHORIZATION)?.as_bytes().starts_with(b"AWS ") {
         true => headers::date(text).map(Into::into),
         false => version_4_date(text),
-    });
-    let date = date.ok_or_else(|| s3_error!(AccessDenied, "The request has no valid date."))?;
+    }
+}
+
+fn check_date(headers: &HeaderMap) -> S3Result<()> {
+    let date =
+        date(headers).ok_or_else(|| s3_error!(AccessDenied, "The request has no valid date."))?;
     if (OffsetDateTime::now_utc() - date).abs() > MAX_SKEW {
         return Err(s3_error!(RequestTimeTooSkewed));
     }

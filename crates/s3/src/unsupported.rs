@@ -100,64 +100,6 @@ const DIGESTS: &[&str] =
 const HEADERS_ONLY: &[&str] =
     &["x-amz-bucket-object-lock-enabled", "x-amz-metadata-directive", "x-amz-tagging"];
 
-/// What `s3s` takes a write for if it does not know its sub-resource.
-const DEFAULT_WRITES: &[&str] =
-    &["CopyObject", "CreateBucket", "DeleteBucket", "DeleteObject", "PutObject"];
-
-/// The beginnings of the only parameters that those may have: signatures, copies of headers, and
-/// what is meant for a log.
-const OF_WRITES: &[&str] =
-    &["awsaccesskeyid", "cache-control", "content-", "expires", "response-", "signature", "x-"];
-
-/// `s3s` takes a get for that of an object if it does not know its sub-resource, or not on an
-/// object. S3 ignores any other parameter, and pages add them to get past a cache.
-const SUB_RESOURCES: &[&str] = &[
-    "abac",
-    "accelerate",
-    "analytics",
-    "annotation",
-    "attributes",
-    "cors",
-    "delete",
-    "encryption",
-    "intelligent-tiering",
-    "inventory",
-    "lifecycle",
-    "location",
-    "logging",
-    "metadataconfiguration",
-    "metadatatable",
-    "metrics",
-    "notification",
-    "object-lock",
-    "ownershipcontrols",
-    "policy",
-    "policystatus",
-    "publicaccessblock",
-    "replication",
-    "requestpayment",
-    "restore",
-    "select",
-    "session",
-    "uploads",
-    "versioning",
-    "versions",
-    "website",
-];
-
-/// Parameters of a list that may be empty. S3 keeps giving buckets new sub-resources, so any other
-/// word with no value is taken for one.
-const MAY_BE_EMPTY: &[&str] = &[
-    "continuation-token",
-    "delimiter",
-    "encoding-type",
-    "marker",
-    "max-keys",
-    "prefix",
-    "start-after",
-    "versionid",
-];
-
 /// What a write heeds in a query as it does in a header, so that the two must agree.
 const IN_EITHER: &[&str] = &["x-amz-acl", USER_PREFIX];
 
@@ -187,9 +129,8 @@ pub(crate) fn check(
                 "{name} must be in a header, and the same in the query."
             ));
         }
-        check_parameter(operation, (&name, &value))?;
     }
-    Ok(())
+    crate::parameters::check(operation, is_write, uri)
 }
 
 /// Whether a header, or a field of that name, is one that a write must never ignore.
@@ -239,28 +180,8 @@ pub(crate) fn is_checksum(name: &str) -> bool {
     name.strip_prefix("x-amz-checksum-").is_some_and(|kind| Algorithm::parse(kind).is_ok())
 }
 
-fn begins_as(name: &str, beginnings: &[&str]) -> bool {
+pub(crate) fn begins_as(name: &str, beginnings: &[&str]) -> bool {
     beginnings.iter().any(|it| name.starts_with(it))
-}
-
-fn check_parameter(operation: &str, (name, value): (&str, &str)) -> S3Result<()> {
-    let is_known = match name {
-        _ if operation == "GetObject" => !value.is_empty() || !SUB_RESOURCES.contains(&name),
-        _ if operation == "ListObjects" => {
-            let is_word = name.chars().all(|it| it.is_ascii_alphabetic() || it == '-');
-            !value.is_empty()
-                || !is_word
-                || MAY_BE_EMPTY.contains(&name)
-                || begins_as(name, OF_WRITES)
-        }
-        _ if !DEFAULT_WRITES.contains(&operation) => true,
-        "partnumber" | "uploadid" => {
-            return Err(s3_error!(InvalidArgument, "A part needs partNumber and uploadId."));
-        }
-        "versionid" => operation == "DeleteObject" || value.is_empty(),
-        _ => begins_as(name, OF_WRITES),
-    };
-    is_known.then_some(()).ok_or_else(|| s3_error!(NotImplemented, "?{name} is not supported."))
 }
 
 /// Whether `AES256` is supported depends on the cluster, which the caller asks.

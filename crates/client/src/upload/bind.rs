@@ -45,6 +45,6 @@ impl Client {
                 Err(fault) => question.recover(exchange, fault).await?,
             }
         }
-        Ok(question.key().cloned())
+        Ok(question.key().cloned().inspect(Key::end_question))
     }
 }

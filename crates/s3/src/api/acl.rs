@@ -1,6 +1,7 @@
 //! Access control lists. A bucket is private or `public-read`, and an object has no list of its own.
 
 use http::StatusCode;
+use keelhaul_client::Key;
 use s3s::dto::{
     AccessControlPolicy, GetBucketAclInput, GetBucketAclOutput, GetObjectAclInput,
     GetObjectAclOutput, Grant, Grantee, Permission, PutBucketAclInput, PutBucketAclOutput,
@@ -72,20 +73,24 @@ pub(super) async fn check_acl<T>(
     match expect(caller, (bucket, name), &acl).await {
         Ok(()) => Ok(()),
         Err(error) if acl != PUBLIC_READ && *error.code() == S3ErrorCode::NoSuchBucket => Ok(()),
-        Err(error) => Err(caller.unless_resent(error)),
+        Err(error) => Err(caller.attempt.unless_resent(error)),
     }
 }
 
 /// The same for a put or a copy. Its key may have a result from before the bucket changed, which the
-/// cluster will give, and write nothing.
+/// cluster will give, and write nothing. Returns the key for the write.
 pub(super) async fn check_acl_unless_replayed<T>(
     caller: &Caller,
-    (bucket, name): (&str, &str),
+    at: (&str, &str),
     request: &S3Request<T>,
-) -> S3Result<()> {
-    match check_acl(caller, (bucket, name), request).await {
-        Err(_) if caller.has_result(bucket, name).await => Ok(()),
-        checked => checked,
+) -> S3Result<Option<Key>> {
+    let key = caller.attempt.key();
+    match check_acl(caller, at, request).await {
+        // The result may have expired by the time that the body has come.
+        Err(_) if caller.attempt.has_result(&caller.client, at).await => {
+            Ok(key.map(Key::only_to_replay))
+        }
+        checked => checked.map(|()| key),
     }
 }
 

@@ -26,7 +26,7 @@ pub(super) async fn create_bucket(
     let is_public = acl.is_some_and(|it| it.as_str() == PUBLIC_READ);
     let has_lock = object_lock_enabled_for_bucket == Some(true);
     // A repeat could publish a bucket that has since been made private, or lock a later one.
-    if (is_public || has_lock) && caller.key.is_some() {
+    if (is_public || has_lock) && caller.attempt.is_keyed {
         return Err(s3_error!(NotImplemented, "A bucket's ACL or lock takes no Idempotency-Key."));
     }
     if is_public {
@@ -35,7 +35,8 @@ pub(super) async fn create_bucket(
     if has_lock {
         caller.account.require(&[Verb::Delete], &bucket, "")?;
     }
-    let options = BucketOptions { key: caller.key.clone(), feed: false };
+    let key = caller.attempt.key().filter(|_| !is_public && !has_lock);
+    let options = BucketOptions { key, feed: false };
     caller.client.create_bucket_with(&bucket, options).await.map_err(to_s3)?;
     // From here on, any 4xx would say that nothing had happened.
     if has_lock {
@@ -62,7 +63,7 @@ pub(super) async fn delete_bucket(
 ) -> S3Result<DeleteBucketOutput> {
     caller
         .client
-        .delete_bucket_with(&request.input.bucket, caller.key.clone())
+        .delete_bucket_with(&request.input.bucket, caller.attempt.key())
         .await
         .map_err(to_s3)?;
     Ok(DeleteBucketOutput::default())

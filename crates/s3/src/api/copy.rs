@@ -3,8 +3,9 @@
 
 use http::HeaderMap;
 use keelhaul_client::{
-    Condition, CopyOptions, Download, GetOptions, Metadata, ObjectInfo, Range, Tag,
+    Condition, CopyOptions, Download, ErrorKind, GetOptions, Metadata, ObjectInfo, Range, Tag,
 };
+use keelhaul_model::etag_digest;
 use md5::{Digest, Md5};
 use prost::Message;
 use s3s::dto::{
@@ -16,12 +17,12 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use super::acl::check_acl_unless_replayed;
 use super::caller::Caller;
 use super::multipart::{prepare_part, store_part, upload};
-use super::retention;
 use super::version_id::{self, Target};
+use super::{ROUNDS, retention};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, with_checksum};
 use crate::conditions::{self, Preconditions, Verdict};
-use crate::detail::checksum_of;
+use crate::detail::{Found, checksum_of};
 use crate::error::{condition_failed, to_s3};
 use crate::etag;
 use crate::headers::{self, COPY_SOURCE};
@@ -80,12 +81,12 @@ pub(super) async fn copy_object(
         true => Some(Tags::from_headers(&request.headers)?),
         false => None,
     };
-    check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
-    let until_ms = retention::asked(caller, (&input.bucket, &input.key), &request).await?;
-    let (condition, input) = (conditions::for_write(&request.headers)?, request.input);
+    let retention = retention::asked(caller, (&input.bucket, &input.key), &request).await?;
+    let condition = conditions::for_write(&request.headers)?;
     let (from, to) =
         (Original::new(caller, &request.headers).await?, (&*input.bucket, &*input.key));
-    let algorithm = input.checksum_algorithm.map(|it| Algorithm::parse(it.as_str())).transpose()?;
+    let algorithm =
+        input.checksum_algorithm.as_ref().map(|it| Algorithm::parse(it.as_str())).transpose()?;
     let changes_nothing = metadata.is_none() && tags.is_none() && algorithm.is_none();
     if from.is(to) && from.version_id.is_none() && changes_nothing {
         return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
@@ -99,37 +100,67 @@ pub(super) async fn copy_object(
         sent.map(|(name, value)| [name.as_ref(), &b":"[..], value.as_bytes()].concat()).collect();
     asked.sort();
     asked.extend(metadata.as_ref().map(Message::encode_to_vec));
-    let (key, purpose) = (caller.key.clone(), Some(purpose(&asked)));
-    let mut options = CopyOptions { key, condition, metadata, purpose, ..CopyOptions::default() };
-    options.source_version_id = from.version_id;
-    let source = from.target().head(caller).await.map_err(unless_marker);
-    let copy_source_version_id = source.as_ref().ok().and_then(|it| from.target().shown(it));
+    let (purpose, source_version_id) = (Some(purpose(&asked)), from.version_id);
+    let asked = CopyOptions {
+        condition,
+        metadata,
+        purpose,
+        retention,
+        source_version_id,
+        ..CopyOptions::default()
+    };
+    for _ in 0..ROUNDS {
+        let key = check_acl_unless_replayed(caller, to, &request).await?;
+        let options = examine(
+            caller,
+            &from,
+            CopyOptions { key, ..asked.clone() },
+            (tags.as_ref(), algorithm),
+        )
+        .await?;
+        match caller.client.copy_and_describe((&from.bucket, &from.name), to, options).await {
+            // Every round of a repeat has one key, and leaves each refusal to the cluster.
+            Err(error)
+                if error.cause_kind() == ErrorKind::SourceChanged
+                    && (caller.attempt.may_be_repeat || !error.is_outcome_unknown()) => {}
+            copy => {
+                return Ok(copied(
+                    &from,
+                    &from.target().explain(caller, copy).await.map_err(unless_marker)?,
+                ));
+            }
+        }
+    }
+    Err(s3_error!(ServiceUnavailable, "The source keeps changing."))
+}
 
-    // The gateway reads the source again, and must find the one that was examined. With a key, a
-    // refusal is left to it, so that the key gets a result, or gives the one that it has (O-70).
-    match source {
+/// Completes `options` by what the source is now. The gateway reads it again, and must find the same.
+/// A repeat's refusal is left to it, so that the key gets a result, or gives the one that it has (O-70).
+async fn examine(
+    caller: &Caller,
+    from: &Original,
+    mut options: CopyOptions,
+    (tags, algorithm): (Option<&Tags>, Option<Algorithm>),
+) -> S3Result<CopyOptions> {
+    let may_be_repeat = caller.attempt.may_be_repeat;
+    match from.target().head(caller).await.map_err(unless_marker) {
         Ok(source) if from.check(&source).is_ok() => {
             let keeps_some = combine(&mut options.metadata, tags, &source);
             let is_examined = keeps_some || from.conditions.are_given() || algorithm.is_some();
             options.based_on = is_examined.then_some(source.version);
             if let Some(algorithm) = algorithm {
-                options.tag = tag_with(caller, &from, source, algorithm).await?;
+                options.tag = tag_with(caller, from, source, algorithm).await?;
             }
         }
-        Ok(source) if caller.key.is_some() => {
+        Ok(source) if may_be_repeat => {
             options.source_condition = Some(Condition::NotVersion(source.version));
             options.based_on = Some(source.version);
         }
         Ok(_) => return Err(condition_failed()),
-        Err(error) if caller.key.is_some() && is_missing(error.code()) => {
-            options.based_on = Some(0)
-        }
+        Err(error) if may_be_repeat && is_missing(error.code()) => options.based_on = Some(0),
         Err(error) => return Err(error),
     }
-    let copy = caller.client.copy_and_describe((&from.bucket, &from.name), to, options).await;
-    let copy = from.target().explain(caller, copy).await.map_err(unless_marker)?;
-    retention::apply(caller, to, &copy, until_ms).await?;
-    Ok(CopyObjectOutput { copy_source_version_id, ..copied(&copy) })
+    Ok(options)
 }
 
 fn unless_marker(error: S3Error) -> S3Error {
@@ -194,7 +225,11 @@ pub(super) async fn upload_part_copy(
     let is_of_itself = from.is((&input.bucket, &input.key)) && from.version_id.is_none();
     let based_on = is_of_itself.then_some(download.info().version);
     let copy_source_version_id = from.target().shown(download.info());
-    let mut body = Body::copied(&caller.account, download, claims).based_on(based_on);
+    let is_pinned = from.version_id.is_some() || from.conditions.are_given();
+    let ObjectInfo { checksum, size, .. } = *download.info();
+    let name = etag_digest(&format!("{}/{}", from.bucket, from.name));
+    let found = (!is_pinned).then_some(Found { name, checksum, size });
+    let mut body = Body::copied(&caller.account, download, claims).of_source(based_on, found);
     let part = store_part(caller, &upload, input.part_number, &mut body).await?;
     let result = CopyPartResult {
         e_tag: Some(ETag::Strong(body.etag())),
@@ -226,19 +261,15 @@ fn replaces(directive: Option<&str>) -> S3Result<bool> {
 }
 
 /// To S3, metadata and tags are replaced separately, but the cluster replaces both or neither. This
-/// adds to `metadata` what the copy is to keep of its source's, and says whether there was any.
-fn combine(metadata: &mut Option<Metadata>, tags: Option<Tags>, source: &ObjectInfo) -> bool {
-    let (tags, base, keeps_some) = match (tags, metadata.take()) {
-        (None, None) => return false,
-        (Some(tags), Some(given)) => (tags, given, false),
-        (Some(tags), None) => (tags, source.metadata.clone().unwrap_or_default(), true),
-        (None, Some(given)) => {
-            let kept = Tags::of(source.metadata.as_ref());
-            let keeps_some = kept != Tags::default();
-            (kept, given, keeps_some)
-        }
-    };
-    *metadata = Some(tags.stored_in(base));
+/// adds to `metadata` what the copy is to keep of its source's, and says whether it keeps either.
+fn combine(metadata: &mut Option<Metadata>, tags: Option<&Tags>, source: &ObjectInfo) -> bool {
+    if metadata.is_none() && tags.is_none() {
+        return false;
+    }
+    // To keep a lack of tags depends on the source as much as to keep some.
+    let keeps_some = metadata.is_none() || tags.is_none();
+    let base = metadata.take().or_else(|| source.metadata.clone()).unwrap_or_default();
+    *metadata = Some(tags.unwrap_or(&Tags::of(source.metadata.as_ref())).stored_in(base));
     keeps_some
 }
 
@@ -246,7 +277,7 @@ fn is_missing(code: &S3ErrorCode) -> bool {
     matches!(code, S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchBucket | S3ErrorCode::NoSuchVersion)
 }
 
-fn copied(copy: &ObjectInfo) -> CopyObjectOutput {
+fn copied(from: &Original, copy: &ObjectInfo) -> CopyObjectOutput {
     let checksum = checksum_of(copy);
     let result = CopyObjectResult {
         e_tag: Some(etag::of(copy)),
@@ -257,6 +288,10 @@ fn copied(copy: &ObjectInfo) -> CopyObjectOutput {
     let copy_object_result = Some(with_checksum!(result, Some(checksum)));
     CopyObjectOutput {
         copy_object_result,
+        copy_source_version_id: match copy.copied_from {
+            0 => from.version_id.map(|_| version_id::NULL.into()),
+            id => Some(id.to_string()),
+        },
         version_id: version_id::of(copy),
         ..CopyObjectOutput::default()
     }

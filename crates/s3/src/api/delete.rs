@@ -1,13 +1,14 @@
 //! Deleting objects, and removing versions for good.
 
 use futures::{StreamExt, stream};
-use keelhaul_client::{Condition, DeleteOptions, ErrorKind, ObjectInfo};
+use keelhaul_client::{Condition, DeleteOptions, ErrorKind, Key, ObjectInfo};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, ObjectIdentifier,
 };
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
+use super::ROUNDS;
 use super::caller::Caller;
 use super::version_id::{self, NULL, Target};
 use crate::error::{condition_failed, to_s3};
@@ -31,7 +32,7 @@ pub(super) async fn delete_object(
         version_id: input.version_id,
     };
     check_key(caller, &object)?;
-    let marker = delete_one(caller, &input.bucket, &object, condition).await?;
+    let marker = delete_one(caller, (&input.bucket, &object), None, condition).await?;
     Ok(DeleteObjectOutput {
         delete_marker: marker.is_some().then_some(true),
         version_id: marker.or(object.version_id),
@@ -49,6 +50,7 @@ pub(super) async fn delete_objects(
     }
     for object in &mut delete.objects {
         check_key(caller, object)?;
+
         object.e_tag.take_if(|etag| etag.value() == "*");
         if object.e_tag.as_ref().is_some_and(|it| it.as_strong().is_none_or(|it| it.contains('"')))
         {
@@ -56,9 +58,9 @@ pub(super) async fn delete_objects(
         }
     }
     let (bucket, count) = (&bucket, delete.objects.len());
-    let deletes = stream::iter(delete.objects).map(|object| async move {
+    let deletes = stream::iter((0..).zip(delete.objects)).map(|(index, object)| async move {
         let condition = object.e_tag.as_ref().map(ETag::value).map(etag::condition);
-        (delete_one(caller, bucket, &object, condition).await, object)
+        (delete_one(caller, (bucket, &object), Some(index), condition).await, object)
     });
     let mut results = deletes.buffered(PARALLEL_DELETES);
     let (mut deleted, mut errors) = (Vec::new(), Vec::<dto::Error>::new());
@@ -87,7 +89,7 @@ pub(super) async fn delete_objects(
 
 /// The front tests a size or a time itself, so no receipt would record how that went.
 fn check_key(caller: &Caller, object: &ObjectIdentifier) -> S3Result<()> {
-    if caller.key.is_some() && is_described(object) {
+    if caller.attempt.is_keyed && is_described(object) {
         return Err(s3_error!(
             NotImplemented,
             "A delete by size or time takes no Idempotency-Key."
@@ -97,47 +99,64 @@ fn check_key(caller: &Caller, object: &ObjectIdentifier) -> S3Result<()> {
 }
 
 /// Returns the id of the delete marker that was made or removed, if one was. Deleting what is not
-/// there succeeds, whatever the conditions.
+/// there succeeds, whatever the conditions. A multi-delete gives the object's `index`.
 async fn delete_one(
     caller: &Caller,
-    bucket: &str,
-    object: &ObjectIdentifier,
+    (bucket, object): (&str, &ObjectIdentifier),
+    index: Option<u64>,
     condition: Option<Condition>,
 ) -> S3Result<Option<String>> {
-    let attempt = async {
-        let id = object.version_id.as_deref();
-        // By the time of a repeat, `null` may be another version.
-        if caller.key.is_some()
-            && id == Some(NULL)
-            && caller.account.settings(bucket).await?.has_versions
-        {
-            return Err(s3_error!(NotImplemented, "The version null takes no Idempotency-Key."));
+    let (attempt, id) = (&caller.attempt, object.version_id.as_deref());
+    let deleted = async {
+        let number = Target::find(caller, (bucket, &object.key), id).await?.id;
+        for round in 0..ROUNDS {
+            let key = match (attempt.is_keyed, index.and(number)) {
+                (true, None) => attempt.key(),
+                (true, Some(number)) => attempt.key_for(number),
+                (false, _) => attempt.key_for(index.unwrap_or(0) * ROUNDS + round),
+            };
+            let result = match number {
+                Some(id) => remove_version(caller, bucket, (object, id), key, condition).await?,
+                None => delete_current(caller, bucket, object, key, condition).await?,
+            };
+            match result.as_ref().map_err(|error| error.kind()) {
+                // The object has changed since it was examined, perhaps only in its tags.
+                Err(ErrorKind::ConditionFailed) if is_described(object) => {}
+                // An earlier attempt has removed what was `null` then.
+                Err(ErrorKind::KeyReused) if !attempt.is_keyed && id == Some(NULL) => {
+                    return Ok(None);
+                }
+                _ => return result.map_err(to_s3),
+            }
         }
-        match Target::find(caller, (bucket, &object.key), id).await?.id {
-            Some(id) => remove_version(caller, bucket, (object, id), condition).await,
-            None => delete_current(caller, bucket, object, condition).await,
-        }
+        Err(s3_error!(ServiceUnavailable, "The object keeps changing."))
     };
-    attempt.await.or_else(|error| match error.code() {
+    deleted.await.or_else(|error| match error.code() {
         S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchVersion => Ok(None),
+        // An earlier attempt may have examined another object.
+        _ if is_described(object) => Err(attempt.unless_resent(error)),
         _ => Err(error),
     })
 }
+
+/// What the cluster made of a delete that the front has let through.
+type Sent = keelhaul_client::Result<Option<String>>;
 
 async fn delete_current(
     caller: &Caller,
     bucket: &str,
     object: &ObjectIdentifier,
+    key: Option<Key>,
     mut condition: Option<Condition>,
-) -> S3Result<Option<String>> {
+) -> S3Result<Sent> {
     if is_described(object) {
         let found = caller.client.head(bucket, &object.key, condition).await.map_err(to_s3)?;
         check_description(object, &found)?;
         condition = Some(Condition::Version(found.version));
     }
-    let options = DeleteOptions { key: caller.key.clone(), condition, always_mark: true };
+    let options = DeleteOptions { key, condition, always_mark: true };
     let deleted = caller.client.delete_and_describe(bucket, &object.key, options).await;
-    Ok(deleted.map_err(to_s3)?.marker.as_ref().map(version_id::or_null))
+    Ok(deleted.map(|it| it.marker.as_ref().map(version_id::or_null)))
 }
 
 /// What the conditions test is the same for all of a version's life, so they need no commit.
@@ -145,16 +164,17 @@ async fn remove_version(
     caller: &Caller,
     bucket: &str,
     (object, id): (&ObjectIdentifier, u64),
+    key: Option<Key>,
     condition: Option<Condition>,
-) -> S3Result<Option<String>> {
+) -> S3Result<Sent> {
     if is_described(object) || condition.is_some() {
         match caller.client.head_version(bucket, &object.key, id, condition).await {
             Err(error) if matches!(error.kind(), ErrorKind::VersionGone | ErrorKind::NotFound) => {}
             found => check_description(object, &found.map_err(to_s3)?)?,
         }
     }
-    let removed = caller.client.remove_version(bucket, &object.key, id, caller.key_for(id)).await;
-    Ok(if removed.map_err(to_s3)?.was_marker { object.version_id.clone() } else { None })
+    let removed = caller.client.remove_version(bucket, &object.key, id, key).await;
+    Ok(removed.map(|it| object.version_id.clone().filter(|_| it.was_marker)))
 }
 
 fn is_described(object: &ObjectIdentifier) -> bool {

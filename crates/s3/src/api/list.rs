@@ -12,7 +12,8 @@ use s3s::dto::{
     ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output, MultipartUpload,
     Object, ObjectStorageClass, ObjectVersion, ObjectVersionStorageClass, StorageClass,
 };
-use s3s::{S3Request, S3Result, s3_error};
+use s3s::xml::Serializer;
+use s3s::{HttpResponse, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::arguments::page_size;
 use super::caller::Caller;
@@ -147,20 +148,12 @@ pub(super) async fn list_objects_v2(
 pub(super) async fn list_object_versions(
     caller: &Caller,
     request: S3Request<ListObjectVersionsInput>,
-) -> S3Result<ListObjectVersionsOutput> {
+) -> S3Result<S3Response<ListObjectVersionsOutput>> {
     let input = request.input;
     let (query, marker) = (query!(input, max_keys)?, input.key_marker.unwrap_or_default());
     let id_marker = input.version_id_marker.unwrap_or_default();
     let null = || version_id::find_null(caller, &query.bucket, &marker);
-    let after_id = match &*id_marker {
-        "" => None,
-        _ if marker.is_empty() => {
-            return Err(s3_error!(InvalidArgument, "A version-id-marker needs a key-marker."));
-        }
-        // If it is gone, so is its place. The name's other versions must not be missed.
-        NULL => Some(null().await?.unwrap_or(u64::MAX)),
-        id => Some(version_id::parse(id)?),
-    };
+    let after_id = place_of(caller, &query.bucket, (&marker, &id_marker)).await?;
     let mut entries = versions(caller, &query, (&marker, after_id)).await?;
     // An earlier page may have had this name's `null`. Finding out reads its newer versions again.
     let lacks_id = |it: &VersionEntry| it.object.as_ref().is_some_and(|it| !it.versioned);
@@ -173,7 +166,7 @@ pub(super) async fn list_object_versions(
     // A number even for `null`, so that it keeps its place if the client deletes what it has listed.
     let next_version_id_marker = last.and_then(|it| Some(it.object.as_ref()?.id().to_string()));
 
-    let (mut versions, mut markers, mut folders) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut rows, mut folders) = (Vec::new(), Vec::new());
     for VersionEntry { name, object, marker: is_marker, replaced_ms } in entries {
         let key = Some(query.show(&name));
         let Some(object) = object else {
@@ -186,11 +179,14 @@ pub(super) async fn list_object_versions(
         let (is_latest, owner) = (Some(replaced_ms.is_none()), Some(caller.owner()));
         let last_modified = Some(timestamp(object.modified_ms));
         if is_marker {
-            markers.push(DeleteMarkerEntry { is_latest, key, last_modified, owner, version_id });
+            let marker = DeleteMarkerEntry { is_latest, key, last_modified, owner, version_id };
+            Serializer::new(&mut rows)
+                .content("DeleteMarker", &marker)
+                .map_err(S3Error::internal_error)?;
             continue;
         }
         let checksum = checksum_of(&object);
-        versions.push(ObjectVersion {
+        let version = ObjectVersion {
             checksum_algorithm: Some(vec![algorithm_name(&checksum)]),
             checksum_type: Some(checksum.kind()),
             e_tag: Some(etag::of(&object)),
@@ -202,11 +198,10 @@ pub(super) async fn list_object_versions(
             size: Some(object.size as i64),
             storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
             version_id,
-        });
+        };
+        Serializer::new(&mut rows).content("Version", &version).map_err(S3Error::internal_error)?;
     }
-    Ok(ListObjectVersionsOutput {
-        versions: Some(versions),
-        delete_markers: Some(markers),
+    let mut answer = S3Response::new(ListObjectVersionsOutput {
         common_prefixes: Some(folders),
         is_truncated: Some(next_key_marker.is_some()),
         next_key_marker,
@@ -219,7 +214,40 @@ pub(super) async fn list_object_versions(
         name: Some(query.bucket),
         encoding_type: query.encoding,
         ..ListObjectVersionsOutput::default()
-    })
+    });
+    answer.extensions.insert(VersionRows(rows));
+    Ok(answer)
+}
+
+/// The number after which a page of versions begins.
+async fn place_of(
+    caller: &Caller,
+    bucket: &str,
+    (name, id): (&str, &str),
+) -> S3Result<Option<u64>> {
+    match id {
+        "" => Ok(None),
+        _ if name.is_empty() => {
+            Err(s3_error!(InvalidArgument, "A version-id-marker needs a key-marker."))
+        }
+        // If it is gone, so is its place. The name's other versions must not be missed.
+        NULL => Ok(version_id::find_null(caller, bucket, name).await?.or(Some(u64::MAX))),
+        id => version_id::parse(id).map(Some),
+    }
+}
+
+/// The XML of a page's versions and markers, in their one order. `s3s` would put all the markers first,
+/// and clients take neighbouring entries for the history of a name.
+#[derive(Clone)]
+pub(crate) struct VersionRows(Vec<u8>);
+
+impl VersionRows {
+    pub(crate) fn insert_in(self, answer: &mut HttpResponse) {
+        let (xml, end) = (answer.body().bytes().unwrap_or_default(), b"</ListVersionsResult>");
+        if let Some(start) = xml.strip_suffix(end) {
+            *answer.body_mut() = [start, &self.0, end].concat().into();
+        }
+    }
 }
 
 /// More entries than the limit, if there are so many.

@@ -4,6 +4,7 @@ mod acl;
 mod arguments;
 mod buckets;
 mod caller;
+mod completion;
 mod copy;
 mod delete;
 mod follow;
@@ -23,7 +24,11 @@ use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, dto};
 
 use self::caller::Caller;
 pub(crate) use self::form::Posted;
+pub(crate) use self::list::VersionRows;
 use crate::head::Head;
+
+/// How often a write examines an object that keeps changing, before it leaves that to its client.
+const ROUNDS: u64 = 8;
 
 pub(crate) struct Api;
 
@@ -55,9 +60,10 @@ macro_rules! operations {
                 &self,
                 mut request: S3Request<dto::$input>,
             ) -> S3Result<S3Response<dto::$output>> {
+                let caller = Caller::of(&request)?;
                 Head::restore(&mut request)?;
-                let answer = $module::$served(&Caller::of(&request)?, request).await?;
-                Ok(Answer::from(answer).0)
+                let answer = $module::$served(&caller, request).await;
+                Ok(Answer::from(answer.map_err(|error| caller.attempt.unless_denied(error))?).0)
             })*
 
             $(async fn $unset(
@@ -98,7 +104,7 @@ operations! {
         multipart::create_multipart_upload: CreateMultipartUploadInput
             => CreateMultipartUploadOutput,
         multipart::upload_part: UploadPartInput => UploadPartOutput,
-        multipart::complete_multipart_upload: CompleteMultipartUploadInput
+        completion::complete_multipart_upload: CompleteMultipartUploadInput
             => CompleteMultipartUploadOutput,
         multipart::abort_multipart_upload: AbortMultipartUploadInput => AbortMultipartUploadOutput,
         multipart::list_parts: ListPartsInput => ListPartsOutput,

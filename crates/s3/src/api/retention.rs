@@ -2,9 +2,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use http::StatusCode;
-use keelhaul_client::{ObjectInfo, SetOptions};
+use http::{HeaderMap, StatusCode};
+use keelhaul_client::{ObjectInfo, Retention, SetOptions};
 use keelhaul_model::now_ms;
+
 use keelhaul_node::token::Verb;
 use s3s::dto::{
     GetObjectRetentionInput, GetObjectRetentionOutput, ObjectLockRetention,
@@ -19,7 +20,7 @@ use super::caller::Caller;
 use super::version_id::Target;
 use crate::access::ByPrefixUrl;
 use crate::error::custom;
-use crate::headers;
+use crate::{headers, signed};
 
 /// The calendar's mean year. No allowed number of them is whole days, so a period that was given in
 /// years is read back in years.
@@ -49,23 +50,28 @@ pub(super) async fn put_object_retention(
 ) -> S3Result<PutObjectRetentionOutput> {
     let PutObjectRetentionInput { bucket, key, version_id, retention, .. } = request.input;
     let ObjectLockRetention { mode, retain_until_date } = retention.unwrap_or_default();
-    let until_ms = until_ms(mode.as_ref().map(Mode::as_str), retain_until_date)?;
+    let retention =
+        until(until_ms(mode.as_ref().map(Mode::as_str), retain_until_date)?, &request.headers);
+    expect_future(retention)?;
     expect_lock(caller, &bucket).await?;
     let target = Target::find(caller, (&bucket, &key), version_id.as_deref()).await?;
-    let object = target.head(caller).await?;
-    let raised = raise(caller, (&bucket, &key), &object, until_ms).await;
-    Target { id: Some(object.id()), ..target }
-        .explain(caller, raised)
-        .await
-        .map(|_| Default::default())
+    let options = SetOptions {
+        key: caller.attempt.key(),
+        version_id: target.id,
+        retention: Some(retention),
+        in_place: true,
+        ..SetOptions::default()
+    };
+    let raised = caller.client.set(&bucket, &key, options).await;
+    target.explain(caller, raised).await.map(|_| Default::default())
 }
 
-/// The retention that a write's headers ask for, as a Unix time in milliseconds.
+/// The retention that a write's headers ask for.
 pub(super) async fn asked<T>(
     caller: &Caller,
     at @ (bucket, _): (&str, &str),
     request: &S3Request<T>,
-) -> S3Result<Option<u64>> {
+) -> S3Result<Option<Retention>> {
     let mode = headers::text(&request.headers, X_AMZ_OBJECT_LOCK_MODE);
     let date = headers::text(&request.headers, X_AMZ_OBJECT_LOCK_RETAIN_UNTIL_DATE);
     if mode.is_none() && date.is_none() {
@@ -75,42 +81,45 @@ pub(super) async fn asked<T>(
         return Err(s3_error!(AccessDenied, "The URL does not allow a retention."));
     }
     let date = date.and_then(|it| Timestamp::parse(TimestampFormat::DateTime, &it).ok());
-    let until_ms = until_ms(mode.as_deref(), date)?;
+    let retention = until(until_ms(mode.as_deref(), date)?, &request.headers);
     check_rights(caller, at)?;
-    expect_lock(caller, bucket).await.map(|()| Some(until_ms))
-}
-
-/// Fails if the caller could write the object, but not then [`apply`] a retention to it.
-pub(super) fn check_rights(caller: &Caller, (bucket, name): (&str, &str)) -> S3Result<()> {
-    let needed = [(Verb::Manage, ""), (Verb::Read, name)];
-    let check = |(verb, name)| caller.account.require(&[verb], bucket, name);
-    needed.into_iter().try_for_each(check).map_err(|error| caller.unless_resent(error))
-}
-
-/// Gives a version that has just been written the retention that was [`asked`] for, in a second commit.
-pub(super) async fn apply(
-    caller: &Caller,
-    at: (&str, &str),
-    new: &ObjectInfo,
-    until_ms: Option<u64>,
-) -> S3Result<()> {
-    let Some(until_ms) = until_ms else { return Ok(()) };
-    // A retention cannot fall, so a default that is longer stays.
-    if until_ms <= new.modified_ms.saturating_add(new.retention_ms) {
-        return Ok(());
+    // The cluster refuses these too, but gives a repeat its result first.
+    if !caller.attempt.may_be_repeat {
+        expect_future(retention)?;
+        expect_lock(caller, bucket).await?;
     }
-    Box::pin(raise(caller, at, new, until_ms)).await.map(drop).map_err(not_saved)
+    Ok(Some(retention))
 }
 
-/// Any 4xx would say that nothing had happened.
-pub(super) fn not_saved(cause: impl std::error::Error) -> S3Error {
-    s3_error!(InternalError, "The object was saved, but not its retention: {cause}")
+/// What it takes to write a version that has a retention of its own.
+pub(super) fn check_rights(caller: &Caller, (bucket, name): (&str, &str)) -> S3Result<()> {
+    caller.account.require(&[Verb::Manage], bucket, "")?;
+    caller.account.require(&[Verb::Read], bucket, name)
+}
+
+/// The time that is left is by the slower of the front's clock and the signer's, so that neither shortens it.
+pub(super) fn until(until_ms: u64, headers: &HeaderMap) -> Retention {
+    let signed_ms = signed::date(headers).map(|it| (it.unix_timestamp() as u64 + 1) * 1000);
+    Retention {
+        until_ms,
+        left_ms: until_ms.saturating_sub(now_ms().min(signed_ms.unwrap_or(u64::MAX))),
+    }
+}
+
+fn expect_future(retention: Retention) -> S3Result<()> {
+    (retention.left_ms > 0).then_some(()).ok_or_else(out_of_range)
+}
+
+fn out_of_range() -> S3Error {
+    s3_error!(InvalidArgument, "The date must be in the next 100 years.")
 }
 
 pub(super) fn retained_until(object: &ObjectInfo) -> Option<Timestamp> {
     const END_OF_9999_MS: u64 = 253_402_300_799_999;
-    let until_ms = object.modified_ms.saturating_add(object.retention_ms).min(END_OF_9999_MS);
-    (object.retention_ms > 0).then(|| (UNIX_EPOCH + Duration::from_millis(until_ms)).into())
+    Some(
+        (UNIX_EPOCH + Duration::from_millis(object.retained_until_ms()?.min(END_OF_9999_MS)))
+            .into(),
+    )
 }
 
 pub(super) fn expect_compliance(mode: Option<&str>) -> S3Result<()> {
@@ -126,24 +135,11 @@ fn until_ms(mode: Option<&str>, date: Option<Timestamp>) -> S3Result<u64> {
         .and(date)
         .ok_or_else(|| s3_error!(InvalidArgument, "A retention needs a mode and a date."))?;
     expect_compliance(mode)?;
-    let (ms, now_ms) = (OffsetDateTime::from(date).unix_timestamp_nanos() / 1_000_000, now_ms());
-    let ms = u64::try_from(ms).ok().filter(|ms| (now_ms..=now_ms + MAX_RETENTION_MS).contains(ms));
-    ms.ok_or_else(|| s3_error!(InvalidArgument, "The date must be in the next 100 years."))
+    let ms = u64::try_from(OffsetDateTime::from(date).unix_timestamp_nanos() / 1_000_000);
+    ms.ok().filter(|ms| *ms <= now_ms() + MAX_RETENTION_MS).ok_or_else(out_of_range)
 }
 
 async fn expect_lock(caller: &Caller, bucket: &str) -> S3Result<()> {
     let missing = || s3_error!(InvalidRequest, "Bucket is missing Object Lock Configuration");
     caller.account.settings(bucket).await?.has_object_lock.then_some(()).ok_or_else(missing)
-}
-
-async fn raise(
-    caller: &Caller,
-    (bucket, name): (&str, &str),
-    object: &ObjectInfo,
-    until_ms: u64,
-) -> keelhaul_client::Result<ObjectInfo> {
-    let (version_id, retention_ms) =
-        (Some(object.id()), Some(until_ms.saturating_sub(object.modified_ms)));
-    let options = SetOptions { version_id, retention_ms, in_place: true, ..SetOptions::default() };
-    caller.client.set(bucket, name, options).await
 }

@@ -47,7 +47,7 @@ pub(super) async fn delete_object_tagging(
 
 /// The version keeps its time, its ETag and its id, which is returned.
 async fn set_tags(caller: &Caller, target: Target<'_>, tags: Tags) -> S3Result<Option<String>> {
-    let (key, version_id) = (caller.key.clone(), target.id);
+    let (key, version_id) = (caller.attempt.key(), target.id);
     let mut options = SetOptions { key, version_id, in_place: true, ..SetOptions::default() };
     options.attributes = tags.stored_in(Metadata::default()).attributes.to_map();
     if options.attributes.is_empty() {

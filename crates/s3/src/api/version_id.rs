@@ -61,11 +61,15 @@ impl<'a> Target<'a> {
         id: Option<&str>,
     ) -> S3Result<Self> {
         let null = async || match caller.account.settings(bucket).await?.has_versions {
+            // By the time of a repeat, `null` may be another version.
+            true if caller.attempt.is_keyed => {
+                Err(s3_error!(NotImplemented, "The version null takes no Idempotency-Key."))
+            }
             true => find_null(caller, bucket, name).await?.ok_or_else(no_such_version).map(Some),
             false => Ok(None),
         };
         let id = match id {
-            None | Some("") => None,
+            None => None,
             // Boxed, so that ordinary requests do not carry room for it.
             Some(NULL) => Box::pin(null()).await?,
             Some(id) => Some(parse(id)?),
@@ -111,6 +115,7 @@ impl<'a> Target<'a> {
 
     /// A caller that may not list is told of none.
     async fn current_marker(self, caller: &Caller) -> Option<ObjectInfo> {
+        caller.is_signed.then_some(())?;
         caller.account.settings(self.bucket).await.ok().filter(|it| it.has_versions)?;
         let latest = VersionOptions { limit: 1, ..only(self.name) };
         let page = caller.client.list_versions_page(self.bucket, &latest).await.ok()?;

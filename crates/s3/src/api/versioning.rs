@@ -1,6 +1,7 @@
 //! A bucket's versioning, and its object lock: a default retention, in compliance mode.
 
 use keelhaul_client::Versioning;
+use keelhaul_model::limits::SETTINGS_LEASE;
 use s3s::dto::{
     BucketVersioningStatus as Status, DefaultRetention, GetBucketVersioningInput,
     GetBucketVersioningOutput, GetObjectLockConfigurationInput, GetObjectLockConfigurationOutput,
@@ -9,7 +10,9 @@ use s3s::dto::{
     PutObjectLockConfigurationInput, PutObjectLockConfigurationOutput,
 };
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use tokio::time::sleep;
 
+use super::ROUNDS;
 use super::caller::Caller;
 use super::lifecycle::DAY_MS;
 use super::retention::{MAX_RETENTION_MS, YEAR_MS, expect_compliance};
@@ -20,7 +23,7 @@ pub(super) async fn get_bucket_versioning(
     caller: &Caller,
     request: S3Request<GetBucketVersioningInput>,
 ) -> S3Result<GetBucketVersioningOutput> {
-    let status = versioning(caller, &request.input.bucket).await?.map(|it| {
+    let status = settled(caller, &request.input.bucket).await?.map(|it| {
         Status::from_static(if it.suspended { Status::SUSPENDED } else { Status::ENABLED })
     });
     Ok(GetBucketVersioningOutput { status, mfa_delete: None })
@@ -50,7 +53,7 @@ pub(super) async fn get_object_lock_configuration(
     caller: &Caller,
     request: S3Request<GetObjectLockConfigurationInput>,
 ) -> S3Result<GetObjectLockConfigurationOutput> {
-    let found = versioning(caller, &request.input.bucket).await?.filter(has_lock);
+    let found = settled(caller, &request.input.bucket).await?.filter(has_lock);
     let found = found.ok_or_else(|| not_set(S3ErrorCode::ObjectLockConfigurationNotFoundError))?;
     let retention = found.retention_ms.filter(|ms| *ms > 0).map(|ms| {
         let count = |unit| ms.div_ceil(unit).try_into().unwrap_or(i32::MAX);
@@ -80,6 +83,18 @@ pub(super) async fn put_object_lock_configuration(
     }
     let changed = caller.client.set_versioning(&bucket, |it| it.retention_ms = Some(period_ms));
     changed.await.map(|()| Default::default()).map_err(to_s3)
+}
+
+/// S3 has no word for a change that holds for only some names, so this waits for its end.
+async fn settled(caller: &Caller, bucket: &str) -> S3Result<Option<Versioning>> {
+    for _ in 0..ROUNDS {
+        let settings = caller.client.bucket_settings(bucket).await.map_err(to_s3)?;
+        if settings.pending_versioning.is_none_or(|it| Some(it) == settings.versioning) {
+            return Ok(settings.versioning);
+        }
+        sleep(SETTINGS_LEASE / 2).await;
+    }
+    Err(s3_error!(ServiceUnavailable, "A change of the bucket's versioning is under way."))
 }
 
 async fn versioning(caller: &Caller, bucket: &str) -> S3Result<Option<Versioning>> {

@@ -1,11 +1,9 @@
 //! Putting objects.
 
-use std::mem;
-
 use http::Method;
 use http::header::ETAG;
-use keelhaul_client::{Condition, Metadata, ObjectInfo, PutOptions};
-use s3s::dto::{ETag, PutObjectInput, PutObjectOutput};
+use keelhaul_client::PutOptions;
+use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::acl::check_acl_unless_replayed;
@@ -27,8 +25,8 @@ pub(super) async fn put_object(
     let posted = (request.method == Method::POST).then(|| form::admit(&mut request)).transpose()?;
     let input = &request.input;
     let mut metadata = metadata_in(&request, &input.metadata)?;
-    check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
-    let until_ms = retention::asked(caller, (&input.bucket, &input.key), &request).await?;
+    let key = check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
+    let retention = retention::asked(caller, (&input.bucket, &input.key), &request).await?;
     // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
     let is_untyped = ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
     let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
@@ -42,29 +40,26 @@ pub(super) async fn put_object(
     let content = (request.input.body.take(), request.input.content_length);
     let mut body =
         Body::received(&request, content, claims)?.by_url(by_prefix_url, &request.input.key);
-    let PutObjectInput { bucket, key, .. } = request.input;
+    let PutObjectInput { bucket, key: name, .. } = request.input;
     let condition = conditions::for_write(&request.headers)?;
-    // A condition must be tested, and a key must get its receipt, so such a put is never skipped.
-    if let Some(overwrite) = body.url.as_mut().and_then(|it| it.overwrite.take())
-        && condition.is_none()
-        && caller.key.is_none()
-    {
+    if let Some(mut overwrite) = body.url.as_mut().and_then(|it| it.overwrite.take()) {
+        overwrite.is_never_refused = condition.is_some() || caller.attempt.may_be_repeat;
         body.order = Order::Waiting(overwrite);
     }
-    let written = store(caller, (&bucket, &key), &mut body, metadata, condition).await?;
-    if let Some(new) = &written {
-        retention::apply(caller, (&bucket, &key), new, until_ms).await?;
+    let live = body.url.as_ref().is_some_and(|url| url.delivery().is_live(&name));
+    let options = PutOptions { key, condition, metadata, live, retention, ..Default::default() };
+    let result = caller.client.put_and_describe((&bucket, &name), &mut body, options).await;
+    let written = result.map_err(|error| body.blame(error))?;
+    if let Order::Next(permit) = body.order {
+        permit.committed();
     }
 
     // A repeat may have named another checksum than the one that the object was given.
-    let (e_tag, checksum) = match &written {
-        Some(object) => (etag::of(object), Some(checksum_of(object))),
-        None => (ETag::Strong(body.etag()), body.checksum()),
-    };
+    let (e_tag, checksum) = (etag::of(&written), Some(checksum_of(&written)));
     let output = PutObjectOutput {
         e_tag: Some(e_tag.clone()),
         checksum_type: checksum.as_ref().map(Checksum::kind),
-        version_id: written.as_ref().and_then(version_id::of),
+        version_id: version_id::of(&written),
         ..PutObjectOutput::default()
     };
     let mut answer = S3Response::new(with_checksum!(output, checksum));
@@ -74,24 +69,4 @@ pub(super) async fn put_object(
         answer.extensions.insert(posted);
     }
     Ok(answer)
-}
-
-/// Gives `None` if a later put of the name has overtaken this one.
-async fn store(
-    caller: &Caller,
-    (bucket, name): (&str, &str),
-    body: &mut Body,
-    metadata: Metadata,
-    condition: Option<Condition>,
-) -> S3Result<Option<ObjectInfo>> {
-    let live = body.url.as_ref().is_some_and(|url| url.delivery().is_live(name));
-    let options =
-        PutOptions { key: caller.key.clone(), condition, metadata, live, ..Default::default() };
-    let result = caller.client.put_and_describe((bucket, name), &mut *body, options).await;
-    match mem::replace(&mut body.order, Order::Any) {
-        Order::Overtaken => return Ok(None),
-        Order::Next(permit) if result.is_ok() => permit.committed(),
-        _ => {}
-    }
-    result.map(Some).map_err(|error| body.blame(error))
 }

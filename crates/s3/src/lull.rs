@@ -1,0 +1,202 @@
+//! Finds the times in which a connection does nothing for anyone.
+//!
+//! hyper cannot say. Its graceful end drops the requests that wait behind the present one, and once
+//! it lets uploads close their side early, it sees no viewer leave.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use hyper::body::{Body, Frame, SizeHint};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// Why nothing moves. All that there was to send has been sent.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Lull {
+    /// Every request has been answered, and the head of another has not come.
+    Idle,
+    /// A viewer has closed its side, and its answer waits for more to say.
+    Parted,
+}
+
+/// What one connection is doing.
+#[derive(Default)]
+pub(crate) struct Activity(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    has_request: bool,
+    is_viewer: bool,
+    has_parted: bool,
+    is_sending: bool,
+    /// Counts requests and writes, each of which ends a lull.
+    moves: u64,
+}
+
+/// Stands for a request, until the last byte of its answer has been made.
+pub(crate) struct UnderWay(Arc<Activity>);
+
+impl UnderWay {
+    pub(crate) fn until_end_of(self, body: s3s::Body) -> Answer {
+        Answer { body, _request: self }
+    }
+}
+
+pub(crate) struct Answer {
+    body: s3s::Body,
+    _request: UnderWay,
+}
+
+impl Body for Answer {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        Pin::new(&mut self.body).poll_frame(cx).map_err(io::Error::other)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        let state = &mut *self.0.0.lock();
+        (state.has_request, state.is_viewer) = (false, false);
+    }
+}
+
+impl Activity {
+    pub(crate) fn begin_request(self: &Arc<Self>, is_viewer: bool) -> UnderWay {
+        let state = &mut *self.0.lock();
+        (state.has_request, state.is_viewer) = (true, is_viewer);
+        state.moves += 1;
+        UnderWay(self.clone())
+    }
+
+    pub(crate) fn attach<S>(&self, socket: S) -> WatchedSocket<'_, S> {
+        WatchedSocket { socket, activity: self, early: None }
+    }
+
+    /// Runs `connection` to its end, unless a lull outlasts the `patience` for it.
+    pub(crate) async fn run<T, F: Future<Output = ()>>(
+        &self,
+        connection: impl Future<Output = T>,
+        patience: impl Fn(Lull) -> F,
+    ) -> Result<T, Lull> {
+        let (mut connection, mut timer, mut timed) = (pin!(connection), pin!(None), None);
+        poll_fn(|cx| {
+            if let Poll::Ready(end) = connection.as_mut().poll(cx) {
+                return Poll::Ready(Ok(end));
+            }
+            let present = self.lull();
+            if present != timed {
+                timed = present;
+                timer.set(present.map(|(lull, _)| patience(lull)));
+            }
+            match timer.as_mut().as_pin_mut().zip(present) {
+                Some((timer, (lull, _))) => timer.poll(cx).map(|()| Err(lull)),
+                None => Poll::Pending,
+            }
+        })
+        .await
+    }
+
+    /// The present lull, and what tells it from earlier ones.
+    fn lull(&self) -> Option<(Lull, u64)> {
+        let state = self.0.lock();
+        let lull = match *state {
+            State { is_sending: false, has_request: false, .. } => Lull::Idle,
+            State { is_sending: false, is_viewer: true, has_parted: true, .. } => Lull::Parted,
+            _ => return None,
+        };
+        Some((lull, state.moves))
+    }
+}
+
+pub(crate) struct WatchedSocket<'a, S> {
+    socket: S,
+    activity: &'a Activity,
+    /// The first byte of the next request, which was found by looking for the connection's end.
+    early: Option<u8>,
+}
+
+impl<S: AsyncRead + Unpin> WatchedSocket<'_, S> {
+    fn look_for_end(&mut self, cx: &mut Context<'_>) {
+        let state = &mut *self.activity.0.lock();
+        if !state.is_viewer || state.has_parted || self.early.is_some() {
+            return;
+        }
+        let mut byte = [0];
+        let mut buffer = ReadBuf::new(&mut byte);
+        if Pin::new(&mut self.socket).poll_read(cx, &mut buffer).is_ready() {
+            self.early = buffer.filled().first().copied();
+            state.has_parted = self.early.is_none();
+            // hyper may be waiting for what this has found.
+            cx.waker().wake_by_ref();
+        }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for WatchedSocket<'_, S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Some(byte) = self.early.take_if(|_| buffer.remaining() > 0) else {
+            return Pin::new(&mut self.socket).poll_read(cx, buffer);
+        };
+        buffer.put_slice(&[byte]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for WatchedSocket<'_, S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let state = &mut *self.activity.0.lock();
+        state.is_sending = true;
+        state.moves += 1;
+        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    /// hyper calls this after each poll of a request or of its answer.
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.look_for_end(cx);
+        let flushed = Pin::new(&mut self.socket).poll_flush(cx);
+        self.activity.0.lock().is_sending = flushed.is_pending();
+        flushed
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,89 @@
+//! Tells a write that is sent again from a new one.
+//!
+//! A client can say so with `Idempotency-Key`. AWS's SDKs do unasked: all attempts at one call have
+//! the same `amz-sdk-invocation-id`, and `amz-sdk-request` numbers them.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use http::{HeaderMap, Method, Uri};
+use keelhaul_client::{Client, CompleteOptions, ErrorKind, Key, MultipartId};
+use md5::{Digest, Md5};
+use s3s::{S3Error, S3ErrorCode, s3_error};
+
+use crate::headers;
+use crate::query::parameters;
+
+/// What a request says of the write that it is an attempt at.
+#[derive(Clone)]
+pub(crate) struct Attempt {
+    id: Option<Bytes>,
+    /// The id is an `Idempotency-Key`, which must be honoured or refused.
+    pub(crate) is_keyed: bool,
+    /// An earlier attempt with this id may have taken effect, or may yet.
+    pub(crate) may_be_repeat: bool,
+    began: Instant,
+}
+
+impl Attempt {
+    pub(crate) fn of(method: &Method, headers: &HeaderMap, uri: &Uri, began: Instant) -> Self {
+        let unmarked = Self { id: None, is_keyed: false, may_be_repeat: false, began };
+        if method.is_safe() {
+            return unmarked;
+        }
+        if let Some(key) = headers.get("idempotency-key") {
+            let id = Some(Bytes::copy_from_slice(key.as_bytes()));
+            return Self { id, is_keyed: true, may_be_repeat: true, began };
+        }
+        let Some(call) = headers::text(headers, "amz-sdk-invocation-id") else { return unmarked };
+        // A library that splits a call into parts may give them all its headers.
+        let part = parameters(uri).find(|it| it.0 == "partnumber").unwrap_or_default().1;
+        let id = Some(Md5::digest(format!("{call} {method} {part}")).to_vec().into());
+        let count = headers::text(headers, "amz-sdk-request").unwrap_or_default();
+        let is_first = count.split(';').any(|it| it.trim() == "attempt=1");
+        Self { id, may_be_repeat: !is_first, ..unmarked }
+    }
+
+    pub(crate) fn key(&self) -> Option<Key> {
+        self.id.clone().map(|id| self.key_with(id))
+    }
+
+    /// For one of several writes of a name that the request makes, since a key has one result.
+    pub(crate) fn key_for(&self, step: u64) -> Option<Key> {
+        let digest = Md5::digest(self.id.as_ref()?);
+        Some(self.key_with([&digest[..], &step.to_be_bytes()].concat().into()))
+    }
+
+    fn key_with(&self, id: Bytes) -> Key {
+        let key = Key::new(id).begun_at(self.began);
+        if self.may_be_repeat { key } else { key.unused() }
+    }
+
+    /// For a refusal that an earlier attempt may not have met. Any 4xx would say that none has
+    /// taken effect, or can.
+    pub(crate) fn unless_resent(&self, error: S3Error) -> S3Error {
+        if !self.may_be_repeat || error.status_code().is_some_and(|it| it.is_server_error()) {
+            return error;
+        }
+        s3_error!(InternalError, "The outcome is unknown: {}", error.message().unwrap_or_default())
+    }
+
+    /// The same for any error that is a want of rights, which may have been withdrawn since.
+    pub(crate) fn unless_denied(&self, error: S3Error) -> S3Error {
+        if *error.code() == S3ErrorCode::AccessDenied { self.unless_resent(error) } else { error }
+    }
+
+    /// Whether an earlier attempt has given a write of this object its result. The completion of an
+    /// upload that never was changes nothing, and gets that result or `KeyReused` (O-17, O-66).
+    pub(crate) async fn has_result(&self, client: &Client, (bucket, name): (&str, &str)) -> bool {
+        let key = self.key().filter(|_| self.may_be_repeat);
+        let Some(id) = MultipartId::from_bytes(&[0; 16]).filter(|_| key.is_some()) else {
+            return false;
+        };
+        let options = CompleteOptions { key, ..CompleteOptions::default() };
+        let answer = client.multipart(bucket, name, id).earlier_result(options).await;
+        answer
+            .err()
+            .is_none_or(|it| matches!(it.kind(), ErrorKind::KeyReused | ErrorKind::ConditionFailed))
+    }
+}

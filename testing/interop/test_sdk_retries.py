@@ -1,0 +1,92 @@
+"""boto3 with its own retries, behind a link that loses the answer to a write."""
+
+import socket
+import socketserver
+import threading
+import urllib.parse
+from contextlib import suppress
+
+from .harness import RawCase
+
+
+class Link(socketserver.BaseRequestHandler):
+    def handle(self):
+        with socket.create_connection(self.server.front) as front, suppress(OSError):
+            threading.Thread(target=self.forward, args=[front], daemon=True).start()
+            while piece := front.recv(65536):
+                if self.server.meanwhile and b"HTTP/1.1 20" in piece:
+                    self.server.meanwhile.pop()()
+                    break
+                self.request.sendall(piece)
+
+    def forward(self, front):
+        with suppress(OSError):
+            while piece := self.request.recv(65536):
+                front.sendall(piece)
+
+
+class SdkRetries(RawCase):
+    def setUp(self):
+        super().setUp()
+        self.link = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Link)
+        url = urllib.parse.urlsplit(self.front.endpoint)
+        self.link.front, self.link.meanwhile = (url.hostname, url.port), []
+        self.link.daemon_threads = True
+        threading.Thread(target=self.link.serve_forever).start()
+        self.addCleanup(self.link.server_close)
+        self.addCleanup(self.link.shutdown)
+        endpoint = f"http://127.0.0.1:{self.link.server_address[1]}"
+        self.sdk = self.front.client(endpoint=endpoint, retries={})
+        self.addCleanup(self.sdk.close)
+
+    def retried(self, call, name, meanwhile=None, **options):
+        self.link.meanwhile.append(meanwhile or (lambda: self.put(name, b"newer")))
+        answer = call(Bucket=self.bucket, **options)
+        self.assertEqual(answer["ResponseMetadata"]["RetryAttempts"], 1)
+        return answer
+
+    def test_p3_a_a_retry_does_not_undo_a_newer_write(self):
+        self.put("source", b"first")
+        for call, options in [
+            (self.sdk.put_object, {"Key": "a", "Body": b"first", "IfNoneMatch": "*"}),
+            (self.sdk.put_object, {"Key": "a", "Body": b"first"}),
+            (self.sdk.copy_object, {"Key": "a", "CopySource": self.at("source")}),
+            (self.sdk.delete_object, {"Key": "a"}),
+            (self.sdk.delete_objects, {"Delete": {"Objects": [{"Key": "a"}]}}),
+            (
+                self.sdk.put_object_tagging,
+                {"Key": "a", "Tagging": {"TagSet": [{"Key": "k", "Value": "v"}]}},
+            ),
+        ]:
+            with self.subTest(call.__name__):
+                self.assertNotIn("Errors", self.retried(call, "a", **options))
+                self.assert_holds("a", b"newer")
+                self.assertEqual(self.s3.get_object_tagging(**self.at("a"))["TagSet"], [])
+
+    def test_p3_a_a_retried_delete_of_null_removes_one_version(self):
+        for body, status in (b"original", "Enabled"), (b"edit", "Suspended"), (b"draft", "Enabled"):
+            self.put("a", body)
+            self.s3.put_bucket_versioning(
+                Bucket=self.bucket, VersioningConfiguration={"Status": status}
+            )
+        self.retried(self.sdk.delete_object, "a", lambda: None, Key="a", VersionId="null")
+        versions = self.s3.list_object_versions(Bucket=self.bucket)["Versions"]
+        self.assertEqual([it["Size"] for it in versions], [len("edit"), len("original")])
+
+    def test_only_a_retry_is_told_that_a_refusal_leaves_its_outcome_unknown(self):
+        self.front = self.front_with_grants("read:*")
+        for attempt, status in [(1, 403), (2, 500)]:
+            marks = {
+                "amz-sdk-invocation-id": "call",
+                "amz-sdk-request": f"attempt={attempt}; max=3",
+            }
+            self.assertEqual(self.signed("PUT", "/a", b"x", marks)[0], status)
+
+    def test_the_parts_of_one_call_may_share_its_id(self):
+        upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]
+        for number in (1, 2):
+            target, marks = (
+                f"/a?uploadId={upload}&partNumber={number}",
+                {"amz-sdk-invocation-id": "call"},
+            )
+            self.assertEqual(self.signed("PUT", target, bytes(number), marks)[0], 200)
