@@ -32,7 +32,7 @@ Each cell has the first, fourth, seventh and tenth turnover.
 | Small puts | 9.2, 11.6, 7.4, 9.9 | 25, 38, 56, 18 |
 
 No call failed in either, of 1,017,301 and 989,344, and the checker passed both. The first missed the rig's limits by the two figures in bold.
-One was [an idle gateway](bugs/new-gateway-stays-idle.md), and the other is below. With `gateway.cache=64MiB`, in four turnovers, that build's gateways went from 88 to 97 MiB.
+One was an idle gateway, and the other is below. With `gateway.cache=64MiB`, in four turnovers, that build's gateways went from 88 to 97 MiB.
 
 **The second run's waits were much worse.** The p99 of all small gets rose from 31 to 602 ms, that of puts from 43 to 483, and the worst second from 1.2 to 7.6 s.
 It had one core fewer, on a machine with a load average of 120 to 290. That may be the whole cause, since calm turnovers were slower too. But repair and the choice of groups had also changed, and we
