@@ -281,6 +281,7 @@
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
 - [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
 - [An `Idempotency-Key` was unknown at another front](bugs/idempotency-key-unknown-at-another-front.md).
+- [An island served on after the network had mended](bugs/island-serves-after-the-network-mends.md).
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
 - [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
@@ -348,6 +349,7 @@
 - [A catalog member's program and indexes were outside its budget](bugs/members-program-is-outside-its-budget.md).
 - [A missing empty folder made members drop their data](bugs/missing-scratch-folder-is-taken-for-damage.md).
 - [A new bucket was as public as the one that had just been deleted](bugs/new-bucket-was-as-public-as-the-deleted-one.md).
+- [A recovery never ended if a new shard was given other members](bugs/new-members-leave-a-recovery-stuck.md).
 - [A thread that could not start counted as damage](bugs/no-thread-counts-as-damage.md).
 - [An old copy of a shard forgot the move of a range](bugs/old-copy-forgets-a-move.md).
 - [One old disk overwrote a shard that had been created again](bugs/old-disk-overwrites-a-restored-shard.md).
@@ -371,6 +373,7 @@
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bugs/queued-write-crosses-an-era.md).
 - [A range move took a catalog member past its budget](bugs/range-move-outgrows-a-members-budget.md).
 - [A recovery's plan said that a new shard may lack confirmed writes](bugs/recover-doubts-a-shard-that-is-new.md).
+- [`recover` mistook former members for present ones](bugs/recover-mistakes-former-members.md).
 - [A restore forgot nodes that still drained, and a recovery waited for abandoned ones](bugs/recovery-mistakes-which-storage-nodes-count.md).
 - [A member whose store took half of its disk could not come back](bugs/refill-needs-room-for-two-stores.md).
 - [Under steady load a refill never ended](bugs/refill-never-ends-under-load.md).
@@ -459,7 +462,9 @@
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
 - [A mirror followed a source that had gone back, and overwrote what others had written](bugs/mirror-destroys-the-only-copies.md).
+- [A mirror let a rewritten object expire, and a trial run lifted its guard](bugs/mirror-misses-a-rewrite.md).
 - [A mirror vouched for objects that its destination lacked, or could not read](bugs/mirror-vouches-for-what-is-not-there.md).
+- [A mirror's parts starved each other of their places](bugs/mirrors-parts-starve-each-other.md).
 - [`mv` to a pipe removed its source](bugs/mv-into-a-pipe.md).
 - [`mv` of two objects kept only one, if one name in DEST was a link to the other](bugs/mv-lands-two-objects-on-one-file.md).
 - [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).
@@ -485,9 +490,11 @@
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
 - [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
+- [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
+- [Restarts went by another cluster's health, an old bundle, or too short a wait](bugs/restarts-go-by-the-wrong-facts.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).
 - [`admin revoke` succeeded for a word that was no token's id](bugs/revoke-succeeds-for-any-word.md).

@@ -221,7 +221,9 @@ fn the_single_process_server_keeps_its_data_and_its_folder_to_itself() {
     let server = Cluster::builder().serve();
     save(&server, "one copy");
     assert_eq!(server.admin_status()["copies"], 1);
-    assert!(refusal(server.command().arg("serve").arg(server.dir())).contains("is in use"));
+    let second = ["serve", server.dir().to_str().unwrap(), "--set=keeper.grace=77s"];
+    assert!(refusal(server.command().args(second)).contains("is in use"));
+    assert!(!fs::read_to_string(server.dir().join("topology.toml")).unwrap().contains("77s"));
     let log = fs::read_to_string(server.node("serve").log).unwrap();
     assert!(log.contains("does not survive losing its disk"), "{log}");
 
@@ -430,6 +432,42 @@ fn each_machine_starts_its_nodes_from_its_bundle_alone() {
     let status = machines.run("machine status bundles/m2");
     assert!(!status.contains("gateway-1") && !status.contains("down"), "{status}");
     assert!(machines.run("cat kh://notes/topology.toml").contains(&subnet));
+}
+
+/// Machines with no bundles yet, and what generates those from an edit of [`THREE_MACHINES`].
+fn three_machines() -> (Machines, impl Fn(&Machines, &[(&str, &str)])) {
+    let subnet = format!("{}.{}", rand::random_range(1..255), rand::random::<u8>());
+    let generate = move |machines: &Machines, edits: &[(&str, &str)]| {
+        let text = THREE_MACHINES.replace("SUBNET", &subnet);
+        let text = edits.iter().fold(text, |text, (old, new)| text.replace(old, new));
+        fs::write(machines.0.path().join("topology.toml"), text).unwrap();
+        machines.run("generate topology.toml farm --bundles bundles");
+    };
+    (Machines(tempfile::tempdir().unwrap()), generate)
+}
+
+#[test]
+fn a_machine_that_restarts_its_nodes_follows_its_bundle() {
+    let (machines, generate) = three_machines();
+    generate(&machines, &[]);
+    let mut supervisor = machines.command("machine up bundles/m2 --create").spawn().unwrap();
+    wait_until("it supervises", || machines.0.path().join("bundles/m2/pid").exists());
+    generate(&machines, &[("gateway-{0..1}", "gateway-0"), ("m{1..2}", "m1")]);
+    machines.run("machine down bundles/m2 --removed --force");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let status = machines.run("machine status bundles/m2");
+    machines.run("machine down bundles/m2 --force");
+    supervisor.wait().unwrap();
+    assert!(!status.contains("gateway-1"), "{status}");
+}
+
+#[test]
+fn a_restart_does_not_go_by_the_health_of_another_cluster() {
+    let (cluster, (machines, generate)) = (Cluster::builder().serve(), three_machines());
+    generate(&machines, &[("storage-", "disk-")]);
+    let mut restart = cluster.command();
+    restart.args(["admin", "restart", "--with=true"]).arg(machines.0.path().join("topology.toml"));
+    assert!(refusal(&mut restart).contains("that of another"));
 }
 
 #[test]

@@ -78,6 +78,7 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
         }
     };
     client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&json)?).await?;
+    Ledger::edit(dir, |ledger| ledger.confirm_addresses(&roster))?;
     let gives_up = matches!(losses, Losses::GivenUp(_));
     Ok(Applied { revision: roster.revision, may_miss, gives_up, dir: dir.to_owned() })
 }
@@ -247,7 +248,15 @@ pub async fn restart_in_turn(
     let is_first = |batch: &Vec<&Node>| from.is_none_or(|it| batch.iter().any(|n| n.name == it));
     let first = batches.iter().position(is_first).context("there is no such node")?;
     // A cluster that is out of reach from the start is not waited for.
-    report(client).await?;
+    let known = report(client).await?.nodes;
+    for node in topology.staying(Role::Catalog).chain(topology.staying(Role::Storage)) {
+        let (name, address) = (&node.name, topology.address(node));
+        ensure!(
+            known.iter().any(|it| it.role == node.role && it.address == address),
+            "the cluster that answers has no {name} at {address}. Is the config that of another \
+             cluster? If not, apply the topology first"
+        );
+    }
     for batch in &batches[first..] {
         await_healthy(client, topology).await?;
         let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();

@@ -98,6 +98,14 @@ impl Ledger {
         self.add(roster);
     }
 
+    /// Strikes off the former addresses of the members that `roster` has moved, once the cluster has taken it.
+    pub(crate) fn confirm_addresses(&mut self, roster: &Roster) {
+        let is_listed = |post: &Post| roster.catalog_names.values().any(|name| *name == post.name);
+        let listed = self.posts.extract_if(.., |_, post| post.shard().is_some() && is_listed(post));
+        self.removed.extend(listed.map(|(address, _)| address));
+        self.add(roster);
+    }
+
     /// Enters a node that an old map or note names, unless it is known.
     pub(crate) fn hear_of(&mut self, address: &str, name: &str, duty: Duty) {
         if !self.has_removed(address) {

@@ -10,7 +10,7 @@ pub(crate) const POLL: Duration = Duration::from_millis(25);
 /// cluster.
 pub(crate) const REFRESH: Duration = Duration::from_secs(1);
 
-/// How long a node that is well may take to answer, or to drain. Shorter lets one slow node hold up
+/// How long a node that is well may take to answer. Shorter lets one slow node hold up
 /// a command for less long, and more often gives up on a busy one.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -21,3 +21,7 @@ pub(crate) const RETIREMENT: Duration = Duration::from_secs(20);
 /// How long a process may take to become ready, or to die, on a loaded machine. Longer only delays
 /// the news that it never will.
 pub(crate) const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long a node that has been told to stop is given before it is killed. A front may need half of it
+/// to finish its requests.
+pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);

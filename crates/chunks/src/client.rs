@@ -185,6 +185,16 @@ impl StorageClient {
         node.call(&self.scope, Operation::Vouch(revoked_in), Vec::new()).await.is_ok()
     }
 
+    /// Whether this node refuses the caller for having missed a recovery.
+    pub async fn has_moved_on(&self, node: NodeId) -> bool {
+        let Ok(node) = self.topology().node(node) else { return false };
+        let answer = node.call(&self.scope, Operation::Echo(Vec::new()), Vec::new());
+        node.open_small_link().is_none()
+            && answer
+                .await
+                .is_err_and(|it| keelhaul_mux::tls::Dialect::shows_later_generation(&it.reason))
+    }
+
     /// Whether a request to this node is answered. Several are sent together, to fill the largest
     /// packets in both directions, since a path can lose those and still carry pings.
     pub async fn reaches(&self, node: NodeId) -> bool {

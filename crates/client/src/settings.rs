@@ -17,10 +17,15 @@ impl Client {
 
     /// Stores a document of up to 7 KiB with a bucket, or with no content, removes it.
     pub async fn set_document(&self, bucket: &str, name: &str, content: Vec<u8>) -> Result<()> {
-        self.change(bucket, Change::Document(Document { name: name.to_owned(), content })).await
+        self.change(
+            bucket,
+            Change::Document(Document { name: name.to_owned(), content, replaces: None }),
+        )
+        .await
     }
 
-    /// The same, with what `edit` makes of the present content. It may run again.
+    /// The same, with what `edit` makes of the present content. It runs again if that changes
+    /// meanwhile. A late request is known only by that content, so the document should never have it twice.
     pub async fn edit_document(
         &self,
         bucket: &str,
@@ -28,8 +33,9 @@ impl Client {
         edit: impl Fn(Vec<u8>) -> Vec<u8>,
     ) -> Result<()> {
         let change = |mut settings: BucketSettings| {
-            let content = edit(settings.documents.remove(name).unwrap_or_default());
-            Change::Document(Document { name: name.to_owned(), content })
+            let replaces = settings.documents.remove(name);
+            let content = edit(replaces.clone().unwrap_or_default());
+            Change::Document(Document { name: name.to_owned(), content, replaces })
         };
         self.change_by(bucket, change).await
     }

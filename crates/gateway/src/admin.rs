@@ -1,5 +1,7 @@
 //! Operators' requests. A gateway answers those about itself, and relays the rest to a keeper.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,7 +36,7 @@ pub(crate) async fn status(call: Call<'_>) -> Answer {
     let shared = call.gateway.next_report.join();
     let make = move || async move {
         call.gateway.next_report.begin();
-        match ask_any_keeper(call, &[]).await {
+        match best_report(call).await {
             Ok(report) => report,
             Err(_) => OwnReport::make(&call.gateway.catalog, "no keeper answers").await.to_json(),
         }
@@ -72,7 +74,7 @@ pub(crate) async fn apply(call: Call<'_>, request: AdminApply) -> Answer {
     if roster.is_empty() {
         return Err(Error::new(ErrorKind::Invalid, "there is no roster"));
     }
-    ask_any_keeper(call, &roster).await.map(|_| Bytes::new())
+    ask_any_keeper(call, &roster, |_| true).await.map(|_| Bytes::new())
 }
 
 pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
@@ -141,15 +143,43 @@ fn check_token(call: Call<'_>) -> Result<(), Error> {
     call.session.pass.claims.admin.then_some(()).ok_or_else(forbidden)
 }
 
-async fn ask_any_keeper(call: Call<'_>, request: &[u8]) -> Result<Vec<u8>, Error> {
+/// A keeper that cannot reach the root, while this gateway can, would blame a shard that is sound.
+async fn best_report(call: Call<'_>) -> Result<Vec<u8>, Error> {
+    #[derive(serde::Deserialize)]
+    struct Report {
+        shards: Vec<Shard>,
+    }
+    #[derive(serde::Deserialize)]
+    struct Shard {
+        serves: bool,
+    }
+    let has_read = AtomicBool::new(false);
+    let read = async {
+        has_read.store(call.gateway.catalog.refresh_map().await.is_ok(), Relaxed);
+        std::future::pending().await
+    };
+    let is_credible = |report: &[u8]| {
+        let blames = |it: Report| it.shards.first().is_some_and(|root| !root.serves);
+        !(has_read.load(Relaxed) && serde_json::from_slice(report).is_ok_and(blames))
+    };
+    tokio::select! {
+        biased;
+        never = read => never,
+        report = ask_any_keeper(call, &[], is_credible) => report,
+    }
+}
+
+/// Gives the first answer that `is_credible`, or else the first of all.
+async fn ask_any_keeper(call: Call<'_>, request: &[u8], is_credible: impl Fn(&[u8]) -> bool) -> Result<Vec<u8>, Error> {
     let (budget, _turn) = call.gateway.memory.for_a_keeper().await;
     let dialer = call.gateway.node.dialer(keelhaul_mux::Config::default());
     let dialer = Dialer { budget: budget.clone(), ..dialer };
     let map = call.gateway.maps.borrow().clone();
-    let mut reason = "no keeper answers".to_owned();
+    let (mut reason, mut first) = ("no keeper answers".to_owned(), None);
     for keeper in &map.keepers {
         match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, request)).await {
-            Ok(Ok(answer)) => return Ok(answer),
+            Ok(Ok(answer)) if is_credible(&answer) => return Ok(answer),
+ Ok(Ok(answer)) => _ = first.get_or_insert(answer),
             Ok(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
             Ok(Err(error)) => {
                 tracing::debug!(keeper = keeper.name, %error, "no answer");
@@ -159,7 +189,7 @@ async fn ask_any_keeper(call: Call<'_>, request: &[u8]) -> Result<Vec<u8>, Error
         }
     }
     // It may have been done all the same, and doing it twice does no harm.
-    Err(Error::new(ErrorKind::OutcomeUnknown, reason))
+    first.ok_or_else(|| Error::new(ErrorKind::OutcomeUnknown, reason))
 }
 
 /// A keeper carries out the request that it is sent. If that is empty, it answers with its report.

@@ -6,6 +6,9 @@
 //! the root, or from half of the storage nodes, in two domains.
 //!
 //! A storage node whose map has a later revocation does not count, so a gateway that has missed one stops too.
+//!
+//! The root may itself have been abandoned. So a gateway also stops, for good, once it meets storage nodes of
+//! a later generation in two domains.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -30,6 +33,9 @@ const PARALLEL_QUESTIONS: usize = 128;
 const ALONE: &str = "this gateway has heard from neither the root shard nor half of the storage \
                      nodes for 10 s, so it may have missed a recovery or a revocation";
 
+const REPLACED: &str =
+    "the cluster has been recovered without this gateway; give it its new config";
+
 /// When something began, by both clocks. Either may stand still while the machine is suspended.
 #[derive(Clone, Copy)]
 pub(crate) struct Moment(Instant, u64);
@@ -51,25 +57,33 @@ struct State {
     heard: Moment,
     /// A question that was asked after the limit has had none.
     is_alone: bool,
+    is_replaced: bool,
 }
 
 impl Contact {
     /// For a gateway that has just read the map.
     pub(crate) fn new() -> Self {
-        Self(watch::Sender::new(State { heard: Moment::now(), is_alone: false }))
+        Self(watch::Sender::new(State {
+            heard: Moment::now(),
+            is_alone: false,
+            is_replaced: false,
+        }))
     }
 
     /// Takes note of the answer to a question that was `asked` then.
     pub(crate) fn renew(&self, asked: Moment) {
         self.0.send_modify(|state| {
             if asked.0 >= state.heard.0 {
-                *state = State { heard: asked, is_alone: false };
+                *state = State { heard: asked, is_alone: false, ..*state };
             }
         });
     }
 
     /// Comes before each request of a client's.
     pub(crate) async fn check(&self) -> Result<(), Error> {
+        if self.0.borrow().is_replaced {
+            return Err(Error::new(ErrorKind::Unavailable, REPLACED));
+        }
         if self.0.borrow().is_fresh() { Ok(()) } else { Box::pin(self.await_verdict()).await }
     }
 
@@ -81,7 +95,7 @@ impl Contact {
         }
     }
 
-    /// Asks the storage nodes whenever the root has been silent. Never returns.
+    /// Never returns.
     pub(crate) async fn keep(
         &self,
         maps: &watch::Receiver<Arc<ClusterMap>>,
@@ -89,6 +103,39 @@ impl Contact {
     ) {
         let context = RequestContext { priority: Priority::Small, ..RequestContext::default() };
         let storage = storage.for_request(context, Default::default());
+        tokio::join!(
+            self.stand_in_for_the_root(maps, &storage),
+            self.await_replacement(maps, &storage)
+        );
+    }
+
+    /// Asks each storage node in turn. One alone may only have been given a wrong config.
+    async fn await_replacement(
+        &self,
+        maps: &watch::Receiver<Arc<ClusterMap>>,
+        storage: &StorageClient,
+    ) {
+        let (mut domains, mut turn) = (BTreeSet::new(), 0);
+        while domains.len() < 2 {
+            sleep(5 * CHECK_EVERY).await;
+            let map = maps.borrow().clone();
+            turn = (turn + 1) % map.storage_nodes.len().max(1);
+            if let Some(node) = map.storage_nodes.get(turn)
+                && timeout(PEER_TIMEOUT, storage.has_moved_on(node.id)).await == Ok(true)
+            {
+                domains.insert(node.domain.clone());
+            }
+        }
+        tracing::error!("{REPLACED}");
+        self.0.send_modify(|state| state.is_replaced = true);
+    }
+
+    /// Asks the storage nodes whenever the root has been silent.
+    async fn stand_in_for_the_root(
+        &self,
+        maps: &watch::Receiver<Arc<ClusterMap>>,
+        storage: &StorageClient,
+    ) {
         loop {
             sleep(CHECK_EVERY).await;
             let (asked, silence) = (Moment::now(), self.0.borrow().heard.age());
@@ -96,7 +143,7 @@ impl Contact {
                 continue;
             }
             let map = maps.borrow().clone();
-            if timeout(PEER_TIMEOUT, enough_serve(&map, &storage)).await == Ok(true) {
+            if timeout(PEER_TIMEOUT, enough_serve(&map, storage)).await == Ok(true) {
                 self.renew(asked);
             } else if silence >= LIMIT {
                 self.0.send_modify(|state| state.is_alone = !state.is_fresh());

@@ -174,9 +174,12 @@ async fn commit(
     let before = catalog.buckets().settings(bucket).await?;
     let is_of_rules =
         changes.iter().any(|it| matches!(it, Change::Lifecycle(_) | Change::Versioning(_)));
+    // Or those who are far away, and each keep a document up to date, would starve one another.
+    let is_unchanged = matches!(&changes[..], [Change::Document(Document { name, replaces: Some(old), .. })]
+        if before.documents.get(name) == Some(old));
     let mut settings = before.clone();
     let applied = changes.into_iter().try_for_each(|change| apply(change, &mut settings));
-    if before.revision != revision {
+    if before.revision != revision && !is_unchanged {
         if applied.is_err() || settings != before {
             return Err(Error::new(ErrorKind::ConditionFailed, "the settings have changed"));
         }
@@ -206,10 +209,10 @@ fn apply(change: Change, settings: &mut BucketSettings) -> Result<(), Error> {
                 settings.pending_versioning = Some(next);
             }
         }
-        Change::Document(Document { name, content }) if content.is_empty() => {
+        Change::Document(Document { name, content, .. }) if content.is_empty() => {
             settings.documents.remove(&name);
         }
-        Change::Document(Document { name, content }) => {
+        Change::Document(Document { name, content, .. }) => {
             _ = settings.documents.insert(name, content)
         }
         Change::LogTo(to) => settings.log_to = log::changed(settings.log_to.take(), to),

@@ -307,6 +307,11 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
     for node in &map.storage_nodes {
         if let Some(Site { address, .. }) = &node.next_site {
             changes.push(format!("{} is to answer at {address}, with its disk", node.name));
+        } else if node.disk_id == 0
+            && !node.draining
+            && !map.groups.iter().any(|group| group.members.contains(&node.id))
+        {
+            changes.push(format!("{} is new, and has yet to answer", node.name));
         }
     }
     if Domains::of(map).crowded_groups(map) > 0 {

@@ -98,7 +98,7 @@ impl Copier {
                     && (Some(found.version) != self.unread_version
                         || self.can_be_read(pair).await) =>
             {
-                if labels(&wanted) != labels(&found) {
+                if labels(&wanted) != labels(&found) || is_rewrite(pair, &wanted, &found) {
                     self.set(pair, unchanged, relabelling(&pair.to, &wanted)).await?;
                     self.metrics.copied.inc();
                 } else if must_fence {
@@ -230,6 +230,14 @@ impl Copier {
             }
         }
     }
+}
+
+/// Whether the source's object has been written again since `found` was. Expiry and retention count from then.
+fn is_rewrite(pair: &Pair, wanted: &ObjectInfo, found: &ObjectInfo) -> bool {
+    let is_copy = |name, copy, of: &ObjectInfo| mark::original_of(name, copy) == Some(of.version);
+    wanted.modified_ms > found.modified_ms
+        && !is_copy(&pair.to, found, wanted)
+        && !is_copy(&pair.from, wanted, found)
 }
 
 fn if_found<T>(read: keelhaul_client::Result<T>) -> Result<Option<T>> {

@@ -73,13 +73,14 @@ impl Start<'_> {
                     return Ok(Some(place));
                 }
                 place.compared_to = compared_to;
-                self.announce_comparison(&place, reason).await?;
+                self.announce_comparison(lacks_deletes || place.complete_ms.is_none(), reason)
+                    .await?;
                 let saves = place::advance(self.dest, self.route, &place).await?;
                 return Ok(saves.map(|saves| Place { saves, ..place }));
             }
             reason = "the destination has been recovered";
         }
-        self.announce_comparison(&place, reason).await?;
+        self.announce_comparison(true, reason).await?;
         // Whoever takes over must read the changes to what this mirror is about to copy.
         place::begin(self.dest, self.route, place.clone()).await?;
         Ok(Some(place))
@@ -103,10 +104,10 @@ impl Start<'_> {
         Ok(self.source.changes(&folder.bucket, &folder.prefix, &from, Duration::ZERO).await?.cursor)
     }
 
-    /// A source that is empty before the first copy has probably been misnamed.
-    async fn announce_comparison(&self, place: &Place, reason: &str) -> Result<()> {
+    /// A source that is empty before the first copy, or the first with deletes, has probably been misnamed.
+    async fn announce_comparison(&self, is_first: bool, reason: &str) -> Result<()> {
         let Route { source, dest, deletes, .. } = self.route;
-        if place.complete_ms.is_none()
+        if is_first
             && names::list(self.source, source, "", Error::Source).try_next().await?.is_none()
         {
             if *deletes && names::list(self.dest, dest, "", Error::Dest).try_next().await?.is_some()

@@ -226,6 +226,13 @@ impl Config {
         self.identity_in(FORMAT)
     }
 
+    /// Whether `identity` is this member's, but for who else is in its shard.
+    pub(crate) fn differs_only_in_members(&self, identity: &str) -> bool {
+        let own = self.identity();
+        own != identity
+            && own.split(['(', ')']).step_by(2).eq(identity.split(['(', ')']).step_by(2))
+    }
+
     /// What that was in each earlier format.
     pub(crate) fn earlier_identities(&self) -> impl Iterator<Item = String> {
         (1..FORMAT).map(|format| self.identity_in(format))

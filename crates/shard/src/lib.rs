@@ -20,7 +20,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use keelhaul_catalog::evaluate::Effect;
 use keelhaul_model::Term;
+use keelhaul_model::note::HISTORY_KEY;
 use keelhaul_node::{Node, Role, Shutdown, reload};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -30,7 +32,7 @@ pub use self::disk::RocksStore;
 use self::disk::{DiskLog, Memory};
 use self::engine::{Engine, Log, Marks};
 pub use self::error::Error;
-use self::member::{DiskError, Store};
+use self::member::{DiskError, LogReader, Store};
 use self::server::{CLOSED_POLL, Server, Threads, open_folder, start_threads};
 
 /// Prepares the data folder of a member of a shard that has never run, and returns its empty store.
@@ -42,6 +44,9 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
     let folder = open_folder(config)?;
     if !server::enter(&*folder, config.node.generation).map_err(DiskError::from)? {
         return Err(Error::NotEmpty);
+    }
+    if is_unused_and_of_other_members(config, &folder)? {
+        folder.set_aside_for_good().map_err(DiskError::from)?;
     }
     let log = DiskLog::open(&folder)?;
     // A member that was started too early has a log, but it has taken no part in the shard.
@@ -65,6 +70,30 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
     renew_marks().map_err(DiskError::from)?;
     log.claim(&config.identity(), true)?;
     Ok(store)
+}
+
+/// Whether the folder is of this shard as it was with other members, and has never been given a key. That
+/// is how a recovery leaves it, if the operator replaces a machine while it waits.
+fn is_unused_and_of_other_members(
+    config: &Config,
+    folder: &Arc<disk::Folder>,
+) -> Result<bool, Error> {
+    let log = DiskLog::open(folder)?;
+    if !log.owner().is_some_and(|it| config.differs_only_in_members(&it)) {
+        return Ok(false);
+    }
+    let stored = log.stored()?;
+    if stored.state.trimmed.index > 0 || !stored.state.is_intact {
+        return Ok(false);
+    }
+    let is_own = |effect: &Effect| matches!(effect, Effect::Put(key, _) if key == HISTORY_KEY);
+    for index in 1..=stored.last_index {
+        let effects = member::effects_of(&log.read(index, index + 1, u64::MAX)?[0].data);
+        if !effects.is_some_and(|all| all.iter().all(is_own)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Blocks until a member that has stopped has closed its files, or `limit` has passed, and says which.

@@ -33,6 +33,14 @@ impl Dialect {
         .into()
     }
 
+    /// Whether `refusal` is that of a node whose generation is later than its caller's, which it names first.
+    pub fn shows_later_generation(refusal: &str) -> bool {
+        let number =
+            |rest: &str| rest.split(|c: char| !c.is_ascii_digit()).next()?.parse::<u64>().ok();
+        let generations = Vec::from_iter(refusal.split(", generation ").skip(1).map(number));
+        matches!(generations[..], [Some(own), Some(other)] if own < other)
+    }
+
     /// The same settings for dialling, in this dialect alone.
     pub fn for_client(self, mut config: Arc<ClientConfig>) -> Arc<ClientConfig> {
         Arc::make_mut(&mut config).alpn_protocols = vec![self.name(), ALPN.into()];

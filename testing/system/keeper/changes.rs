@@ -299,3 +299,17 @@ fn p1_b_giving_up_does_not_cover_the_former_disks_of_other_nodes() {
     let said = change(&cluster, "apply", &["--give-up=storage-0"]).unwrap_err();
     assert!(said.contains("storage-1") && said.contains("which were left out"), "{said}");
 }
+
+#[test]
+fn a_change_has_not_ended_while_a_new_node_has_never_answered() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let dir = cluster.dir().to_str().unwrap();
+    edit_nodes(&cluster, |nodes| {
+        let mut node = nodes.iter().find(|node| is_among(node, &OLD)).unwrap().clone();
+        (node["name"], node["domain"], node["port"]) = ("new".into(), "new".into(), 3.into());
+        nodes.push(node);
+    });
+    cluster.run(&["generate", &format!("{dir}/topology.toml"), dir]);
+    cluster.run(&["admin", "apply", dir, "--no-wait"]);
+    cluster.wait_status("it waits", |it| it["changes"].to_string().contains("has yet to answer"));
+}

@@ -1,6 +1,8 @@
 //! A mirror destroys nothing, and vouches for nothing, that it cannot account for.
 
 use std::process::Command;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_client::{ErrorKind, WatchFrom};
@@ -166,4 +168,47 @@ async fn one_run_passes_over_a_folders_marker_and_fails_for_a_folder_that_is_not
         );
     }
     assert_eq!(west.names().await, ["pilot"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_is_written_again_with_the_same_bytes_begins_its_age_again_once() {
+    let [east, west] = Site::pair();
+    let written =
+        async |site: &Site| site.client.head(BUCKET, "a", None).await.unwrap().modified_ms;
+    for _ in 0..2 {
+        east.put("a", 1).await;
+        east.mirror_once(&west, "");
+    }
+    let dates = (written(&east).await, written(&west).await);
+    assert!(dates.0 <= dates.1);
+    east.mirror_once(&west, "");
+    west.mirror_once(&east, "");
+    assert_eq!((written(&east).await, written(&west).await), dates);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trial_without_deletes_does_not_let_an_empty_source_empty_the_destination() {
+    let [east, west] = Site::pair();
+    west.put("master", 1).await;
+    east.mirror_once(&west, "");
+    east.mirror_fails(&west, "--once --delete", 1, "would empty the destination");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_place_is_saved_in_one_round_though_anothers_is_saved_meanwhile() {
+    let [west] = Site::several([single]);
+    let (rounds, runtime) = (AtomicU8::new(0), tokio::runtime::Handle::current());
+    for (rival, expected) in [("other", &b"own"[..]), ("own", b"rivalown")] {
+        rounds.store(0, Relaxed);
+        let edit = |content: Vec<u8>| {
+            if rounds.fetch_add(1, Relaxed) == 0 {
+                let change = west.client.set_document(BUCKET, rival, b"rival".into());
+                tokio::task::block_in_place(|| runtime.block_on(change)).unwrap();
+            }
+            [content, b"own".into()].concat()
+        };
+        west.client.edit_document(BUCKET, "own", edit).await.unwrap();
+        assert_eq!(west.client.bucket_settings(BUCKET).await.unwrap().documents["own"], expected);
+        assert_eq!(rounds.load(Relaxed), 1 + u8::from(rival == "own"));
+    }
 }

@@ -236,3 +236,42 @@ async fn a_plan_has_no_doubt_of_a_shard_that_has_yet_to_get_witnesses() {
     cluster.names("keeper").iter().for_each(|name| cluster.resume(name));
     assert!(plan.contains("shard 1: kept") && plan.contains("No confirmed write"), "{plan}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_that_have_been_replaced_are_not_looked_for_where_they_were() {
+    let farm = farm(3, 1).await;
+    for name in &members(&farm.cluster, 0)[1..] {
+        farm.cluster.wait_healthy();
+        farm.cluster.allowing_kills(|| farm.cluster.run(&["cluster", "replace", farm.dir(), name]));
+    }
+    farm.cluster.wait_healthy();
+    let plan = refusal(&mut recover(&farm.cluster, farm.cluster.dir(), &[]));
+    assert!(plan.contains("shard 0: ") && !plan.contains("does not answer"), "{plan}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_started_unasked_that_an_earlier_version_has_left_nor_for_a_backup_in_a_pipe() {
+    let cluster = Cluster::builder().serve();
+    cluster.terminate("serve");
+    _ = fs::remove_file(cluster.dir().join("protocol"));
+    assert!(refusal(&mut recover(&cluster, cluster.dir(), &[])).contains("an earlier version"));
+    let mut piped = recover(&cluster, cluster.dir(), &["--yes", "--backup=/dev/stdin"]);
+    assert!(refusal(piped.stdin(std::process::Stdio::piped())).contains("a plain file"));
+    assert_eq!(cluster.node("serve").pid, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_process_server_that_cannot_open_its_catalog_is_restored() {
+    let mut farm = Farm::single().await;
+    save(&farm, 0..10, KIB).await;
+    let (dir, backup) = (farm.dir(), format!("{}/backup", farm.dir()));
+    let keeper = format!("--keeper-config={dir}/nodes/keeper-0/config.toml");
+    farm.cluster.run(&["catalog", "backup", &backup, &keeper]);
+    farm.cluster.terminate("serve");
+    let mut files = files_under(&farm.cluster.node("serve").data_dir);
+    files.retain(|file| file.to_string_lossy().contains("MANIFEST-"));
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+    farm.cluster.recover(&["--backup", &backup]);
+    farm.cluster.start_server(&[]);
+    assert_eq!(count(&mut farm, 0..10, KIB).await, 10);
+}

@@ -151,3 +151,53 @@ async fn storage_nodes_that_are_abandoned_are_not_waited_for() {
     wait_until("the gateway serves", || cluster.node("gateway-0").is_ready());
     assert_eq!(count(&mut farm, 0..20, KIB).await, 20);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_shard_can_be_given_other_members_until_it_has_keys() {
+    let cluster = &Cluster::builder().gateways(1).storage(3).catalog_shards(1).start();
+    let config = cluster.dir().join("nodes/catalog-0-0/config.toml");
+    let create_among_others = || {
+        cluster.kill("catalog-0-0");
+        let other = config.with_file_name("other.toml");
+        fs::write(&other, fs::read_to_string(&config).unwrap().replace("catalog-0-2", "spare"))
+            .unwrap();
+        cluster
+            .command()
+            .args(["catalog", "--create", "--config"])
+            .arg(other)
+            .status()
+            .unwrap()
+            .success()
+    };
+    cluster.wait_healthy();
+    assert!(!create_among_others());
+    cluster.start_node("catalog-0-0");
+
+    let owners = &owners_folder(cluster);
+    let mut child = run_until(&mut recover(cluster, owners, &["--yes"]), "Install the new configs");
+    child.kill().unwrap();
+    child.wait().unwrap();
+    std::thread::scope(|scope| {
+        members(cluster, 0)
+            .into_iter()
+            .for_each(|it| drop(scope.spawn(move || install(cluster, owners, &it))));
+    });
+    wait_until("the new members have met", || cluster.node("catalog-0-0").is_ready());
+    assert!(create_among_others());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_still_has_its_root_stops_once_it_meets_a_later_generation() {
+    let farm = Farm::on(Cluster::builder().gateways(1).storage(5).start(), |_| {}).await;
+    for name in ["storage-3", "storage-4"] {
+        farm.cluster.kill(name);
+        let path = farm.cluster.dir().join("nodes").join(name).join("config.toml");
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["node"].as_table_mut().unwrap().insert("generation".into(), 7.into());
+        fs::write(path, config.to_string()).unwrap();
+        farm.cluster.launch(&[name]);
+    }
+    wait_until("it has noticed", || has_logged(&farm.cluster, "gateway-0", "has been recovered"));
+    let said = refusal(farm.cluster.command().args(["ls", "--timeout=10s"]));
+    assert!(said.contains("recovered without this gateway"), "{said}");
+}

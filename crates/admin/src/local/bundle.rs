@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::ensure;
-use keelhaul_node::{Role, config};
+use keelhaul_node::{Role, config, files};
 
 use super::{Cluster, Unit, lock};
 use crate::deploy::{MACHINE, Topology};
@@ -14,10 +14,11 @@ impl Cluster {
     pub fn open_bundle(dir: &Path) -> anyhow::Result<Self> {
         ensure!(dir.join(MACHINE).exists(), "{} is not a machine's bundle", dir.display());
         let dir = dir.canonicalize()?;
-        let topology: Topology = config::load(&dir.join(MACHINE), &[])?;
+        let topology_text = files::read(&dir.join(MACHINE))?;
+        let topology: Topology = config::parse(&topology_text, &dir.join(MACHINE), &[])?;
         topology.check_nodes()?;
         let units = Unit::all(&dir, &topology);
-        Ok(Self { units, dir, topology, topology_text: String::new() })
+        Ok(Self { units, dir, topology, topology_file: MACHINE, topology_text })
     }
 
     /// Prepares the data folders of the catalog members that have never been started here. If all

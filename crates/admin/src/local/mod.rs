@@ -11,6 +11,7 @@ mod process;
 mod recovery;
 mod stuck;
 mod unit;
+mod version;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -30,7 +31,7 @@ use stuck::Stuck;
 pub use unit::{Status, Unit};
 
 use crate::deploy::{self, Setting, Shards, Topology};
-use crate::timers::{ANSWER_TIMEOUT, POLL, PROCESS_TIMEOUT, REFRESH};
+use crate::timers::{ANSWER_TIMEOUT, DRAIN_TIMEOUT, POLL, PROCESS_TIMEOUT, REFRESH};
 
 const TOPOLOGY: &str = "topology.toml";
 /// Exists from before a cluster's first file until its catalog is formatted. No node starts
@@ -41,6 +42,8 @@ const CREATING: &str = "creating";
 pub struct Cluster {
     dir: PathBuf,
     topology: Topology,
+    /// The file that `topology` is from, and its text.
+    topology_file: &'static str,
     topology_text: String,
     units: Vec<Unit>,
 }
@@ -53,7 +56,13 @@ impl Cluster {
         let topology_text = files::read(&dir.join(TOPOLOGY))?;
         let topology: Topology = config::parse(&topology_text, &dir.join(TOPOLOGY), &[])?;
         topology.check()?;
-        Ok(Self { units: Unit::all(&dir, &topology), dir, topology, topology_text })
+        Ok(Self {
+            units: Unit::all(&dir, &topology),
+            dir,
+            topology,
+            topology_file: TOPOLOGY,
+            topology_text,
+        })
     }
 
     /// The cluster in `dir`, made in this `shape` if there is none, with `settings` added to its
@@ -65,6 +74,11 @@ impl Cluster {
         let is_new = !dir.join(TOPOLOGY).exists();
         let mut topology = if is_new { shape.plan(dir)? } else { Self::open(dir)?.topology };
         shape.check_existing(&topology)?;
+        let is_anothers =
+            |it: &Unit| it.pid.pid().is_some_and(|it| it.cast_unsigned() != std::process::id());
+        let is_in_use =
+            topology.single_process && Unit::all(dir, &topology).iter().any(is_anothers);
+        ensure!(!is_in_use, "{} is in use", dir.display());
         if matches!(shape, Shape::Cluster { gateway_s3: true, .. }) {
             plan::add_s3_ports(dir, &mut topology.nodes)?;
         }
@@ -110,6 +124,7 @@ impl Cluster {
         let _lock = lock(&self.dir)?;
         wait(PROCESS_TIMEOUT, || unit.pid.state() != State::Dying);
         unit.pid.claim().with_context(|| format!("{} is in use", self.dir.display()))?;
+        version::note(&self.dir)?;
         Ok(unit.data_dir.clone())
     }
 
@@ -199,13 +214,14 @@ impl Cluster {
             return Ok(false);
         }
         ensure!(!self.is_outdated(), "the topology has just changed");
+        version::note(&self.dir)?;
         unit.spawn()?;
         Ok(true)
     }
 
     /// Whether another command has changed the topology since this one read it.
     fn is_outdated(&self) -> bool {
-        files::read(&self.dir.join(TOPOLOGY)).is_ok_and(|text| text != self.topology_text)
+        files::read(&self.dir.join(self.topology_file)).is_ok_and(|text| text != self.topology_text)
     }
 
     /// Restarts the nodes that die, until `shutdown`. Then stops them all.
@@ -214,7 +230,9 @@ impl Cluster {
         while !shutdown.is_cancelled() {
             process::reap_children();
             if self.is_outdated() {
-                self = Self::open(&self.dir).unwrap_or(self);
+                let open =
+                    if self.topology_file == TOPOLOGY { Self::open } else { Self::open_bundle };
+                self = open(&self.dir).unwrap_or(self);
             }
             for unit in self.units.iter().filter(|unit| unit.pid.state() == State::Gone) {
                 match self.spawn(unit) {
@@ -310,7 +328,7 @@ impl Cluster {
 /// Returns once the processes are gone, killing those that `signal` does not end.
 fn stop(processes: &[&PidFile], signal: Signal) -> anyhow::Result<()> {
     let all_gone = || processes.iter().all(|process| process.state() == State::Gone);
-    for (signal, timeout) in [(signal, ANSWER_TIMEOUT), (Signal::KILL, PROCESS_TIMEOUT)] {
+    for (signal, timeout) in [(signal, DRAIN_TIMEOUT), (Signal::KILL, PROCESS_TIMEOUT)] {
         for process in processes {
             process.signal(signal);
             process.signal(Signal::CONT);

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 
 use super::{Cluster, TOPOLOGY, Unit, lock, stop};
 use crate::deploy::{self, Shards};
+use crate::timers::ANSWER_TIMEOUT;
 
 /// The nodes that were started only to be salvaged. They are stopped when it is dropped.
 pub(crate) struct Salvaging(Vec<Unit>);
@@ -30,8 +31,14 @@ impl Cluster {
 
     /// Starts the `wanted` members and storage nodes. Those members take no part in their shards.
     pub(crate) fn start_for_salvage(&self, wanted: impl Fn(&str) -> bool) -> Salvaging {
-        let units = Unit::all(&self.dir, &self.topology).into_iter().chain(self.draining());
-        Salvaging(self.start_with_data(units.filter(|it| wanted(&it.name)).map(Unit::for_salvage)))
+        // In turn, since a node may have taken the port of one that has left.
+        let turns = [Unit::all(&self.dir, &self.topology), self.draining().collect()];
+        let start = |units: Vec<Unit>| {
+            self.start_with_data(
+                units.into_iter().filter(|it| wanted(&it.name)).map(Unit::for_salvage),
+            )
+        };
+        Salvaging(turns.into_iter().flat_map(start).collect())
     }
 
     /// Starts the nodes that a load needs.
@@ -51,6 +58,10 @@ impl Cluster {
         };
         let spawned = Vec::from_iter(units.filter(has_data).map(|unit| (self.spawn(&unit), unit)));
         let listens = |(is_started, unit): (anyhow::Result<bool>, Unit)| {
+            if self.topology.single_process {
+                // It may yet find that it cannot open its catalog, and end.
+                super::wait(2 * ANSWER_TIMEOUT, || unit.is_ready() || unit.pid.pid().is_none());
+            }
             let runs =
                 |it| unit.await_its_folder().and_then(|()| unit.expect_running()).map(|()| it);
             let is_started =
@@ -58,6 +69,18 @@ impl Cluster {
             is_started.unwrap_or(false).then_some(unit)
         };
         spawned.into_iter().filter_map(listens).collect()
+    }
+
+    /// Records that no member which has left the topology need be started again: its keys have been loaded.
+    pub(crate) fn release_members(&self) -> std::io::Result<()> {
+        self.draining()
+            .filter(|unit| unit.role == Role::Catalog)
+            .try_for_each(|unit| unit.release())
+    }
+
+    /// Whether some node is stopped, and may have a folder of an earlier format.
+    pub(crate) fn may_be_upgraded_by_a_start(&self) -> bool {
+        !self.stopped().is_empty() && !super::version::is_noted(&self.dir)
     }
 
     /// The addresses of the nodes that do not run.

@@ -76,6 +76,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     let restraints = Restraints { salvage, begins_closed: pending.begins_closed };
     recovery.load(pending.generation, &roster, file, &restraints, retired).await?;
     Ledger::edit(dir, |ledger| ledger.confirm_members(&roster))?;
+    cluster.iter().try_for_each(Cluster::release_members)?;
     // At once, or a later recovery could be taken for the rest of this one.
     pending.end(dir)?;
 
@@ -108,6 +109,12 @@ async fn resume(
     let backup = wishes.backup.as_deref().map(std::path::absolute).transpose()?;
     let backup = backup.or(earlier.as_ref().and_then(|it| it.backup.clone()));
     if let Some(path) = &backup {
+        let is_stream = path.metadata().is_ok_and(|it| !it.is_file());
+        ensure!(
+            !is_stream,
+            "{} must be a plain file, since it is read several times",
+            path.display()
+        );
         let backup = Backup::inspect(open(path)?).with_context(|| path.display().to_string())?;
         let of = &backup.map.cluster_id;
         ensure!(*of == recovery.keeper.cluster_id, "the backup is of cluster {of}");
@@ -137,6 +144,15 @@ async fn begin(
     (backup, earlier): (Option<PathBuf>, Option<Pending>),
     wishes: &Wishes<'_>,
 ) -> anyhow::Result<(Pending, Instant)> {
+    if wishes.is_asked && cluster.is_some_and(Cluster::may_be_upgraded_by_a_start) {
+        let why = "an earlier version has last run this cluster. To show a plan, its nodes must be \
+                   started, and that version may refuse their folders afterwards";
+        let is_agreed = crate::ask(&format!("warning: {why}. Go on?"))? == Some(true);
+        ensure!(
+            is_agreed,
+            "nothing has been changed: {why}. To go ahead without being asked, add --yes"
+        );
+    }
     let is_wanted = |name: &str| recovery.abandon.iter().all(|it| it != name);
     let _salvaging = cluster.map(|cluster| cluster.start_for_salvage(is_wanted));
     recovery.stopped = cluster.map(Cluster::stopped).unwrap_or_default();

@@ -153,9 +153,18 @@ fn check_abandoned(
     silences: &[String],
 ) -> anyhow::Result<bool> {
     let posts = &survey.ledger.posts;
+    let addresses_of = |name: &str| {
+        Vec::from_iter(posts.iter().filter(|it| it.1.name == name).map(|it| it.0.as_str()))
+    };
     for name in &recovery.abandon {
         let is_known = posts.iter().any(|(address, post)| Recovery::names(name, address, post));
         ensure!(is_known, "there is no member, shard or storage node {name:?} to abandon");
+        let namesakes = addresses_of(name);
+        ensure!(
+            namesakes.len() < 2 || namesakes.iter().all(|it| survey.answers[*it].is_err()),
+            "{name} has had several addresses, and answers at one. Name those that you mean, of {}",
+            namesakes.join(", ")
+        );
     }
     let is_loose = |address: &str, _: &Post| {
         survey.answers[address].is_err() && !recovery.stopped.contains(address)
@@ -168,8 +177,11 @@ fn check_abandoned(
         .iter()
         .filter(|it| recovery.backup.is_none() && it.1.shard().is_some() && !answers(it.1.shard()));
     let needed = BTreeMap::from_iter(island.into_iter().chain(unheard));
-    let names =
-        Vec::from_iter(BTreeSet::from_iter(needed.values().map(|post| &*post.name))).join(",");
+    let names = needed.iter().map(|(address, post)| match addresses_of(&post.name).len() {
+        1 => post.name.as_str(),
+        _ => address.as_str(),
+    });
+    let names = Vec::from_iter(BTreeSet::from_iter(names)).join(",");
     ensure!(
         needed.iter().all(|(address, post)| recovery.abandons(address, post)),
         "{}\ntoo few nodes answer. Start them, or give them up, with all that only they have: --abandon {names}",
@@ -264,7 +276,7 @@ fn loss_of(
 }
 
 fn may_restrict(write: &TailWrite) -> bool {
-    keelhaul_shard::member::effects_of(write)
+    keelhaul_shard::member::effects_of(&write.entry)
         .is_none_or(|all| all.iter().any(Salvage::may_restrict))
 }
 

@@ -98,6 +98,8 @@ async fn restore(BackupArgs { file, keeper_config }: BackupArgs) -> anyhow::Resu
 
 /// The file appears whole or not at all, and only its owner can read it.
 async fn back_up(catalog: &Catalog, path: &Path) -> anyhow::Result<u64> {
+    let is_other = path.symlink_metadata().is_ok_and(|it| !it.is_file());
+    ensure!(!is_other, "{} is not a plain file, so a backup cannot take its place", path.display());
     let folder = keelhaul_node::files::folder_of(path);
     let draft = tempfile::NamedTempFile::new_in(folder)?;
     let mut writer = BufWriter::new(draft.as_file());

@@ -148,9 +148,9 @@ struct StoredEffect {
     second: Bytes,
 }
 
-/// What a write in a note's tail would do, if it can be read.
-pub fn effects_of(write: &keelhaul_model::note::TailWrite) -> Option<Vec<Effect>> {
-    Payload::parse(write.entry.clone().into()).ok()?.into_effects().map(Result::ok).collect()
+/// What a log entry with this `data` does, if that can be read.
+pub fn effects_of(data: &[u8]) -> Option<Vec<Effect>> {
+    Payload::parse(Bytes::copy_from_slice(data)).ok()?.into_effects().map(Result::ok).collect()
 }
 
 impl Payload {
