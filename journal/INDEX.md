@@ -574,6 +574,7 @@
 - [Under fast writes the scrubber never left its first group](bugs/scrubber-chases-new-chunks.md).
 - [A `.small` file that was cut short still counted as good copies](bugs/short-segment-passes-the-audit.md).
 - [A gateway's slow clock ended maintenance at once](bugs/slow-clock-ended-maintenance.md).
+- [`apply` did not wait for a new node, and a keeper that was cut off answered every status](bugs/status-and-apply-go-by-too-little.md).
 - [Two sick disks in one group kept its move from ever ending](bugs/two-sick-disks-hold-up-a-move.md).
 
 ### In the tests

@@ -7,8 +7,8 @@ an id with a carriage return. Each time it succeeded, and the token went on work
 
 **Cause.** Any word with no dot was taken for an id.
 
-**Fix.** The word is trimmed, and must then be a token or 32 hexadecimal digits. A subject or a tenant with a space at either end
-is refused, when a token is made too. A well-formed id or subject that no token has still succeeds, since the cluster keeps no
+**Fix.** The word is trimmed, and must then be a token or 32 hexadecimal digits. No token is made for a subject or a tenant with a space at
+either end. To refuse those in `revoke` too left older tokens irrevocable, so it revokes both spellings. A well-formed id or subject that no token has still succeeds, since the cluster keeps no
 list of tokens.
 
 **Cost.** None.

@@ -434,16 +434,19 @@ fn each_machine_starts_its_nodes_from_its_bundle_alone() {
     assert!(machines.run("cat kh://notes/topology.toml").contains(&subnet));
 }
 
+/// A text, and what is to take its place.
+type Edit = (&'static str, &'static str);
+
 /// Machines with no bundles yet, and what generates those from an edit of [`THREE_MACHINES`].
-fn three_machines() -> (Machines, impl Fn(&Machines, &[(&str, &str)])) {
+fn three_machines() -> (Machines, impl Fn(&Machines, &[Edit])) {
     let subnet = format!("{}.{}", rand::random_range(1..255), rand::random::<u8>());
-    let generate = move |machines: &Machines, edits: &[(&str, &str)]| {
+    let generate = move |machines: &Machines, edits: &[Edit]| {
         let text = THREE_MACHINES.replace("SUBNET", &subnet);
         let text = edits.iter().fold(text, |text, (old, new)| text.replace(old, new));
-        fs::write(machines.0.path().join("topology.toml"), text).unwrap();
+        fs::write(machines.0.path().join("topology.toml"), text).expect("a topology");
         machines.run("generate topology.toml farm --bundles bundles");
     };
-    (Machines(tempfile::tempdir().unwrap()), generate)
+    (Machines(tempfile::tempdir().expect("a folder")), generate)
 }
 
 #[test]

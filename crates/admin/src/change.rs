@@ -1,6 +1,6 @@
 //! Changing a running cluster, through a gateway: what `admin` and `cluster` commands share.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -35,6 +35,9 @@ impl<'a> Losses<'a> {
 /// The file, beside the roster, with the number of missing chunks that the last change failed for.
 const TOLD: &str = "reported-loss";
 
+/// The file with the names that have been given up since a change last ended with nothing missing.
+const GIVEN_UP: &str = "given-up";
+
 /// How many reports in a row may fail to come, each within the client's timeout, before a command
 /// stops waiting. More would only delay the news that the cluster is down.
 const MAX_MISSED_REPORTS: u32 = 10;
@@ -45,6 +48,8 @@ pub struct Applied {
     /// So many chunks may be lost or unreachable at the end.
     may_miss: u64,
     gives_up: bool,
+    /// The names of the members that it has moved, by their new addresses.
+    new_members: BTreeMap<String, String>,
     dir: PathBuf,
 }
 
@@ -57,7 +62,7 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
         confirm(&narrowing)?;
     }
     let mut json = serde_json::to_value(&roster)?;
-    let told = dir.join(TOLD);
+    let (told, mut gives_up) = (dir.join(TOLD), false);
     let may_miss = match losses {
         Losses::None => 0,
         Losses::Known => missing(&before),
@@ -73,14 +78,46 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
                     "there is no node {name:?} among the storage nodes, and no other can be given up"
                 );
             }
-            json[Roster::GIVE_UP] = names.into();
-            files::read(&told).ok().and_then(|it| it.trim().parse().ok()).unwrap_or(u64::MAX)
+            let gone = note_gone(dir, names, (&before, &roster))?;
+            gives_up = names.is_empty() || !gone.is_empty();
+            json[Roster::GIVE_UP] = gone.into();
+            let reported = files::read(&told).ok().and_then(|it| it.trim().parse().ok());
+            if gives_up { reported.unwrap_or(u64::MAX) } else { 0 }
         }
     };
     client.admin_apply(cluster_id.trim(), &serde_json::to_vec(&json)?).await?;
     Ledger::edit(dir, |ledger| ledger.confirm_addresses(&roster))?;
-    let gives_up = matches!(losses, Losses::GivenUp(_));
-    Ok(Applied { revision: roster.revision, may_miss, gives_up, dir: dir.to_owned() })
+    let mut new_members = roster.catalog_names;
+    let of_old_shards = Vec::from_iter(roster.shards.iter().take(before.shards.len()).flatten());
+    new_members.retain(|address, _| {
+        of_old_shards.contains(&address) && before.nodes.iter().all(|node| node.address != *address)
+    });
+    Ok(Applied { revision: roster.revision, may_miss, gives_up, new_members, dir: dir.to_owned() })
+}
+
+/// Those of `names` whose disks the cluster lacks, or is to do without. No other can account for a loss.
+fn note_gone(
+    dir: &Path,
+    names: &[String],
+    (report, roster): (&Report, &Roster),
+) -> anyhow::Result<Vec<String>> {
+    let stays = |node: &NodeReport| {
+        node.up
+            && roster
+                .storage
+                .get(&node.name)
+                .is_some_and(|it| !it.drain && it.address == node.address)
+    };
+    let earlier = files::read(&dir.join(GIVEN_UP)).unwrap_or_default();
+    let is_gone = |name: &&String| {
+        report.left_out.contains(name)
+            || earlier.lines().any(|it| it == *name)
+            || !report.nodes.iter().any(|node| node.name == **name && stays(node))
+    };
+    let gone = Vec::from_iter(names.iter().filter(is_gone).cloned());
+    let all = BTreeSet::from_iter(earlier.lines().chain(gone.iter().map(String::as_str)));
+    files::write(&dir.join(GIVEN_UP), &Vec::from_iter(all).join("\n"))?;
+    Ok(gone)
 }
 
 fn missing(report: &Report) -> u64 {
@@ -116,7 +153,12 @@ pub async fn await_settled(client: &Client, applied: &Applied) -> anyhow::Result
         let idle = report.shards.iter().filter(|shard| !shard.serves);
         let idle = idle.map(|it| format!("shard {} does not serve its keys", it.shard));
         let audit = report.audit_is_due.then(|| "the disks are being audited".to_owned());
-        report.changes.iter().cloned().chain(idle).chain(audit).collect()
+        let is_sound = |address: &String| {
+            report.nodes.iter().any(|it| it.address == *address && it.up && it.problem.is_none())
+        };
+        let empty = applied.new_members.iter().filter(|(address, _)| !is_sound(address));
+        let empty = empty.map(|(address, name)| format!("{name} has yet to catch up at {address}"));
+        report.changes.iter().cloned().chain(idle).chain(empty).chain(audit).collect()
     };
     let report = await_nothing(client, remaining).await?;
     applied.expect_in_force(&report)?;
@@ -131,6 +173,9 @@ pub async fn await_settled(client: &Client, applied: &Applied) -> anyhow::Result
         let _ = std::fs::remove_file(&told);
     }
     verdict?;
+    if missing == 0 && applied.dir.join(GIVEN_UP).exists() {
+        std::fs::remove_file(applied.dir.join(GIVEN_UP))?;
+    }
     if let Some(roster) = deploy::roster(&applied.dir)?.filter(|it| it.revision == applied.revision)
     {
         Ledger::edit(&applied.dir, |ledger| ledger.confirm(&roster))?;

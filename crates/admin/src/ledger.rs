@@ -3,7 +3,7 @@
 //! The cluster map will not do for that, since it is lost with the root shard.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use keelhaul_keeper::Roster;
@@ -29,6 +29,8 @@ pub struct Ledger {
 pub(crate) struct Post {
     pub(crate) name: String,
     pub(crate) duty: Duty,
+    /// The `data_dir` that it has been given at this address, if that is known.
+    pub(crate) folder: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -74,14 +76,20 @@ impl Ledger {
             for address in addresses {
                 let name = roster.catalog_names.get(address).unwrap_or(address).clone();
                 let duty = Duty::Member { shard, size: addresses.len() };
-                self.posts.insert(address.clone(), Post { name, duty });
+                self.enter(address, name, duty);
             }
         }
         for (name, node) in &roster.storage {
             let duty = Duty::Storage { domain: node.domain.clone() };
-            self.posts.insert(node.address.clone(), Post { name: name.clone(), duty });
+            self.enter(&node.address, name.clone(), duty);
         }
         self.removed.retain(|address| !self.posts.contains_key(address));
+    }
+
+    fn enter(&mut self, address: &str, name: String, duty: Duty) {
+        let folder =
+            self.posts.remove(address).filter(|it| it.name == name).and_then(|it| it.folder);
+        self.posts.insert(address.to_owned(), Post { name, duty, folder });
     }
 
     /// Strikes off all other nodes, once the cluster has carried `roster` out.
@@ -109,7 +117,11 @@ impl Ledger {
     /// Enters a node that an old map or note names, unless it is known.
     pub(crate) fn hear_of(&mut self, address: &str, name: &str, duty: Duty) {
         if !self.has_removed(address) {
-            self.posts.entry(address.to_owned()).or_insert(Post { name: name.to_owned(), duty });
+            self.posts.entry(address.to_owned()).or_insert(Post {
+                name: name.to_owned(),
+                duty,
+                folder: None,
+            });
         }
     }
 

@@ -170,7 +170,11 @@ async fn best_report(call: Call<'_>) -> Result<Vec<u8>, Error> {
 }
 
 /// Gives the first answer that `is_credible`, or else the first of all.
-async fn ask_any_keeper(call: Call<'_>, request: &[u8], is_credible: impl Fn(&[u8]) -> bool) -> Result<Vec<u8>, Error> {
+async fn ask_any_keeper(
+    call: Call<'_>,
+    request: &[u8],
+    is_credible: impl Fn(&[u8]) -> bool,
+) -> Result<Vec<u8>, Error> {
     let (budget, _turn) = call.gateway.memory.for_a_keeper().await;
     let dialer = call.gateway.node.dialer(keelhaul_mux::Config::default());
     let dialer = Dialer { budget: budget.clone(), ..dialer };
@@ -179,7 +183,7 @@ async fn ask_any_keeper(call: Call<'_>, request: &[u8], is_credible: impl Fn(&[u
     for keeper in &map.keepers {
         match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, request)).await {
             Ok(Ok(answer)) if is_credible(&answer) => return Ok(answer),
- Ok(Ok(answer)) => _ = first.get_or_insert(answer),
+            Ok(Ok(answer)) => _ = first.get_or_insert(answer),
             Ok(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
             Ok(Err(error)) => {
                 tracing::debug!(keeper = keeper.name, %error, "no answer");

@@ -313,3 +313,57 @@ fn a_change_has_not_ended_while_a_new_node_has_never_answered() {
     cluster.run(&["admin", "apply", dir, "--no-wait"]);
     cluster.wait_status("it waits", |it| it["changes"].to_string().contains("has yet to answer"));
 }
+
+#[test]
+fn p1_b_a_member_with_a_new_folder_is_waited_for_and_cannot_take_its_old_port_back() {
+    let cluster = Cluster::builder().gateways(2).storage(3).start();
+    let (dir, file) = (cluster.dir().to_str().unwrap(), cluster.dir().join("topology.toml"));
+    let before = fs::read(&file).unwrap();
+    change(&cluster, "remove", &["gateway-1", "--give-up"]).unwrap_err();
+    assert!(fs::read(&file).unwrap() == before, "a refusal has left its edit");
+
+    let generate = |fields: toml::Table| {
+        edit_nodes(&cluster, |nodes| {
+            let node = nodes.iter_mut().find(|node| is_among(node, &["catalog-0-2"])).unwrap();
+            node.as_table_mut().unwrap().extend(fields);
+        });
+        let output = cluster.command().arg("generate").arg(&file).arg(dir).output().unwrap();
+        fs::write(&file, &before).unwrap();
+        output.status.success()
+    };
+    assert!(generate(toml::toml! { data_dir = "new" port = 3 }));
+    assert!(!generate(toml::toml! { data_dir = "new" }));
+    let mut apply = cluster.command();
+    let mut apply = apply.args(["admin", "apply", dir]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(apply.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let waits = lines.any(|line| line.contains("catalog-0-2 has yet to catch up"));
+    _ = (apply.kill(), apply.wait());
+    assert!(waits);
+}
+
+#[test]
+fn p1_b_giving_up_a_sound_node_does_not_cover_what_old_copies_of_other_disks_lack() {
+    let cluster = Harness::start(Cluster::builder().storage(4));
+    let copies = OLD.map(|node| keelhaul_lab::folders::copy_disk(&cluster, node));
+    cluster.fill("kept", 200);
+    OLD.iter()
+        .zip(copies)
+        .for_each(|(node, it)| keelhaul_lab::folders::put_back(&cluster, node, it));
+    cluster.start_all();
+    cluster.wait_status("some are lost", |it| it["lost_chunks"].as_u64() > Some(0));
+    let said = change(&cluster, "apply", &["--give-up=storage-3"]).unwrap_err();
+    assert!(said.contains("keep every disk"), "{said}");
+}
+
+#[test]
+fn a_standby_that_is_cut_off_from_the_root_does_not_answer_for_the_cluster() {
+    keelhaul_lab::Lab::run(Cluster::builder().gateways(1).storage(3).catalog_shards(1), |lab| {
+        lab.wait_healthy();
+        lab.network().partition(&["keeper-0"], &["catalog-0-0", "catalog-0-1", "catalog-0-2"]);
+        lab.wait_status("the other keeper reports", |status| {
+            let mut nodes = status["nodes"].as_array().into_iter().flatten();
+            nodes.any(|it| it["name"] == "keeper-1" && it["leads"] == true)
+                && status["shards"][0]["serves"] == true
+        });
+    });
+}

@@ -102,13 +102,13 @@ async fn a_revocation_that_succeeds_could_match_a_token() {
     let farm = Farm::single().await;
     let token = farm.token(&["--grant=all:*", "--subject=encoder"]);
     let id = keelhaul_node::token::Claims::unverified(&token).unwrap().id;
-    for word in
-        ["encoder", "KHENCODER", &id[1..], "--subject=encoder\r", &format!("--subject={token}")]
-    {
+    for word in ["encoder", "KHENCODER", &id[1..], &format!("--subject={token}")] {
         let output = farm.cluster.command().args(["admin", "revoke", word]).output().unwrap();
         assert!(!output.status.success(), "{word:?}");
     }
     assert_eq!(farm.admin(&["policy"]), "");
     farm.admin(&["revoke", &format!("\u{feff}{}\r", id.to_uppercase())]);
     assert!(is_refused(&farm.client_with(&token)).await);
+    farm.admin(&["revoke", "--subject=alice\r"]);
+    assert_eq!(farm.admin(&["policy"]).matches("default/alice").count(), 2);
 }

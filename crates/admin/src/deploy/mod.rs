@@ -100,17 +100,17 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
             )
         })?;
     }
-    let ledger = Ledger::load(dir)?;
+    let mut ledger = Ledger::load(dir)?;
     let life = (&*cluster_id, ledger.generation);
     let configs = topology.nodes.iter().map(|node| render::config(topology, life, &roster, node));
     let configs = configs.collect::<anyhow::Result<Vec<_>>>()?;
-    if let Some(last) = &last {
-        for (node, config) in topology.nodes.iter().zip(&configs) {
-            match disks::check_folder(topology, dir, (last, &ledger), node, config) {
-                Err(error) if shards == Shards::MadeAnew => eprintln!("warning: {error}"),
-                Err(error) => bail!("{error}. If the cluster has never run, add `--new-catalog`"),
-                Ok(()) => {}
-            }
+    last.iter().for_each(|last| disks::recall(&mut ledger, dir, last));
+    ledger.add(&roster);
+    for (node, config) in topology.nodes.iter().zip(&configs).filter(|_| !topology.single_process) {
+        match disks::assign(&mut ledger, &topology.address(node), config) {
+            Err(error) if shards == Shards::MadeAnew => eprintln!("warning: {error}"),
+            Err(error) => bail!("{error}. If the cluster has never run, add `--new-catalog`"),
+            Ok(()) => {}
         }
     }
 
@@ -123,7 +123,7 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
         // Last, so that a folder with an id has its keys too.
         files::write(&id_path, &format!("{cluster_id}\n"))?;
     }
-    Ledger::edit(dir, |ledger| last.iter().chain([&roster]).for_each(|it| ledger.add(it)))?;
+    Ledger::edit(dir, |stored| *stored = ledger)?;
     // Before any config has its revision, so that no two rosters share one.
     update(&dir.join(ROSTER), &(serde_json::to_string_pretty(&roster)? + "\n"))?;
     write_client_config(topology, dir)?;

@@ -95,7 +95,13 @@ impl Cluster {
             let mut nodes =
                 topology.nodes.iter_mut().filter(|node| is_part_of(node, name)).peekable();
             ensure!(nodes.peek().is_some(), "there is no node or shard {name:?}");
-            nodes.for_each(|node| node.drain = true);
+            for node in nodes {
+                ensure!(
+                    !give_up || node.role == Role::Storage,
+                    "only a storage node can be given up"
+                );
+                node.drain = true;
+            }
             Ok(())
         })?;
         let given_up = give_up.then(|| name.to_owned());

@@ -175,7 +175,7 @@ impl Recovery {
 
 /// A map from before they were added lacks them. The roster then has them drained.
 fn enter(map: &mut ClusterMap, draining: BTreeMap<String, Post>) {
-    for (address, Post { name, duty }) in draining {
+    for (address, Post { name, duty, .. }) in draining {
         if let Duty::Storage { domain } = duty
             && map.storage_nodes.iter().all(|node| node.name != name)
         {

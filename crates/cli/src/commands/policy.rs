@@ -103,7 +103,12 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
                 (subject.unwrap_or_default(), tenant.unwrap_or_else(own_tenant));
             let by_subject = Revocation { tenant, subject, ..Revocation::default() };
             let entry = token.map_or(Ok(by_subject), token::revocation_of)?;
-            if undo { Change::Reinstate(entry) } else { Change::Revoke(token::checked(entry)?) }
+            let entry = if undo { entry } else { token::checked(entry)? };
+            let change = if undo { Change::Reinstate } else { Change::Revoke };
+            if let Some(twin) = token::as_it_looks(&entry) {
+                client.admin_policy(Some(change(twin))).await?;
+            }
+            change(entry)
         }
         Command::ForgetGateway { name } => Change::ForgetGateway(name),
         Command::Maintenance { names, time, end } => {

@@ -46,7 +46,6 @@ fn check_names(tenant: &str, subject: &str) -> anyhow::Result<()> {
     for name in [tenant, subject] {
         ensure!(bare(name) == name, "{name:?} begins or ends with a space, or the like");
     }
-    ensure!(Claims::unverified(subject).is_none(), "that is a token, and not a subject");
     Ok(())
 }
 
@@ -69,10 +68,17 @@ pub(super) fn revocation_of(word: String) -> anyhow::Result<Revocation> {
     Ok(Revocation { token_id: id, tenant, subject: String::new(), expires: Some(expires) })
 }
 
+/// The same for the subject as it looks, if it has a stray space or the like. A token may have either spelling.
+pub(super) fn as_it_looks(entry: &Revocation) -> Option<Revocation> {
+    let (tenant, subject) = (bare(&entry.tenant).into(), bare(&entry.subject).into());
+    Some(Revocation { tenant, subject, ..entry.clone() })
+        .filter(|it| it.token_id.is_empty() && it != entry)
+}
+
 /// Refuses a revocation that no token could match. The cluster keeps no list of them, and would take it.
 pub(super) fn checked(entry: Revocation) -> anyhow::Result<Revocation> {
     if entry.token_id.is_empty() {
-        check_names(&entry.tenant, &entry.subject)?;
+        ensure!(Claims::unverified(&entry.subject).is_none(), "that is a token, and not a subject");
     } else if entry.expires.is_none() {
         ensure!(
             Claims::parse_id(&entry.token_id).is_some(),

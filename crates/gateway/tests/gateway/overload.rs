@@ -94,7 +94,11 @@ async fn p6_d_o_76_a_standing_queue_refuses_its_tenants_new_work_and_finishes_th
 #[tokio::test(flavor = "multi_thread")]
 async fn o_12_a_change_of_settings_that_runs_out_of_time_after_its_commit_is_unknown() {
     let (_cluster, mut peer) = Cluster::start(Plan::default()).await;
-    let change = Change::Document(Document { name: "policy".into(), content: b"public".into(), replaces: None });
+    let change = Change::Document(Document {
+        name: "policy".into(),
+        content: b"public".into(),
+        replaces: None,
+    });
     let read = ConfigureBucket { bucket: BUCKET.into(), ..ConfigureBucket::default() };
     let write = ConfigureBucket { revision: Some(0), change: Some(change), ..read.clone() };
     peer.time_left_ms = 450;
