@@ -33,8 +33,8 @@ impl Client {
         edit: impl Fn(Vec<u8>) -> Vec<u8>,
     ) -> Result<()> {
         let change = |mut settings: BucketSettings| {
-            let replaces = settings.documents.remove(name);
-            let content = edit(replaces.clone().unwrap_or_default());
+            let old = settings.documents.remove(name).unwrap_or_default();
+            let (content, replaces) = (edit(old.clone()), Some(old));
             Change::Document(Document { name: name.to_owned(), content, replaces })
         };
         self.change_by(bucket, change).await

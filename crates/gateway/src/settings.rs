@@ -176,7 +176,7 @@ async fn commit(
         changes.iter().any(|it| matches!(it, Change::Lifecycle(_) | Change::Versioning(_)));
     // Or those who are far away, and each keep a document up to date, would starve one another.
     let is_unchanged = matches!(&changes[..], [Change::Document(Document { name, replaces: Some(old), .. })]
-        if before.documents.get(name) == Some(old));
+        if before.documents.get(name).map_or(old.is_empty(), |it| it == old));
     let mut settings = before.clone();
     let applied = changes.into_iter().try_for_each(|change| apply(change, &mut settings));
     if before.revision != revision && !is_unchanged {

@@ -4,7 +4,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keelhaul_client::Client;
+use keelhaul_client::{Client, ErrorKind};
 use keelhaul_model::mirror::Place;
 use prost::Message;
 
@@ -48,7 +48,7 @@ fn overlaps(route: &Route, other: &str) -> Option<bool> {
 
 /// For a place that vouches for nothing, and so may replace any other.
 pub(crate) async fn begin(dest: &Client, route: &Route, place: Place) -> Result<()> {
-    store(dest, route, encode(place)).await
+    store(dest, route, |_| encode(place.clone())).await
 }
 
 /// Saves it and gives its new count of saves, unless the place that it follows from has gone. So may the
@@ -67,7 +67,7 @@ pub(crate) async fn advance(dest: &Client, route: &Route, place: &Place) -> Resu
             None => content,
         }
     };
-    dest.edit_document(&route.dest.bucket, &document(route), edit).await.map_err(Error::Dest)?;
+    store(dest, route, edit).await?;
     Ok(Some(counted.into_inner()).filter(|saves| *saves > 0))
 }
 
@@ -83,11 +83,17 @@ fn encode(mut place: Place) -> Vec<u8> {
 }
 
 pub(crate) async fn remove(dest: &Client, route: &Route) -> Result<()> {
-    store(dest, route, Vec::new()).await
+    store(dest, route, |_| Vec::new()).await
 }
 
-async fn store(dest: &Client, route: &Route, content: Vec<u8>) -> Result<()> {
-    dest.set_document(&route.dest.bucket, &document(route), content).await.map_err(Error::Dest)
+/// Each edit is safe to repeat, so it does not matter whether an attempt that lost a race had taken effect.
+async fn store(dest: &Client, route: &Route, edit: impl Fn(Vec<u8>) -> Vec<u8>) -> Result<()> {
+    loop {
+        match dest.edit_document(&route.dest.bucket, &document(route), &edit).await {
+            Err(error) if error.cause_kind() == ErrorKind::ConditionFailed => {}
+            result => return result.map_err(Error::Dest),
+        }
+    }
 }
 
 fn document(Route { source, dest, part, .. }: &Route) -> String {
