@@ -18,6 +18,9 @@ Letting every number from the id to the last select a version was wrong: after a
 versions', so a repeated `rm --version` would have destroyed the survivor. Dating versions by the logical clock was dropped, since
 that loses minutes a day. Going by the shard's wall clock alone would only move the fault.
 
+The first fix kept one absence, from the first replacement to the last return. A test of that fix showed an undo passing over a name
+that had been undeleted twice, so a version now keeps up to 32.
+
 **Cost.** A few bytes in such records. A repeated undo takes two heads for each name. A version keeps 32 runs of numbers, and its
 id for ever. `--since 10m` is still counted back from one gateway's clock, and the second run of an interrupted undo still reverts
 what was written during the first, which stays among the versions.

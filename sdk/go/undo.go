@@ -156,8 +156,10 @@ func (u *undo) wants(entry *pb.VersionEntry) bool {
 		return answersTo(entry.Object, u.Version)
 	}
 	then := u.Time.UnixMilli()
-	if past := entry.Object.GetPast(); int64(past.GetLeftMs()) <= then && then < int64(past.GetReturnedMs()) {
-		return false
+	for _, absence := range entry.Object.GetPast().GetAbsences() {
+		if int64(absence.LeftMs) <= then && then < int64(absence.ReturnedMs) {
+			return false
+		}
 	}
 	return int64(entry.Object.GetModifiedMs()) <= then && (entry.ReplacedMs == nil || then < int64(*entry.ReplacedMs))
 }

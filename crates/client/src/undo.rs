@@ -221,11 +221,9 @@ impl Planner {
         let is_wanted = match self.to {
             UndoTo::Version(number) => info.answers_to(number),
             UndoTo::Time(time_ms) => {
+                let mut absences = info.past.iter().flat_map(|past| &past.absences);
                 (info.modified_ms..replaced_ms.unwrap_or(u64::MAX)).contains(&time_ms)
-                    && info
-                        .past
-                        .as_ref()
-                        .is_none_or(|it| !(it.left_ms..it.returned_ms).contains(&time_ms))
+                    && !absences.any(|it| (it.left_ms..it.returned_ms).contains(&time_ms))
             }
             UndoTo::Ago(_) => unreachable!("the first page has made it a time"),
         };

@@ -1,12 +1,13 @@
 //! The ids of versions, and what a bucket's lock allows.
 
-use crate::object::past::Run;
+use crate::object::past::{Absence, Run};
 use crate::object::{Edit, ObjectInfo, Versioning};
 
 /// The attribute in which the S3 front keeps an object's tags.
 pub const TAGS_ATTRIBUTE: &str = "s3:tagging";
 
-/// So many runs of its earlier numbers are kept with a version. Each return to being the latest begins one.
+/// So many runs of its earlier numbers are kept with a version, and as many absences.
+/// Each return to being the latest adds one.
 const MAX_RUNS: usize = 32;
 
 impl ObjectInfo {
@@ -34,6 +35,16 @@ impl ObjectInfo {
         }
         runs.drain(..runs.len().saturating_sub(MAX_RUNS));
         (self.first_version, self.version) = (self.id(), version);
+    }
+
+    /// Notes that it is the latest again. If that makes too many absences, it counts as absent between the
+    /// two oldest as well.
+    pub fn end_absence(&mut self, left_ms: u64, returned_ms: u64) {
+        let absences = &mut self.past.get_or_insert_default().absences;
+        absences.push(Absence { left_ms, returned_ms });
+        if absences.len() > MAX_RUNS {
+            absences[0].left_ms = absences.remove(0).left_ms;
+        }
     }
 
     /// The date on which its retention ends, in Unix milliseconds, if it has one.

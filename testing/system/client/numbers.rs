@@ -76,10 +76,14 @@ async fn o_137_an_undo_leaves_alone_a_name_whose_version_was_away_at_that_time()
     let second = farm.put("a", &"second".into()).await.version;
     let meanwhile = moment().await;
     remove(&farm, second).await;
-    farm.put("a", &"final".into()).await;
-    assert_eq!(undo(&farm.client, under("", meanwhile)).await, []);
-    undo(&farm.client, under("", before)).await;
-    farm.assert_holds("a", b"draft").await;
+    let between = moment().await;
+    remove(&farm, farm.put("a", &"third".into()).await.version).await;
+    for then in [before, between] {
+        farm.put("a", &"final".into()).await;
+        assert_eq!(undo(&farm.client, under("", meanwhile)).await, []);
+        undo(&farm.client, under("", then)).await;
+        farm.assert_holds("a", b"draft").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -183,11 +183,9 @@ fn promote(
         Versions { at, versioning: bucket.versioning }.note(view, under_old_number)?;
     }
     next.record.info.renumber(Version(last).next().0);
-    let past = next.record.info.past.get_or_insert_default();
-    if let Some(replaced) = next.replaced.take().filter(|_| past.returned_ms == 0) {
-        past.left_ms = replaced.date_ms;
+    if let Some(replaced) = next.replaced.take() {
+        next.record.info.end_absence(replaced.date_ms, view.sent_ms);
     }
-    past.returned_ms = view.sent_ms;
     view.put(key, &next);
     if next.is_marker {
         view.put(at.marker(), &next);

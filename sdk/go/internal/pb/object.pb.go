@@ -1360,9 +1360,8 @@ type Past struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its earlier numbers, oldest first (O-131).
 	Numbers []*Past_Run `protobuf:"bytes,1,rep,name=numbers,proto3" json:"numbers,omitempty"`
-	// If it has become the latest again: when it was first replaced, and when it last returned.
-	LeftMs     uint64 `protobuf:"varint,2,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
-	ReturnedMs uint64 `protobuf:"varint,3,opt,name=returned_ms,json=returnedMs,proto3" json:"returned_ms,omitempty"`
+	// Oldest first. Beyond 32, the oldest are joined.
+	Absences []*Past_Absence `protobuf:"bytes,5,rep,name=absences,proto3" json:"absences,omitempty"`
 	// The shard's wall clock at its commit, if that was far from the gateway's, which is `modified_ms`.
 	CommittedMs   *uint64 `protobuf:"varint,4,opt,name=committed_ms,json=committedMs,proto3,oneof" json:"committed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1406,18 +1405,11 @@ func (x *Past) GetNumbers() []*Past_Run {
 	return nil
 }
 
-func (x *Past) GetLeftMs() uint64 {
+func (x *Past) GetAbsences() []*Past_Absence {
 	if x != nil {
-		return x.LeftMs
+		return x.Absences
 	}
-	return 0
-}
-
-func (x *Past) GetReturnedMs() uint64 {
-	if x != nil {
-		return x.ReturnedMs
-	}
-	return 0
+	return nil
 }
 
 func (x *Past) GetCommittedMs() uint64 {
@@ -6161,6 +6153,59 @@ func (x *Past_Run) GetLast() uint64 {
 	return 0
 }
 
+// From when a version was replaced until it became the latest again.
+type Past_Absence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeftMs        uint64                 `protobuf:"varint,1,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	ReturnedMs    uint64                 `protobuf:"varint,2,opt,name=returned_ms,json=returnedMs,proto3" json:"returned_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past_Absence) Reset() {
+	*x = Past_Absence{}
+	mi := &file_object_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past_Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past_Absence) ProtoMessage() {}
+
+func (x *Past_Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past_Absence.ProtoReflect.Descriptor instead.
+func (*Past_Absence) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *Past_Absence) GetLeftMs() uint64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
+func (x *Past_Absence) GetReturnedMs() uint64 {
+	if x != nil {
+		return x.ReturnedMs
+	}
+	return 0
+}
+
 // From `start` up to, but not including, `end`.
 type Range_Bounded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6172,7 +6217,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6184,7 +6229,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6225,7 +6270,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6237,7 +6282,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6278,7 +6323,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[77]
+	mi := &file_object_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6290,7 +6335,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[77]
+	mi := &file_object_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6330,7 +6375,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[78]
+	mi := &file_object_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6342,7 +6387,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[78]
+	mi := &file_object_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6483,16 +6528,18 @@ const file_object_proto_rawDesc = "" +
 	"\x0fretain_until_ms\x18\v \x01(\x04R\rretainUntilMs\x12\x1f\n" +
 	"\vcopied_from\x18\f \x01(\x04R\n" +
 	"copiedFrom\x12)\n" +
-	"\x04past\x18\r \x01(\v2\x15.keelhaul.object.PastR\x04past\"\xdf\x01\n" +
+	"\x04past\x18\r \x01(\v2\x15.keelhaul.object.PastR\x04past\"\xa5\x02\n" +
 	"\x04Past\x123\n" +
-	"\anumbers\x18\x01 \x03(\v2\x19.keelhaul.object.Past.RunR\anumbers\x12\x17\n" +
-	"\aleft_ms\x18\x02 \x01(\x04R\x06leftMs\x12\x1f\n" +
-	"\vreturned_ms\x18\x03 \x01(\x04R\n" +
-	"returnedMs\x12&\n" +
+	"\anumbers\x18\x01 \x03(\v2\x19.keelhaul.object.Past.RunR\anumbers\x129\n" +
+	"\babsences\x18\x05 \x03(\v2\x1d.keelhaul.object.Past.AbsenceR\babsences\x12&\n" +
 	"\fcommitted_ms\x18\x04 \x01(\x04H\x00R\vcommittedMs\x88\x01\x01\x1a/\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04lastB\x0f\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x1aC\n" +
+	"\aAbsence\x12\x17\n" +
+	"\aleft_ms\x18\x01 \x01(\x04R\x06leftMs\x12\x1f\n" +
+	"\vreturned_ms\x18\x02 \x01(\x04R\n" +
+	"returnedMsB\x0f\n" +
 	"\r_committed_ms\"?\n" +
 	"\tRetention\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x04R\auntilMs\x12\x17\n" +
@@ -6920,7 +6967,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -6998,11 +7045,12 @@ var file_object_proto_goTypes = []any{
 	(*AdminPolicy)(nil),               // 73: keelhaul.object.AdminPolicy
 	nil,                               // 74: keelhaul.object.Metadata.AttributesEntry
 	(*Past_Run)(nil),                  // 75: keelhaul.object.Past.Run
-	(*Range_Bounded)(nil),             // 76: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 77: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 78: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 79: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 80: keelhaul.object.BucketSettings.DocumentsEntry
+	(*Past_Absence)(nil),              // 76: keelhaul.object.Past.Absence
+	(*Range_Bounded)(nil),             // 77: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 78: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 79: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 80: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 81: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
 	66,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
@@ -7038,89 +7086,90 @@ var file_object_proto_depIdxs = []int32{
 	8,   // 30: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
 	10,  // 31: keelhaul.object.ObjectInfo.past:type_name -> keelhaul.object.Past
 	75,  // 32: keelhaul.object.Past.numbers:type_name -> keelhaul.object.Past.Run
-	5,   // 33: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 34: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,   // 35: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	43,  // 36: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	11,  // 37: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
-	14,  // 38: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,   // 39: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	76,  // 40: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	18,  // 41: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,   // 42: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,   // 43: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	7,   // 44: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
-	9,   // 45: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,   // 46: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	9,   // 47: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
-	5,   // 48: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 49: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,   // 50: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,   // 51: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 52: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	29,  // 53: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	11,  // 54: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
-	7,   // 55: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,   // 56: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,   // 57: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,   // 58: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	35,  // 59: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,   // 60: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	33,  // 61: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	77,  // 62: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,   // 63: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	38,  // 64: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,   // 65: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 66: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,   // 67: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,   // 68: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,   // 69: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	11,  // 70: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
-	5,   // 71: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,   // 72: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,   // 73: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	6,   // 74: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
-	11,  // 75: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 76: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 77: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,   // 78: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	14,  // 79: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,   // 80: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	11,  // 81: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 82: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,   // 83: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	49,  // 84: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	47,  // 85: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,   // 86: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	49,  // 87: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	49,  // 88: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,   // 89: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,   // 90: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	55,  // 91: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	59,  // 92: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	61,  // 93: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	60,  // 94: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	61,  // 95: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	78,  // 96: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	68,  // 97: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	79,  // 98: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	64,  // 99: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	65,  // 100: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
-	62,  // 101: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
-	80,  // 102: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	68,  // 103: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	69,  // 104: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	64,  // 105: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	64,  // 106: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	65,  // 107: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
-	65,  // 108: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
-	9,   // 109: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	69,  // 110: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	76,  // 33: keelhaul.object.Past.absences:type_name -> keelhaul.object.Past.Absence
+	5,   // 34: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 35: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,   // 36: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	43,  // 37: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	11,  // 38: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
+	14,  // 39: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,   // 40: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	77,  // 41: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	18,  // 42: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,   // 43: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,   // 44: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	7,   // 45: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
+	9,   // 46: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,   // 47: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	9,   // 48: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	5,   // 49: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 50: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,   // 51: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,   // 52: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 53: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	29,  // 54: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	11,  // 55: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
+	7,   // 56: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,   // 57: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,   // 58: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,   // 59: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	35,  // 60: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,   // 61: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	33,  // 62: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	78,  // 63: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,   // 64: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	38,  // 65: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,   // 66: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 67: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,   // 68: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,   // 69: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,   // 70: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	11,  // 71: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
+	5,   // 72: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,   // 73: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 74: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	6,   // 75: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
+	11,  // 76: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 77: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 78: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,   // 79: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	14,  // 80: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,   // 81: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	11,  // 82: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 83: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,   // 84: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	49,  // 85: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	47,  // 86: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,   // 87: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	49,  // 88: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	49,  // 89: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,   // 90: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,   // 91: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	55,  // 92: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	59,  // 93: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	61,  // 94: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	60,  // 95: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	61,  // 96: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	79,  // 97: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	68,  // 98: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	80,  // 99: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	64,  // 100: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	65,  // 101: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	62,  // 102: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
+	81,  // 103: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	68,  // 104: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	69,  // 105: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	64,  // 106: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	64,  // 107: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	65,  // 108: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	65,  // 109: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
+	9,   // 110: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	69,  // 111: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -7207,7 +7256,7 @@ func file_object_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   80,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
