@@ -6,7 +6,7 @@
 
 **Cause.** Both fetch ranges by name, and not through the open file. The block cache also kept one version's blocks for the next open.
 
-**Fix.** The block cache fetches through the file, and drops a partial copy of another version. A file ignores the bytes that `open_parquet_file` brings.
+**Fix.** The block cache fetches through the file, and drops a partial copy of another version. It reads the folder's index first: without that, two caches on one folder gave zeros. A file ignores the bytes that `open_parquet_file` brings.
 
 **Cost.** `open_parquet_file` fetches its columns twice. `fs.open` does not.
 

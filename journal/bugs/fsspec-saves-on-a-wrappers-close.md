@@ -6,9 +6,13 @@
 
 **Cause.** A close saved unless some trace of a failure was found, and these leave none.
 
-**Fix.** The default is reversed. A close saves only if it is the job's own: from the function that opened the file or its callers, with no wrapper on the file, or from one of four named functions of fsspec, pandas and pyarrow. Any other leaves the saving to the file's block, or is refused. In a transaction it may make a new object, but not replace one. The search of the heap for hidden exceptions is deleted. The asyncio writer heeds the blocking one's vetoes, and refuses an end in another task.
+**Fix.** The default is reversed. A close saves only if it is the job's own: from the function that opened the file or its callers, with no wrapper on the file, or from one of five named functions of fsspec, pandas and pyarrow. Any other leaves the saving to the file's block, or is refused. In a transaction it may make a new object, but not replace one. The search of the heap for hidden exceptions is deleted. The asyncio writer heeds the blocking one's vetoes, and refuses an end in another task.
 
 **What was set aside.** Reading the caller's opcode would be one more guess, and misses a destructor inside a call. Refusing every `close()` needs no look at callers at all, but ends pandas' writes, and plain open, write and close.
+
+**What a test of the fix found.** `OpenFile.close()` did not save a file that a wrapper had closed. A job's own close was refused once pandas had written to the file, and so were
+`write_metadata` and a text file's block in a helper. Arrow's `copy_files` dropped our refusal. The asyncio writer took an outer handler's error for its own. These are mended, with tests. A transaction still saves, as a new
+object, an Arrow stream that was dropped by an error which the job caught inside the block.
 
 **Cost.** `with io.TextIOWrapper(fs.open(...))`, Arrow's `open_output_stream`, and a class that opens a file in one method and closes it in another now raise, with a message that names the safe way. A job that catches its own failure inside a block, and then ends that block cleanly, still vouches for what it wrote.
 

@@ -10,7 +10,7 @@
 
 **What was set aside.** Letting every native thread join the one open transaction would still swallow another thread's `write_dataset` or bare `COPY`.
 
-**Cost.** A pool's threads no longer join their caller's transaction. In a program with threads, `write_dataset` is refused while a transaction is open on the shared instance.
+**Cost.** Another thread's open for writing is refused, unless it has the transaction's context or its own. At first it was saved at its close, but a test of the fix showed that a transaction with a pool then silently stopped being atomic. In a program with threads, `write_dataset` is refused while a transaction is open on the shared instance.
 
 **Test.** `test_another_threads_write_is_not_in_a_transaction`, the two after it, and `test_duckdb_writes_in_the_transaction_of_its_own_caller`.
 

@@ -1,6 +1,7 @@
 """What a call is given is heeded or refused, and what it does is over when it ends."""
 
 import asyncio
+import contextvars
 import inspect
 import io
 import os
@@ -31,11 +32,12 @@ def test_another_threads_write_is_not_in_a_transaction(fs, bucket):
 
     with ThreadPoolExecutor(1) as pool, pytest.raises(ZeroDivisionError), fs.transaction:
         fs.write_text(f"{bucket}/discarded", "")
-        pool.submit(fs.write_text, f"{bucket}/bare", "").result()
-        assert fs.exists(f"{bucket}/bare")
+        with pytest.raises(RuntimeError, match="another thread"):
+            pool.submit(fs.write_text, f"{bucket}/bare", "").result()
+        pool.submit(contextvars.copy_context().run, fs.write_text, f"{bucket}/joined", "").result()
         pool.submit(own_transaction).result()
         raise ZeroDivisionError
-    assert fs.find(bucket) == [f"{bucket}/bare", f"{bucket}/own"]
+    assert fs.find(bucket) == [f"{bucket}/own"]
 
 
 def test_nor_is_another_tasks(fs, bucket):
@@ -218,3 +220,92 @@ def test_a_call_that_fails_first_learns_how_its_other_writes_have_ended(bucket):
     fs.client.put = put
     with pytest.raises(keelhaul.OutcomeUnknown):
         fs.pipe({f"{bucket}/slow": b"", f"{bucket}/refused": b""})
+
+
+@pytest.mark.parametrize("method", ["put", "get", "copy", "mv"])
+def test_tuples_are_paired_in_order_and_no_source_may_be_missing(fs, bucket, tmp_path, method):
+    for name in "ba":
+        fs.pipe(f"{bucket}/{name}", name.encode())
+        (tmp_path / name).write_text(name)
+    source, dest = (tmp_path if method == it else bucket for it in ["put", "get"])
+    with pytest.raises(FileNotFoundError):
+        getattr(fs, method)([f"{source}/a", f"{source}/none"], f"{dest}/to/", recursive=True)
+    getattr(fs, method)((f"{source}/b", f"{source}/a"), [f"{dest}/b2", f"{dest}/a2"])
+    assert fsspec.filesystem("file" if method == "get" else "kh").cat(f"{dest}/b2") == b"b"
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda fs, b: fs.touch(f"{b}/show/"),
+        lambda fs, b: fs.open(f"{b}/show/", "wb").close(),
+        lambda fs, b: fs.rm(f"{b}/show/", recursive=True),
+        lambda fs, b: fs.rm_file(f"{b}/show/"),
+        lambda fs, b: fs.mv(f"{b}/show/", f"{b}/out", recursive=True),
+        lambda fs, b: fs.cp_file(f"{b}/why2", f"{b}/show/"),
+        lambda fs, b: fs.get_mapper(f"{b}/show").clear(),
+        lambda fs, b: fs.copy(f"{b}/logs/", f"{b}/", recursive=True),
+        lambda fs, b: fs.rm(f"{b}/why?"),
+        lambda fs, b: fs.mv(f"{b}/why?", f"{b}/out"),
+        lambda _, b: fsspec.open(f"simplecache::kh://{b}/show", "ab").open(),
+        lambda _, b: fsspec.open(f"filecache::kh://{b}/show", "r+b").open(),
+    ],
+)
+def test_a_call_that_would_destroy_other_data_is_refused(client, fs, bucket, call):
+    for name in ["show", "show/1", "logs/z", "logs/logs/z", "why?", "why2"]:
+        client.put(bucket, name, b"bytes")
+    before = list(client.list(bucket))
+    with pytest.raises((OSError, ValueError, NotImplementedError)):
+        call(fs, bucket)
+    assert list(client.list(bucket)) == before
+
+
+def test_a_transaction_keeps_its_writes_back_and_in_order(fs, bucket):
+    fs.pipe(path := f"{bucket}/a", b"old")
+    with pytest.raises(RuntimeError, match="transaction"), fs.transaction:
+        fs.touch(f"{bucket}/_SUCCESS")
+        fs.write_text(path, "new")
+        fs.mv(path, f"{bucket}/b")
+    with fs.transaction:
+        fs.write_text(path, "running")
+        fs.write_bytes(path, b"done")
+    assert fs.cat(fs.find(bucket)) == {path: b"done"}
+
+
+def test_an_empty_folder_moves_and_a_nameless_one_is_not_passed_over(client, fs, bucket):
+    client.put(bucket, "in/", b"")
+    fs.mv(f"{bucket}/in", f"{bucket}/out", recursive=True)
+    assert [it.name for it in client.list(bucket)] == ["out/"]
+    client.put(bucket, "out//a", b"")
+    with pytest.raises(ValueError, match="out//"):
+        list(fs.walk(bucket))
+
+
+def test_a_file_whose_wrapper_has_closed_it_is_saved_or_refused(fs, bucket):
+    fs.pipe(path := f"{bucket}/a", b"old")
+    opened = fsspec.open(f"kh://{path}", "wb")
+    with io.BufferedWriter(opened.__enter__()) as wrapper:
+        wrapper.write(b"new")
+    with pytest.raises(RuntimeError, match="block ends"):
+        fs.mv(path, f"{bucket}/b")
+    opened.close()
+    assert fs.cat(path) == b"new"
+
+
+def test_block_caches_that_share_a_folder_give_no_hole(fs, bucket, tmp_path):
+    def cache():
+        how = {"cache_storage": str(tmp_path), "skip_instance_cache": True}
+        return fsspec.filesystem("blockcache", fs=fs, **how)
+
+    def read(cache, start, length):
+        with cache.open(path, block_size=1000) as file:
+            file.seek(start)
+            return file.read(length)
+
+    fs.pipe(path := f"{bucket}/a", b"a" * 9000)
+    read(first := cache(), 0, 4000)
+    second = cache()
+    fs.pipe(path, b"b" * 9000)
+    read(second, 0, 4000)
+    read(first, 8500, 1)
+    assert set(read(second, 0, 9000)) == set(b"b")

@@ -210,3 +210,21 @@ def test_duckdb_writes_in_the_transaction_of_its_own_caller(fs, database, bucket
     sound.result()
     assert isinstance(failed.exception(), AssertionError) and "transaction" in str(bare.exception())
     assert fs.ls(bucket, detail=False) == [f"{bucket}/sound"] and len(fs.find(bucket)) == 3
+
+
+def test_pyarrows_other_writers_and_a_jobs_own_close_save(fs, bucket, tmp_path):
+    def end(text):
+        with text:
+            assert text.writable()
+
+    file, groups = fs.open(f"{bucket}/part", "wb"), []
+    pq.write_table(TABLE, file, metadata_collector=groups)
+    file.close()
+    pq.write_metadata(TABLE.schema, f"{bucket}/_metadata", metadata_collector=groups, filesystem=fs)
+    assert pq.read_metadata(f"{bucket}/_metadata", filesystem=fs).num_rows == len(TABLE)
+    end(fs.open(f"{bucket}/text", "w"))
+    (tmp_path / "a").write_text("a")
+    pyarrow.fs.copy_files(
+        str(tmp_path), f"{bucket}/out", destination_filesystem=fs, use_threads=False
+    )
+    assert fs.find(bucket) == [f"{bucket}/{it}" for it in ["_metadata", "out/a", "part", "text"]]

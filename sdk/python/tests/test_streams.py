@@ -266,3 +266,29 @@ def test_p2_c_an_async_stack_that_is_closed_by_hand_is_no_clean_end(old, error, 
 
     with pytest.raises((error, RuntimeError)):
         asyncio.run(main())
+
+
+def test_p2_c_lines_that_fail_abort_their_upload(client, old):
+    with (
+        pytest.raises(ZeroDivisionError),
+        client.writer(*old) as writer,
+        contextlib.suppress(ZeroDivisionError),
+    ):
+        writer.writelines(bytes(1 // it) for it in [1, 0])
+
+
+def test_an_async_writer_saves_within_an_outer_handler(client, bucket):
+    async def report(client):
+        with contextlib.suppress(keelhaul.NotFound):
+            await asyncio.create_task(client.head(bucket, "a"))
+        async with client.writer(bucket, "a") as writer:
+            await writer.write(bytes(MIB))
+
+    async def main():
+        try:
+            raise ZeroDivisionError
+        except ZeroDivisionError:
+            await report(keelhaul.AsyncClient())
+
+    asyncio.run(main())
+    assert client.head(bucket, "a").size == MIB

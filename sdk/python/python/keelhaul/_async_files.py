@@ -123,7 +123,9 @@ class AsyncWriter:
         self._close()
 
     async def __aenter__(self) -> Self:
-        self._entered_by = id(asyncio.current_task())
+        # In a step that began with an exception, those that outer coroutines are handling do not show.
+        await asyncio.sleep(0)
+        self._vetoes, self._entered_by = Vetoes(), id(asyncio.current_task())
         return self
 
     async def __aexit__(self, kind: object, *_: object) -> None:

@@ -7,7 +7,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Iterator, Mapping
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -280,8 +280,13 @@ class Staged:
         """Puts it in place, durably. This waits for the disk."""
         with self.part.open("r+b") as file:
             if self.path.exists():
+                old = self.path.stat()
+                # Only root can give a file away, but its owner may choose among their own groups.
+                for owner in [(-1, old.st_gid), (old.st_uid, -1)]:
+                    with suppress(OSError):
+                        os.fchown(file.fileno(), *owner)
                 # Not setuid or setgid: the new file may have another owner.
-                self.part.chmod(self.path.stat().st_mode & 0o777)
+                self.part.chmod(old.st_mode & 0o777)
             # Or a power cut could leave an empty or partial file where a whole one was.
             os.fsync(file.fileno())
         self.part.replace(self.path)

@@ -3,7 +3,7 @@
 import io
 import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from types import TracebackType
 from typing import IO, Any, NoReturn, Self
 
@@ -140,6 +140,11 @@ class Writer(io.BufferedIOBase):
             self._send(data)
             self._size, self._is_writing = self._size + len(data), False
         return len(data)
+
+    @_native.AbortsOnError
+    def writelines(self, lines: Iterable[Buffer], /) -> None:
+        for line in lines:
+            self.write(line)
 
     @_native.AbortsOnError
     def commit(self) -> Written:

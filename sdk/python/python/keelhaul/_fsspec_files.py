@@ -8,11 +8,11 @@ from typing import IO, Any
 from fsspec.compression import compr, register_compression
 
 from . import _native
-from ._core import Written
+from ._core import Buffer, Options, Written, frozen
 from ._files import Writer
 from ._fsspec_job import Job
 from ._fsspec_layers import expect_codec_is_closed_with
-from ._stack import is_in
+from ._fsspec_transactions import closed_in_blocks
 
 _NATIVE = (
     "native code, such as DuckDB, closes a file in the same way after a failure: "
@@ -27,16 +27,19 @@ _PASSED_ON = (
 class File(Writer):
     """`close()` saves, if it comes from the job that opened the file, and nothing vetoes it."""
 
-    def __init__(self, upload: _native.Upload):
+    def __init__(self, upload: _native.Upload, at: tuple[str, str]):
         super().__init__(upload)
-        self._opener, self._is_wrapped = Job(), False
+        self.at, self._opener, self._is_wrapped, self._is_text = at, Job(), False, False
         self._awaits_block, self._is_under_codec = False, False
 
     def writable(self) -> bool:
         # The wrappers of `io` and Arrow ask this as they take a file. Their `close` has no frame, and
         # would pass for the job's own. fsspec's is straight on this file, and so can hide nothing.
+        # Those of pandas and of pyarrow's writers never close a file that they were given.
         asker = sys._getframe().f_back
-        self._is_wrapped |= asker is None or not is_in(asker, "fsspec")
+        module = "" if asker is None else asker.f_globals.get("__name__", "")
+        self._is_text |= module in ("fsspec.core", "fsspec.spec")
+        self._is_wrapped |= not module.startswith(("pandas.", "pyarrow.parquet", "pyarrow.feather"))
         return True
 
     def close(self) -> None:
@@ -57,10 +60,11 @@ class File(Writer):
         elif not self._opener.is_current():
             reason = "close() cannot tell whether a job on another thread or task has ended well"
             self._refuse(RuntimeError(reason))
-        elif self._opener.is_closing(self._is_wrapped):
+        elif self._is_text or self._opener.is_closing(self._is_wrapped):
             self._awaits_block = False
             self._on_clean_end()
-        elif self._is_entered or self._opener.has_block:
+        elif self._is_entered or self._opener.is_in_block():
+            closed_in_blocks[self.at] = self
             self._awaits_block = not self._is_entered
             self._stop_writing()
         else:
@@ -78,8 +82,8 @@ class DeferredFile(File):
     it is a part."""
 
     def __init__(self, upload: _native.Upload, at: tuple[str, str], is_taken: Callable[[], bool]):
-        super().__init__(upload)
-        self._at, self._is_taken = at, is_taken
+        super().__init__(upload, at)
+        self._is_taken = is_taken
 
     def _finish(self) -> Written:
         # A wrapper that is still open may hold the last bytes.
@@ -95,18 +99,36 @@ class DeferredFile(File):
         # DuckDB removes a part only if there was nothing in its place.
         if self._is_taken():
             raise RuntimeError(
-                f"{'/'.join(self._at)} exists, and this close may be a failed job's: write to a new "
+                f"{'/'.join(self.at)} exists, and this close may be a failed job's: write to a new "
                 "name and move that, as DuckDB does with USE_TMP_FILE, or remove the object first"
             )
-        self.in_doubt_at = self._at
+        self.in_doubt_at = self.at
         self._stop_writing()
+
+
+class DeferredBytes:
+    """What `pipe` was given in a transaction. It holds no stream until the commit."""
+
+    def __init__(
+        self, pool: _native.Client, at: tuple[str, str], data: Buffer, how: dict[str, Any]
+    ):
+        self._pool, self.at, self._data, self._how = pool, at, frozen(data), Options(**how)
+
+    def commit(self) -> None:
+        self._pool.put(self.at, self._data, self._how).wait()
+
+    def discard(self) -> None:
+        pass
+
+    def _raise_failure(self) -> None:
+        pass
 
 
 class _CompressingFile(File):
     """A codec and the upload under it, as one file. Most codecs leave open what they write to."""
 
     def __init__(self, file: File, codec: Callable[[File], IO[bytes]]):
-        super().__init__(file._upload)
+        super().__init__(file._upload, file.at)
         self._file = file
         self._codec = codec(file)
 

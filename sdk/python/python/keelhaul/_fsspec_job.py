@@ -15,10 +15,11 @@ _PASSING_ON = "keelhaul", "fsspec", "contextlib"
 _ENTER = "fsspec.core", "OpenFile.__enter__"
 _OPENERS = {("pandas.io.common", "_get_filepath_or_buffer")}
 _CLOSERS = {
-    ("fsspec.core", "OpenFile.__exit__"),
-    ("fsspec.core", "OpenFiles.__exit__"),
+    ("fsspec.core", "OpenFile.close"),
     ("pandas.io.common", "IOHandles.close"),
     ("pyarrow.parquet.core", "ParquetWriter.close"),
+    ("pyarrow.parquet.core", "write_metadata"),
+    ("pyarrow.fs", "copy_files"),
 }
 """These close a file that they have opened for the job, and leave any exception in sight."""
 
@@ -32,11 +33,17 @@ class Job:
         self._token, self._call = _probe.set(None), _call_in_pool()
         self._thread, frames = threading.get_ident(), _outer_callers()
         self._places = _places(frames)
-        self._is_arrows = _is_arrows(frames)
+        is_copy = [it.f_code.co_name for it in frames[:2]] == ["open_output_stream", "copy_files"]
+        self._is_arrows = _is_arrows(frames) or is_copy
         self._functions, names = {id(it.f_code) for it in frames}, _nearest_callers()
         is_bare = ("fsspec.core", "OpenFile.open") in names
-        self.has_block = bool(names & _OPENERS) or (_ENTER in names and not is_bare)
-        """Whether one of `_CLOSERS` is sure to close the file."""
+        self._has_block = bool(names & _OPENERS), _ENTER in names and not is_bare
+
+    def is_in_block(self) -> bool:
+        """Whether one of `_CLOSERS` is sure to close the file. No block outlasts its function."""
+        by_pandas, is_entered = self._has_block
+        running = [it[:2] for it in _places(callers())]
+        return by_pandas or (is_entered and all(it[:2] in running for it in self._places[:1]))
 
     def is_closing(self, is_wrapped: bool) -> bool:
         """Whether this `close` is the job's own, and not one that a wrapper has passed on."""

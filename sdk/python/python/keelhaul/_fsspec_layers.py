@@ -45,7 +45,7 @@ class Mapping(FSMap):  # type: ignore[misc]
     def clear(self) -> None:
         fs, root = _beneath(self.fs, self.root)
         with suppress(FileNotFoundError):
-            fs.rm(escape(root), recursive=True)
+            fs.rm(f"{escape(root)}/", recursive=True)
 
     def _is_plain(self, key: str) -> bool:
         _, path = _beneath(self.fs, self._key_to_str(key))
@@ -158,9 +158,12 @@ class _Cache(_Layer):
             # A cache has one copy of a name, of whatever version.
             if options.get("version") is not None:
                 return getattr(self.fs, name)(*arguments, **options)
+            mode = options.get("mode", (*arguments, "rb", "rb")[1]) if name == "open" else "rb"
+            if "a" in mode or "+" in mode:
+                raise NotImplementedError(f"an object cannot be opened with the mode {mode!r}")
             if name in _LOOKS:
                 refuse_ours(options)
-            elif name != "open" or "r" in options.get("mode", (*arguments, "rb", "rb")[1]):
+            elif "r" in mode:
                 heed(options, *_OF_READS.split())
             return found(*arguments, **options)
 
@@ -199,6 +202,8 @@ class _BlockCache(_Cache, cached.CachingFileSystem):  # type: ignore[misc]
 
     def _open(self, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
         while True:
+            # Another cache may share the folder.
+            self.load_cache()
             _BlockCache._drop_if_replaced(self, path)
             file = super()._open(path, mode, *arguments, **options)
             if not isinstance(getattr(file, "cache", None), MMapCache):
@@ -224,6 +229,11 @@ class _BlockCache(_Cache, cached.CachingFileSystem):  # type: ignore[misc]
         if self.fs.isfile(path) and found[0]["uid"] == self.fs.ukey(path):
             return False
         self.pop_from_cache(path)
+        self.load_cache()
+        # Older releases merge the entry back from the index, with its list of blocks.
+        if self._metadata.cached_files[-1].pop(self._strip_protocol(path), None):
+            Path(self.storage[-1], "cache").unlink()
+            self.save_cache()
         return True
 
 

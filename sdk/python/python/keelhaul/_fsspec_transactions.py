@@ -4,6 +4,7 @@ import os
 import threading
 from contextvars import ContextVar
 from typing import Any
+from weakref import WeakValueDictionary
 
 from fsspec import asyn, transaction
 
@@ -13,6 +14,9 @@ _begun: ContextVar[tuple["Transaction", ...]] = ContextVar("keelhaul_transaction
 """Those of this thread or task, or of the one that started it. Some may have ended."""
 
 _open: set["Transaction"] = set()
+
+closed_in_blocks: WeakValueDictionary[tuple[str, str], Any] = WeakValueDictionary()
+"""By name, files that a wrapper has closed, and whose `with` blocks may have yet to save them."""
 
 os.register_at_fork(after_in_child=_open.clear)
 
@@ -109,6 +113,25 @@ def for_native_thread(fs: Any, at: tuple[str, str]) -> Transaction | None:
             "has the transaction its own file system, with skip_instance_cache=True"
         )
     return found[0]
+
+
+def expect_none_on_other_threads(fs: object) -> None:
+    """Nothing tells a pool that works for a transaction from a thread that has its own job."""
+    if any(it.fs is fs and it.thread is not threading.current_thread() for it in _open.copy()):
+        raise RuntimeError(
+            "another thread is in a transaction. To join it, run in its contextvars.copy_context(). "
+            "To keep apart, give it a file system of its own, with skip_instance_cache=True"
+        )
+
+
+def expect_not_deferred(fs: object, at: tuple[str, str]) -> None:
+    """A call that acts at once would come before a write that was made earlier."""
+    closed = closed_in_blocks.get(at)
+    if closed is not None and not closed._has_ended:
+        raise RuntimeError(f"{'/'.join(at)} is written only when its file's `with` block ends")
+    for file in (file for it in _own(fs) for file in list(it.files)):
+        if getattr(file, "at", None) == at and getattr(file, "in_doubt_at", None) is None:
+            raise RuntimeError(f"{'/'.join(at)} is written only when this transaction ends")
 
 
 def in_doubt(fs: object, at: tuple[str, str]) -> list[tuple[Transaction, Any]]:

@@ -10,12 +10,11 @@ import os
 import re
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from fnmatch import fnmatchcase
 from functools import partial, update_wrapper
 from glob import has_magic
-from itertools import takewhile
-from typing import Any
+from typing import Any, cast
 
 from fsspec import asyn
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -27,8 +26,16 @@ from . import _fsspec_layers as layers
 from . import _fsspec_transactions as transactions
 from ._core import BegunKey, Options, create_folder
 from ._fsspec_calls import step, wait, with_its_steps
-from ._fsspec_files import Codec, DeferredFile, File
+from ._fsspec_files import Codec, DeferredBytes, DeferredFile, File
 from ._fsspec_keywords import WRITING, expect_storage_options, heed, refuse_ours, writing
+from ._fsspec_paths import (
+    LocalSearch,
+    as_lists,
+    expect_apart,
+    expect_own_places,
+    is_one,
+    taken_for_a_pattern,
+)
 from ._fsspec_reading import PinnedFile
 from ._loop import block_on
 from .errors import _from_kind
@@ -123,6 +130,18 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         bucket, _, name = _PROTOCOL.sub("", stringify_path(path)).strip("/").partition("/")
         return bucket, name
 
+    def _target(self, path: Any) -> tuple[str, str]:
+        """The object that a call is to change at once."""
+        _expect_no_folder(path)
+        transactions.expect_not_deferred(self, at := self._split(path))
+        return cast(tuple[str, str], at)
+
+    async def _expect_no_object_for_folder(self, path: Any) -> None:
+        """The base class drops a last slash, and would then act on the object of that name."""
+        bucket, name = self._split(path)
+        if stringify_path(path).endswith("/") and name and await self._object(bucket, name):
+            raise NotADirectoryError(errno.ENOTDIR, "an object has this name with no slash", path)
+
     async def _info(self, path, version=None, **options):
         refuse_ours(options)
         bucket, name = self._split(path)
@@ -192,15 +211,18 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
-        paths = [path] if isinstance(path, str | os.PathLike) else path
-        if not assume_literal:
-            await _expect_no_name_is_a_pattern(paths, exists)
         names: set[str] = set()
-        for name in map(self._strip_protocol, paths):
-            if assume_literal or not has_magic(name):
+        for given in [path] if is_one(path) else path:
+            if not has_magic(name := self._strip_protocol(given)) or assume_literal:
+                await self._expect_no_object_for_folder(given)
                 names.update(await tree(name, maxdepth) if recursive else [name])
                 continue
-            for match, info in (await self._glob(name, maxdepth=maxdepth, detail=True)).items():
+            matches = await self._glob(name, maxdepth=maxdepth, detail=True)
+            if name in matches or (
+                "[" in name and not fnmatchcase(name, name) and await exists(name)
+            ):
+                raise taken_for_a_pattern(name)
+            for match, info in matches.items():
                 if withdirs or info["type"] == "file":
                     names.add(match)
                 # The pattern has used up one level.
@@ -216,6 +238,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         if bucket:
             entries = [it async for it in self.client.list(bucket, _inside(name), delimiter="/")]
             found = {it.name: _describe(bucket, it) for it in entries}
+            if (nameless := f"{_inside(name)}/") in found:
+                raise ValueError(f"{bucket}/{nameless} has objects, but fsspec has no path for it")
             found = [info for entry, info in found.items() if entry != _inside(name)]
             if name and not entries:
                 found = [await self._info(path)]
@@ -296,7 +320,11 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         return await super()._pipe(path, value, batch_size, **_begun(options))
 
     async def _pipe_file(self, path, value, mode="overwrite", **options):
-        await step(self.client.put(*self._split(path), value, **writing(options, mode)))
+        _expect_no_folder(path)
+        at, how = self._split(path), writing(options, mode)
+        if self._intrans:
+            return self.transaction.files.append(DeferredBytes(self.client._pool, at, value, how))
+        await step(self.client.put(*at, value, **how))
 
     @with_its_steps
     async def _put(
@@ -311,21 +339,21 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     ):
         options = _begun(options)
 
-        async def expand():
-            return LocalFileSystem().expand_path(lpath, recursive=recursive, maxdepth=maxdepth)
+        lpath, rpath = as_lists(lpath, rpath)
+
+        async def expand(source):
+            return LocalFileSystem().expand_path(source, recursive=recursive, maxdepth=maxdepth)
 
         async def is_file(path):
             return not os.path.isdir(path)
 
-        async def exists(path):
-            return os.path.exists(LocalFileSystem._strip_protocol(path))
-
-        if not (isinstance(lpath, list) and isinstance(rpath, list)):
-            await _expect_no_name_is_a_pattern(lpath, exists)
-        await _expect_own_places(lpath, rpath, expand, is_file)
-        if recursive or not isinstance(rpath, list):
-            for source in [lpath] if isinstance(lpath, str | os.PathLike) else lpath:
-                _LocalSearch(source).expect_all_listed(recursive, maxdepth)
+        sources = [lpath] if is_one(lpath) else lpath
+        for source in map(LocalFileSystem._strip_protocol, sources if is_one(rpath) else []):
+            if has_magic(source) and os.path.exists(source):
+                raise taken_for_a_pattern(source)
+        await expect_own_places(lpath, rpath, expand, is_file)
+        for source in sources if recursive or is_one(rpath) else []:
+            LocalSearch(source).expect_all_listed(recursive, maxdepth)
         return await super()._put(
             lpath, rpath, recursive, callback, batch_size, maxdepth, **options
         )
@@ -334,8 +362,9 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     async def _get(
         self, rpath, lpath, recursive=False, callback=DEFAULT_CALLBACK, maxdepth=None, **options
     ):
-        expand = partial(self._expand_path, rpath, recursive, maxdepth)
-        await _expect_own_places(rpath, lpath, expand, self._isfile)
+        rpath, lpath = as_lists(rpath, lpath)
+        expand = partial(self._expand_path, recursive=recursive, maxdepth=maxdepth)
+        await expect_own_places(rpath, lpath, expand, self._isfile)
         return await super()._get(rpath, lpath, recursive, callback, maxdepth, taken={}, **options)
 
     @with_its_steps
@@ -349,21 +378,33 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         batch_size=None,
         **options,
     ):
-        options, expand = _begun(options), partial(self._expand_path, path1, recursive, maxdepth)
-        are_paired = isinstance(path1, list) and isinstance(path2, list)
-        if options.get("idempotency_key") is not None and not are_paired:
-            try:
-                await expand()
-            except FileNotFoundError as error:
-                reason = "there is no source, but an earlier call with this key may have found one"
-                raise _from_kind("OutcomeUnknown", reason, str(path1), False) from error
-        await _expect_own_places(path1, path2, expand, self._isfile)
-        await super()._copy(path1, path2, recursive, on_error, maxdepth, batch_size, **options)
+        options, (path1, path2) = _begun(options), as_lists(path1, path2)
+        try:
+            plan = await self._plan(path1, path2, recursive, maxdepth)
+        except FileNotFoundError as error:
+            if options.get("idempotency_key") is None:
+                raise
+            reason = "there is no source, but an earlier call with this key may have found one"
+            raise _from_kind("OutcomeUnknown", reason, str(path1), False) from error
+        sources, dests = (["/".join(pair[side]) for pair in plan] for side in (0, 1))
+        await super()._copy(sources, dests, recursive, on_error, None, batch_size, **options)
+
+    async def _plan(self, path1: Any, path2: Any, recursive: bool, maxdepth: Any) -> list[Any]:
+        """Where the base class would copy each object and folder. No copy may replace a source."""
+        expand = partial(self._expand_path, recursive=recursive, maxdepth=maxdepth)
+        await expect_own_places(path1, path2, expand, self._isfile)
+        plan: list[Any] = []
+        await super()._copy(path1, path2, recursive, None, maxdepth, only_plan=plan)
+        sources = {source for source, dest in plan if source != dest}
+        for pair in plan:
+            if pair[1] in sources and all([it[1] and await self._object(*it) for it in pair]):
+                raise ValueError(f"{'/'.join(pair[1])} is a source, and would be replaced")
+        return list(dict.fromkeys(plan))
 
     async def _put_file(self, lpath, rpath, mode="overwrite", callback=DEFAULT_CALLBACK, **options):
         if not os.path.isdir(lpath):
             options = writing(options, mode)
-            written = await step(self.client.put_file(*self._split(rpath), lpath, **options))
+            written = await step(self.client.put_file(*self._target(rpath), lpath, **options))
             callback.set_size(written.size)
             callback.absolute_update(written.size)
 
@@ -377,7 +418,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             sources = taken.setdefault(place := os.path.normpath(lpath), [])
             sources.append(rpath)
             if len(sources) > 1:
-                _expect_apart([(it, place) for it in list(sources) if await self._isfile(it)])
+                expect_apart([(it, place) for it in list(sources) if await self._isfile(it)])
         if ".." in name.split("/") and ".." in os.fspath(lpath).split("/"):
             raise ValueError(f"the name of {rpath} is not safe to use as a path")
         if not name:
@@ -393,6 +434,11 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         callback.absolute_update(info.size)
 
     async def _cp_file(self, path1, path2, only_plan=None, mode="overwrite", **options):
+        await self._expect_no_object_for_folder(path1)
+        if stringify_path(path2).endswith("/") and await self._isfile(path1):
+            _expect_no_folder(path2)
+        for path in (path1, path2):
+            transactions.expect_not_deferred(self, self._split(path))
         if only_plan is not None:
             return only_plan.append((self._split(path1), self._split(path2)))
         bucket, name = self._split(path1)
@@ -413,23 +459,21 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         how = writing(options, mode)
         # A repeat would find other sources, or none.
         heed(options, *WRITING - {"idempotency_key"})
-        plan = []
-        await self._copy(path1, path2, recursive=recursive, maxdepth=maxdepth, only_plan=plan)
-        if not plan and not has_magic(str(path1)):
+        path1, path2 = as_lists(path1, path2)
+        plan = await self._plan(path1, path2, recursive, maxdepth)
+        if not plan and is_one(path1) and not has_magic(str(path1)):
             raise _is_folder(path1)
-        plan = [(source, dest) for source, dest in dict.fromkeys(plan) if source[1]]
+        plan = [(source, dest) for source, dest in plan if source[1]]
         found = await self._each(self._object(*source) for source, _ in plan)
         moves = [(*pair, info.version) for pair, info in zip(plan, found, strict=True) if info]
-        _expect_apart(("/".join(source), "/".join(dest)) for source, dest, _ in moves)
+        expect_apart(("/".join(source), "/".join(dest)) for source, dest, _ in moves)
         moves = [(source, dest, version) for source, dest, version in moves if source != dest]
-        if {source for source, _, _ in moves} & {dest for _, dest, _ in moves}:
-            raise ValueError(f"moving {path1} to {path2} would replace some of what is moved")
         folders = [
-            source
+            (source, dest)
             for (source, dest), info in zip(plan, found, strict=True)
             if not info and source != dest
         ]
-        for bucket, name in folders:
+        for (bucket, name), _ in folders:
             if not await self._has_entries(bucket, name):
                 raise _missing(f"{bucket}/{name}")
             if not recursive or isinstance(path2, list):
@@ -450,7 +494,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         try:
             await with_its_steps(self._each)(step(copy(source, dest)) for source, dest, _ in moves)
             await self._each(remove(source, version) for source, _, version in moves)
-            await self._each(self._rm_marker(*folder) for folder in folders)
+            await self._each(self._move_marker(*folder) for folder in folders)
         except Error as error:
             if not copied:
                 raise
@@ -472,15 +516,18 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         except NotFound:
             return None
 
-    async def _rm_marker(self, bucket, folder):
-        if (marker := await self._object(bucket, _inside(folder))) and marker.size == 0:
-            await step(self.client.delete(bucket, _inside(folder), if_version=marker.version))
+    async def _move_marker(self, source: tuple[str, str], dest: tuple[str, str]) -> None:
+        at = source[0], _inside(source[1])
+        if (marker := await self._object(*at)) and marker.size == 0:
+            if dest[1] and not await self._has_entries(*dest):
+                await step(self.client.copy(*at, dest[0], _inside(dest[1])))
+            await step(self.client.delete(*at, if_version=marker.version))
 
     async def _each(self, calls):
         return await asyn._run_coros_in_chunks(list(calls), self.batch_size, nofiles=True)
 
     async def _rm_file(self, path, **options):
-        bucket, name = self._split(path)
+        bucket, name = self._target(path)
         how = heed(options, "if_version", "idempotency_key")
         if not name or await step(self.client.delete(bucket, name, **how)) is None:
             raise _missing(path)
@@ -488,8 +535,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     @with_its_steps
     async def _rm(self, path, recursive=False, batch_size=None, maxdepth=None, **options):
         """Removes objects. A bucket stays, until `rmdir`."""
-        is_one = isinstance(path, str) and not recursive and not has_magic(path)
-        if heed(options, *(["if_version", "idempotency_key"] if is_one else [])):
+        is_single = isinstance(path, str) and not recursive and not has_magic(path)
+        if heed(options, *(["if_version", "idempotency_key"] if is_single else [])):
             return await self._rm_file(path, **options)
 
         async def remove(path):
@@ -502,6 +549,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
                     raise _missing(path)
 
         paths = await self._expand_path(path, recursive=recursive, maxdepth=maxdepth)
+        for it in paths:
+            transactions.expect_not_deferred(self, self._split(it))
         removals = [remove(path) for path in paths]
         await asyn._run_coros_in_chunks(removals, batch_size or self.batch_size, nofiles=True)
 
@@ -549,6 +598,11 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     def modified(self, path):
         return self.info(path)["mtime"]
 
+    def open(self, path: Any, mode: str = "rb", *arguments: object, **options: object) -> Any:
+        if "r" not in mode:
+            _expect_no_folder(path)
+        return super().open(path, mode, *arguments, **options)
+
     def _open(self, path, mode="rb", block_size=None, autocommit=True, **options):
         if mode == "rb":
             heed(options, "version")
@@ -563,10 +617,10 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         how = Options(**writing(options, "create" if mode == "xb" else "overwrite"))
         at = self._split(path)
         joined = transactions.for_native_thread(self, at)
-        upload = self.client._pool.upload(at, None, how)
         if autocommit and joined is None:
-            return File(upload)
-        file = DeferredFile(upload, at, partial(self.isfile, path))
+            transactions.expect_none_on_other_threads(self)
+            return File(self.client._pool.upload(at, None, how), at)
+        file = DeferredFile(self.client._pool.upload(at, None, how), at, partial(self.isfile, path))
         if joined is not None:
             joined.files.append(file)
         return file
@@ -582,76 +636,17 @@ def _describe(bucket, entry):
     return {"name": name, "size": info.size, "type": "file"} | details
 
 
-async def _expect_no_name_is_a_pattern(sources, exists):
-    """The base class takes `a[1].ts` for a pattern, which leaves out the file of that name."""
-    for source in map(str, [sources] if isinstance(sources, str | os.PathLike) else sources):
-        if "[" in source and not fnmatchcase(source, source) and await exists(source):
-            raise ValueError(
-                f"{source} would be taken for a pattern, and left out: write each [ as [[]"
-            )
-
-
-async def _expect_own_places(sources, dest, expand, is_file):
-    """Fails if the base class would drop one of a list of `sources`, or write over its copy."""
-    if isinstance(sources, str | os.PathLike):
-        return
-    if isinstance(dest, list):
-        pairs = list(zip(sources, dest, strict=True))
-    else:
-        pairs = [(it, it.rstrip("/").rpartition("/")[2]) for it in await expand()]
-    counts = Counter(place for _, place in pairs)
-    _expect_apart([it for it in pairs if counts[it[1]] > 1 and await is_file(it[0])])
-
-
-class _LocalSearch(LocalFileSystem):
-    """Follows fsspec's own search for a local source, which passes over a folder that is unreadable,
-    or is behind a link."""
-
-    cachable = False
-
-    def __init__(self, source):
-        super().__init__()
-        self._source, self._entered, self._links = self._strip_protocol(source), set(), set()
-
-    def expect_all_listed(self, recursive, maxdepth):
-        # The put itself reports a source that is missing.
-        with suppress(FileNotFoundError):
-            self.expand_path(self._source, recursive=recursive, maxdepth=maxdepth)
-        for link in sorted(self._links - self._entered):
-            with suppress(FileNotFoundError, NotADirectoryError):
-                if os.listdir(link):
-                    raise ValueError(f"{link} is a link to a folder, whose files would be left out")
-
-    def walk(self, path, maxdepth=None, *arguments, **options):
-        """The base class calls this again for each folder, with the depth that is left."""
-        if self._may_have_sources(path := self._strip_protocol(path)):
-            self._entered.add(path)
-            # As the base class lists it: a folder may give its names, and nothing else about them.
-            with suppress(FileNotFoundError, NotADirectoryError):
-                links = [it["name"] for it in self.ls(path, detail=True) if it["islink"]]
-                self._links.update(filter(self._may_have_sources, links if maxdepth != 1 else []))
-        return super().walk(path, maxdepth, *arguments, **options)
-
-    def _may_have_sources(self, folder):
-        patterns = takewhile(lambda it: "**" not in it, self._source.split("/"))
-        pairs = zip(folder.rstrip("/").split("/"), patterns, strict=False)
-        return all(fnmatchcase(name, pattern) for name, pattern in pairs)
-
-
-def _expect_apart(pairs):
-    """From a list of sources, fsspec takes every file of every tree straight into one folder."""
-    sources = {}
-    for source, dest in pairs:
-        if (other := sources.setdefault(dest, source)) != source:
-            raise ValueError(f"{other} and {source} would both become {dest}")
-
-
 def _inside(folder):
     return f"{folder}/" if folder else ""
 
 
 def _missing(path):
     return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+
+
+def _expect_no_folder(path: Any) -> None:
+    if stringify_path(path).endswith("/"):
+        raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
 
 
 def _is_folder(path: object) -> OSError:
