@@ -59,8 +59,9 @@ func New(config Config) (*Client, error) {
 }
 
 // Close closes the connections. Operations that are under way end with ErrClosed.
+// Call it before the program exits, so that followers hear of a live upload that was given up.
 func (c *Client) Close() error {
-	c.pool.close()
+	c.pool.quit()
 	return nil
 }
 

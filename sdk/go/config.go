@@ -37,6 +37,9 @@ type Config struct {
 	Timeout time.Duration
 	// NoDiscovery keeps the client to Gateways, rather than adding those that they name.
 	NoDiscovery bool
+
+	// The file that CA came from is read for each dial, unless the program has replaced what it held.
+	caFile, caAsRead string
 }
 
 const minMemory = 256 << 10
@@ -65,6 +68,11 @@ func readConfig(path string) (Config, error) {
 		// The Rust library's choice of record layer. This one always uses crypto/tls.
 		TLSRecords string `toml:"tls_records"`
 	}{Discover: true}
+	// The files that it names are read again later, perhaps from another working directory.
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return Config{}, err
+	}
 	meta, err := toml.DecodeFile(path, &file)
 	if err != nil {
 		return Config{}, err
@@ -98,6 +106,7 @@ func readConfig(path string) (Config, error) {
 		return Config{}, err
 	}
 	config.CA, err = os.ReadFile(file.CA)
+	config.caFile, config.caAsRead = file.CA, string(config.CA)
 	return config, err
 }
 
@@ -121,6 +130,16 @@ func (c *Config) latestToken() string {
 		}
 	}
 	return c.Token
+}
+
+// latestRoots is what to trust on the next dial.
+func (c *Config) latestRoots(first *x509.CertPool) *x509.CertPool {
+	if roots := x509.NewCertPool(); c.caAsRead == string(c.CA) {
+		if text, err := os.ReadFile(c.caFile); err == nil && roots.AppendCertsFromPEM(text) {
+			return roots
+		}
+	}
+	return first
 }
 
 // complete fills in the defaults, checks the result, and parses the CA.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
@@ -37,21 +35,14 @@ type GetOptions struct {
 type Reader struct {
 	info       ObjectInfo
 	start, end uint64
-	cancel     context.CancelFunc
-	closed     atomic.Bool
-	stream     atomic.Pointer[mux.Stream] // op.stream, for use without mu
 
-	mu       sync.Mutex // held throughout a Read
-	op       *operation
+	inflow          // its mu guards the rest
 	started  bool   // info, start and end are set
 	large    bool   // the last head showed more bytes than the first credit covers
 	position uint64 // the object offset of the caller's next byte
 	salt     uint64
 	offset   uint64          // the object offset of the stream's next block
-	verified []byte          // the bytes from position on, of the last block
 	prefix   checksum.Prefix // of what the caller has had, if that is to be the whole object
-	lastRead time.Time
-	err      error
 }
 
 // Get starts a download, which lasts until ctx ends or the Reader is closed.
@@ -61,22 +52,17 @@ func (c *Client) Get(ctx context.Context, bucket, name string, options *GetOptio
 	if options.Version != 0 {
 		get.Version = new(options.Version)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	r := &Reader{cancel: cancel, op: c.begin(ctx, "get", bucket, name, &pb.Request{Operation: &pb.Request_Get{Get: get}}).waiting(&get.WaitMs, options.Wait)}
-	context.AfterFunc(ctx, func() { c.memory.Leave((*readerMemory)(r)) })
+	r := new(Reader)
+	r.op = c.begin(r.attach(ctx, c), "get", bucket, name, &pb.Request{Operation: &pb.Request_Get{Get: get}}).waiting(&get.WaitMs, options.Wait)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if options.Range.negative {
 		return nil, r.finish(r.op.fail(fmt.Errorf("%w: the range is negative", ErrInvalid)))
 	}
-	for err := r.open(); err != nil; err = r.open() {
-		if err := r.op.recover(err); err != nil {
-			return nil, r.finish(err)
-		}
+	if err := r.openFirst(r.open); err != nil {
+		return nil, err
 	}
-	r.op.progressed()
-	r.op.clock.WaitsUntil = time.Time{}
-	r.lastRead = time.Now()
+	r.keep = func(ctx context.Context) { c.keepVersion(ctx, bucket, name, r.info.Version) }
 	return r, nil
 }
 
@@ -110,7 +96,7 @@ func (r *Reader) Read(p []byte) (n int, err error) {
 			if n > 0 && (r.op.stream == nil || !r.op.stream.Buffered()) {
 				break
 			}
-			r.advance()
+			r.advance(r.receive)
 		}
 		copied := copy(p[n:], r.verified)
 		n, r.verified, r.position = n+copied, r.verified[copied:], r.position+uint64(copied)
@@ -123,29 +109,6 @@ func (r *Reader) Read(p []byte) (n int, err error) {
 		return n, nil
 	}
 	return 0, r.err
-}
-
-// Close ends the download. It may be called while a Read is waiting.
-func (r *Reader) Close() error {
-	r.closed.Store(true)
-	r.cancel()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.finish(r.op.fail(ErrClosed))
-	return nil
-}
-
-// advance makes one try at the next block. It sets verified, or err, or neither.
-func (r *Reader) advance() {
-	err := r.receive()
-	if err != nil && r.closed.Load() {
-		err = ErrClosed
-	}
-	if err != nil {
-		if err := r.op.recover(err); err != nil {
-			r.finish(err)
-		}
-	}
 }
 
 func (r *Reader) receive() error {
@@ -190,12 +153,7 @@ func (r *Reader) open() error {
 	if r.started {
 		get.Version, get.Condition, get.Range = &r.info.Version, nil, Between(int64(r.position), int64(r.end)).wire
 	}
-	r.op.client.memory.Join((*readerMemory)(r))
-	if err := r.op.open(mux.Opening{Window: firstWindow, Small: !r.large}); err != nil {
-		return err
-	}
-	r.stream.Store(r.op.stream)
-	payload, err := r.op.stream.Head()
+	payload, err := r.head(mux.Opening{Window: firstWindow, Small: !r.large})
 	if err != nil {
 		return err
 	}
@@ -227,35 +185,4 @@ func (r *Reader) open() error {
 // from a copy. A range of other bytes would have nothing else to give it away.
 func sameObject(a, b ObjectInfo) bool {
 	return a.Version == b.Version && a.Size == b.Size && a.Checksum == b.Checksum && a.Modified.Equal(b.Modified)
-}
-
-// drop gives up the stream and its memory. The next Read asks for the rest.
-func (r *Reader) drop() {
-	r.verified = nil
-	r.op.hangUp(false)
-	r.op.client.memory.Leave((*readerMemory)(r))
-}
-
-func (r *Reader) finish(err error) error {
-	r.drop()
-	r.cancel()
-	r.err = err
-	return err
-}
-
-// readerMemory is a Reader as the budget sees it.
-type readerMemory Reader
-
-func (m *readerMemory) Shed() {
-	r := (*Reader)(m)
-	if !r.mu.TryLock() { // the caller is reading, but the gateway may be sitting on credit
-		if stream := r.stream.Load(); stream != nil {
-			stream.Reclaim()
-		}
-		return
-	}
-	defer r.mu.Unlock()
-	if time.Since(r.lastRead) >= stalledAfter {
-		r.drop()
-	}
 }

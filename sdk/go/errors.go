@@ -164,9 +164,12 @@ func (e *Error) Is(target error) bool {
 }
 
 // Unwrap returns the cause. When the outcome is unknown it leaves out any Code, so that a later
-// attempt's cannot be taken for the fate of the write (O-14). Err still has it.
+// attempt's cannot be taken for the fate of the write (O-14). Err still has it. So too a source's own
+// Error, if that has the other outcome.
 func (e *Error) Unwrap() error {
-	if _, hasCode := errors.AsType[Code](e.Err); !e.Unknown || !hasCode {
+	_, hasCode := errors.AsType[Code](e.Err)
+	inner, _ := errors.AsType[*Error](e.Err)
+	if !(e.Unknown && hasCode) && (inner == nil || inner.Unknown == e.Unknown) {
 		return e.Err
 	}
 	for _, stop := range []error{context.Canceled, context.DeadlineExceeded, ErrTimeout, ErrClosed} {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,18 +32,11 @@ type FollowOptions struct {
 type Follower struct {
 	metadata Metadata
 	saved    atomic.Pointer[ObjectInfo]
-	cancel   context.CancelFunc
-	closed   atomic.Bool
-	stream   atomic.Pointer[mux.Stream] // op.stream, for use without mu
 
-	mu       sync.Mutex // held throughout a Read
-	op       *operation
-	request  *pb.Follow // its Offset is that of the caller's next byte
-	salt     uint64
-	verified []byte           // the bytes from that offset on, of the last block
-	prefix   *checksum.Prefix // of what the caller has had, if that is to be the whole object
-	lastRead time.Time
-	err      error
+	inflow             // its mu guards the rest
+	request *pb.Follow // its Offset is that of the caller's next byte
+	salt    uint64
+	prefix  *checksum.Prefix // of what the caller has had, if that is to be the whole object
 }
 
 // Follow starts to read the name's live upload (see PutOptions.Live), or its object if it has none.
@@ -52,25 +44,19 @@ type Follower struct {
 func (c *Client) Follow(ctx context.Context, bucket, name string, options *FollowOptions) (*Follower, error) {
 	options = orDefault(options)
 	request := &pb.Follow{Bucket: bucket, Name: name, Offset: uint64(options.Offset)}
-	ctx, cancel := context.WithCancel(ctx)
-	op := c.begin(ctx, "follow", bucket, name, &pb.Request{Operation: &pb.Request_Follow{Follow: request}})
-	f := &Follower{cancel: cancel, op: op.waiting(&request.WaitMs, options.Wait), request: request}
-	context.AfterFunc(ctx, func() { c.memory.Leave((*followerMemory)(f)) })
+	f := &Follower{request: request}
+	f.op = c.begin(f.attach(ctx, c), "follow", bucket, name, &pb.Request{Operation: &pb.Request_Follow{Follow: request}}).waiting(&request.WaitMs, options.Wait)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if options.Offset < 0 {
-		return nil, f.finish(op.fail(fmt.Errorf("%w: the offset is negative", ErrInvalid)))
+		return nil, f.finish(f.op.fail(fmt.Errorf("%w: the offset is negative", ErrInvalid)))
 	}
 	if options.Offset == 0 {
 		f.prefix = new(checksum.Prefix)
 	}
-	for err := f.open(); err != nil; err = f.open() {
-		if err := op.recover(err); err != nil {
-			return nil, f.finish(err)
-		}
+	if err := f.openFirst(f.open); err != nil {
+		return nil, err
 	}
-	op.progressed()
-	op.clock.WaitsUntil, f.lastRead = time.Time{}, time.Now()
 	return f, nil
 }
 
@@ -95,7 +81,7 @@ func (f *Follower) Read(p []byte) (n int, err error) {
 			if n > 0 && (f.op.stream == nil || !f.op.stream.Buffered()) {
 				break
 			}
-			f.advance()
+			f.advance(f.receive)
 		}
 		copied := copy(p[n:], f.verified)
 		if f.prefix != nil {
@@ -108,29 +94,6 @@ func (f *Follower) Read(p []byte) (n int, err error) {
 		return n, nil
 	}
 	return 0, f.err
-}
-
-// Close ends the follow. It may be called while a Read is waiting.
-func (f *Follower) Close() error {
-	f.closed.Store(true)
-	f.cancel()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.finish(f.op.fail(ErrClosed))
-	return nil
-}
-
-// advance makes one try at the next block. It sets verified, or err, or neither.
-func (f *Follower) advance() {
-	err := f.receive()
-	if err != nil && f.closed.Load() {
-		err = ErrClosed
-	}
-	if err != nil {
-		if err := f.op.recover(err); err != nil {
-			f.finish(err)
-		}
-	}
 }
 
 func (f *Follower) receive() error {
@@ -162,12 +125,19 @@ func (f *Follower) awaitBlock() (mux.Block, error) {
 	f.op.clock.WaitsUntil = since.Add(longestSilence)
 	block, err := f.op.stream.Recv()
 	f.op.clock.WaitsUntil = time.Time{}
-	if time.Since(since) >= waitIsProgress {
+	// As for the writer, gateways that are lost while it rests do not add up.
+	if waited := time.Since(since); waited >= waitIsProgress || (waited >= answerTime && lostGateway(err)) {
 		f.op.progressed()
 	} else if f.op.failures == 0 {
 		f.op.clock.Excuse(since)
 	}
 	return block, err
+}
+
+func lostGateway(err error) bool {
+	answer, answered := err.(*mux.Closed)
+	_, lost := err.(*mux.Lost)
+	return lost || (answered && Code(answer.Code) == ErrDraining)
 }
 
 // conclude checks that the caller has had the bytes that were saved (O-165).
@@ -195,12 +165,7 @@ func (f *Follower) noteSaved(object *pb.ObjectInfo) {
 
 // open starts an attempt: the caller's request at first, and later the rest of that upload (O-166).
 func (f *Follower) open() error {
-	f.op.client.memory.Join((*followerMemory)(f))
-	if err := f.op.open(mux.Opening{Window: firstWindow}); err != nil {
-		return err
-	}
-	f.stream.Store(f.op.stream)
-	payload, err := f.op.stream.Head()
+	payload, err := f.head(mux.Opening{Window: firstWindow})
 	if err != nil {
 		return err
 	}
@@ -219,35 +184,4 @@ func (f *Follower) open() error {
 		f.noteSaved(head.Object)
 	}
 	return nil
-}
-
-// drop gives up the stream and its memory. The next Read asks for the rest.
-func (f *Follower) drop() {
-	f.verified = nil
-	f.op.hangUp(false)
-	f.op.client.memory.Leave((*followerMemory)(f))
-}
-
-func (f *Follower) finish(err error) error {
-	f.drop()
-	f.cancel()
-	f.err = err
-	return err
-}
-
-// followerMemory is a Follower as the budget sees it.
-type followerMemory Follower
-
-func (m *followerMemory) Shed() {
-	f := (*Follower)(m)
-	if !f.mu.TryLock() { // the caller is reading, but the gateway may be sitting on credit
-		if stream := f.stream.Load(); stream != nil {
-			stream.Reclaim()
-		}
-		return
-	}
-	defer f.mu.Unlock()
-	if time.Since(f.lastRead) >= stalledAfter {
-		f.drop()
-	}
 }

@@ -85,6 +85,20 @@ func TestAFollowOutlastsASilentWriterAndTheGatewayOfEachSide(t *testing.T) {
 	}
 }
 
+func TestConnectionsThatAFollowerLosesWhileItsWriterRestsDoNotAddUp(t *testing.T) {
+	writing := newStore(t)
+	reading := writing.with(oneConnection, func(c *keelhaul.Config) { c.Timeout = 6 * time.Second })
+	w, f := writing.goLive("a"), reading.follow("a", 0)
+	ended := make(chan error)
+	go func() { ended <- errorOf(io.ReadAll(f)) }()
+	for _, rest := range []time.Duration{7 * time.Second, 0} {
+		t.Run("kill", func(t *testing.T) { cluster.Kill(t, reading.gateway()) })
+		time.Sleep(rest)
+	}
+	must(0, w.Close())
+	must(0, <-ended)
+}
+
 func TestP4AFollowerTakesNoDamagedBlockAndNoOtherObject(t *testing.T) {
 	var blocks atomic.Int32
 	writing := newStore(t)

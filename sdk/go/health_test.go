@@ -106,6 +106,25 @@ func TestP6cAGatewayThatReturnsGetsItsShareBack(t *testing.T) {
 	s.workUntil("its share is back", spread)
 }
 
+func TestP6cAClientThatMakesOneCallAtATimeReturnsToAGateway(t *testing.T) {
+	s := newStore(t, func(c *keelhaul.Config) { c.Connections = 2 })
+	s.put("a", nil)
+	s.workUntil("both gateways are used", spread)
+	callUntil := func(isSpread bool) {
+		for deadline := time.Now().Add(30 * time.Second); spread(s.Addresses()) != isSpread; time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("its connections still lead to %v", s.Addresses())
+			}
+			must(s.Stat(t.Context(), s.bucket, "a", nil))
+		}
+	}
+	t.Run("while it is dead", func(t *testing.T) {
+		cluster.Kill(t, s.gateway())
+		callUntil(false)
+	})
+	callUntil(true)
+}
+
 func TestSmallOperationsPassOverAGatewayThatIsSlowToServeThem(t *testing.T) {
 	var isSlow atomic.Bool
 	var served atomic.Int64

@@ -137,15 +137,18 @@ func TestT41AStuckDownloadEndsOnTimeBesideNeighboursThatLeaveTheLinkIdle(t *test
 	t.Error("it has outlasted its timeout")
 }
 
-func TestALoneConnectionLeavesAGatewayThatWasSlowWhenItWasDialled(t *testing.T) {
-	t.Parallel()
-	var slow atomic.Pointer[string] // the first to be dialled
-	s := newStore(t, func(c *keelhaul.Config) {
+// slowFromTheStart has one connection, and the first gateway that it dials is slow to answer pings.
+func slowFromTheStart(t *testing.T) (s store, hasLeft func(addresses []string) bool, hasCompared *atomic.Bool) {
+	var slow atomic.Pointer[string]
+	hasCompared = new(atomic.Bool)
+	s = newStore(t, func(c *keelhaul.Config) {
 		relays := make([]string, 2)
 		for i := range relays {
 			relays[i] = cluster.Relay(t, c.Gateways[i], func(fromClient bool, f *frame.Frame) bool {
 				if slow.CompareAndSwap(nil, &relays[i]); f.Type == frame.Pong && !fromClient && slow.Load() == &relays[i] {
 					time.Sleep(300 * time.Millisecond)
+				} else if slow.Load() != &relays[i] {
+					hasCompared.Store(true)
 				}
 				return true
 			})
@@ -153,10 +156,29 @@ func TestALoneConnectionLeavesAGatewayThatWasSlowWhenItWasDialled(t *testing.T) 
 		c.Gateways, c.NoDiscovery, c.Connections = relays, true, 1
 	})
 	s.put("a", nil)
+	return s, func(addresses []string) bool { return !slices.Contains(addresses, *slow.Load()) }, hasCompared
+}
+
+func TestALoneConnectionLeavesAGatewayThatWasSlowWhenItWasDialled(t *testing.T) {
+	t.Parallel()
+	s, hasLeft, _ := slowFromTheStart(t)
 	began := time.Now()
-	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, *slow.Load()) })
+	s.workUntil("the slow one is left", hasLeft)
 	if took := time.Since(began); took > 20*time.Second {
 		t.Errorf("it stayed for %v", took)
+	}
+}
+
+// It is never quiet for long enough to be pinged as idle, and is seldom caught with a stream open.
+func TestAComparisonCountsThoughTheConnectionHasLittleWork(t *testing.T) {
+	t.Parallel()
+	s, hasLeft, hasCompared := slowFromTheStart(t)
+	s.workUntil("the other is dialled", func([]string) bool { return hasCompared.Load() })
+	for deadline := time.Now().Add(20 * time.Second); !hasLeft(s.Addresses()); time.Sleep(time.Second) {
+		if time.Now().After(deadline) {
+			t.Fatal("it has stayed")
+		}
+		must(s.Stat(t.Context(), s.bucket, "a", nil))
 	}
 }
 

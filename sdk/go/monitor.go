@@ -45,6 +45,7 @@ func (p *pool) monitor() {
 			return
 		case <-ticker.C:
 		}
+		p.pulse.Beat()
 		p.mu.Lock()
 		p.judge(time.Now())
 		p.moveWork(time.Now())
@@ -70,15 +71,17 @@ func (p *pool) judge(now time.Time) {
 		if _, seen := lags[c.gateway]; !seen {
 			lags[c.gateway] = noPing
 		}
-		if lag, ok := c.Lag(best, pollPeriod); ok {
+		lag, isNews := c.Lag(best, pollPeriod)
+		if isNews {
 			lags[c.gateway] = max(lags[c.gateway], lag)
 			if c.State().MovingBytes < share { // or else its pings wait in a queue of its own
 				blamed[c.gateway] = max(blamed[c.gateway], lag)
 			}
 			c.load.Record(lag, now) // so that no request has to find out that it is still slow
-			if lag > lateLag {
-				c.Probe() // small operations now pass it over, and an idle one has too few pings to be judged
-			}
+		}
+		// One with little work has too few pings to be judged, and a comparison may show that an old ping was late.
+		if lag > lateLag {
+			c.Probe()
 		}
 	}
 	least, ejections := time.Duration(math.MaxInt64), 0

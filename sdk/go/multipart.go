@@ -198,8 +198,10 @@ func (m *Multipart) Finish(ctx context.Context, count int, options *FinishOption
 			ask := &pb.CompleteMultipart{Bucket: m.bucket, Name: m.name, Id: m.id, Key: key.wire(), Condition: condition.wire}
 			return m.send(ctx, verb, ask, true)
 		}
-		if err != nil {
-			return ObjectInfo{}, err
+		if listing, ok := err.(*Error); ok {
+			// Its key may have been sent before, so only the catalog's word settles it (O-14).
+			isSettled := errors.Is(err, ErrBucketNotFound) || errors.Is(err, ErrInvalid)
+			return ObjectInfo{}, &Error{Op: verb, Bucket: m.bucket, Name: m.name, Unknown: !isSettled, Key: key, Err: listing.Err}
 		}
 		if len(parts) == count {
 			return ObjectInfo{}, mismatch(part.Number, "saved too")

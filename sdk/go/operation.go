@@ -51,6 +51,7 @@ type operation struct {
 	failures   int          // since the last progress
 	clock      *mux.Clock
 	wasRetried bool
+	wasRekeyed bool
 	doubt      doubt
 
 	waitMs *uint32   // the field of request that says how long to wait for a write, or nil
@@ -59,7 +60,9 @@ type operation struct {
 
 func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *pb.Request) *operation {
 	request.Id = rand.Uint64()
-	return &operation{client: c, ctx: ctx, verb: verb, bucket: bucket, name: name, request: request, began: time.Now(), clock: mux.NewClock(c.config.Timeout)}
+	clock := mux.NewClock(c.config.Timeout)
+	clock.Pulse = &c.pool.pulse
+	return &operation{client: c, ctx: ctx, verb: verb, bucket: bucket, name: name, request: request, began: time.Now(), clock: clock}
 }
 
 // writing marks the operation as a write, whose request holds key.
@@ -85,7 +88,12 @@ func (o *operation) open(opening mux.Opening) error {
 		avoid = avoidance{o.gateway, o.lacking}
 	}
 	conn, err := o.enqueue(opening, avoid)
-	for err == nil && !o.stream.AwaitSlot(min(answerTime, time.Until(o.clock.Limit()))) {
+	for since := time.Now(); err == nil && !o.stream.AwaitSlot(min(answerTime, time.Until(o.clock.Limit()))); {
+		// A transfer only waits its turn while those that have the slots are moving.
+		if !opening.Small && o.client.pool.any(func(state mux.State) bool { return state.MovedAt.After(since) }) {
+			o.clock.Excuse(since)
+			since = time.Now()
+		}
 		isLate := !time.Now().Before(o.clock.Limit())
 		if (isLate || o.client.pool.hasRoomBeside(conn, avoid, opening.Small)) && o.stream.Withdraw() {
 			if o.hangUp(false); isLate {
@@ -232,6 +240,11 @@ func (o *operation) recover(err error) error {
 	if err = interpret(err); o.bind(err) {
 		return nil
 	}
+	// No other call has had a key that was made for this one. But a put's checkpoint is under its key.
+	if code == ErrKeyExpired && o.key != nil && o.doubt == (doubt{}) && o.request.GetPut() == nil && !o.wasRekeyed {
+		o.key.Id, o.wasRekeyed = nil, true
+		return nil
+	}
 	if passing := lost || (answered && !code.failed()) || errors.Is(err, ErrCorrupt); !passing {
 		return o.fail(err)
 	}
@@ -331,6 +344,8 @@ func (o *operation) call(answer proto.Message) error {
 		if note, _ := o.stream.Poll(); decode(note, &progress) == nil && progress.Size > furthest {
 			furthest, o.failures = progress.Size, 0
 			o.clock.Forgive()
+		} else if progress.Size > 0 && lostGateway(err) && o.failures < maxInterruptions {
+			o.clock.Forgive()
 		}
 		return err
 	})
@@ -351,6 +366,11 @@ func (o *operation) fetch(parse func([]byte) error) error {
 		if err := o.open(mux.Opening{Window: firstWindow, Small: true}); err != nil {
 			return err
 		}
+		if o.waitMs != nil {
+			holder := unusedCredit{o.stream}
+			o.client.memory.Join(holder)
+			defer o.client.memory.Leave(holder)
+		}
 		var body []byte
 		for {
 			switch block, err := o.stream.Recv(); {
@@ -368,6 +388,11 @@ func (o *operation) fetch(parse func([]byte) error) error {
 		}
 	})
 }
+
+// unusedCredit is a stream that waits for a write, as the budget sees it.
+type unusedCredit struct{ *mux.Stream }
+
+func (s unusedCredit) Shed() { s.Reclaim() }
 
 // orDefault lets callers pass nil for options.
 func orDefault[T any](options *T) *T {

@@ -84,6 +84,7 @@ type pool struct {
 	stripe      stripeSize
 	monitoring  sync.Once
 	turns       turns
+	pulse       mux.Pulse
 	smallBegan  chan struct{} // wakes watchForStalls
 	clockOffset atomic.Int64  // the gateways' clock less ours, in milliseconds (O-2)
 
@@ -127,6 +128,9 @@ func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline ti
 		best, ideal := p.choose(avoid, small)
 		if !ideal {
 			p.grow(avoid.most())
+		} else if now := time.Now(); now.After(p.returnAt) { // or else a light load would never bring lost connections back
+			p.grow(avoid.most())
+			p.returnAt = nextReturn(now)
 		}
 		usable := best != nil && (waited || best.status < silent)
 		if usable && best.gateway == avoid.lacking && time.Since(began) < patience && time.Now().Before(deadline) {
@@ -249,6 +253,13 @@ func (p *pool) hasRoomBeside(own *connection, avoid avoidance, small bool) bool 
 	return best != nil && best.status <= slow && isFull(own.State(), small) && !isFull(best.State(), small)
 }
 
+// any reports whether some connection is in such a state.
+func (p *pool) any(holds func(mux.State) bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.open, func(c *connection) bool { return holds(c.State()) })
+}
+
 // usable returns the connections that take new streams, oldest first, and by how many each gateway's
 // exceed its share.
 func (p *pool) usable() (connections []*connection, excess map[*gateway]int) {
@@ -308,7 +319,7 @@ func (p *pool) grow(avoid *gateway) {
 		if elsewhere > 0 && (now.Before(p.returnAt) || len(p.open) >= 2*p.config.Connections) {
 			return
 		}
-		p.returnAt = now.Add(settleTime + rand.N(settleTime))
+		p.returnAt = nextReturn(now)
 		candidates = slices.DeleteFunc(candidates, func(g *gateway) bool { return g == avoid || (elsewhere > 0 && excess[g] >= 0) })
 	}
 	if len(candidates) == 0 {
@@ -336,6 +347,8 @@ func (p *pool) grow(avoid *gateway) {
 	}
 	go p.dial(chosen, encode(hello))
 }
+
+func nextReturn(now time.Time) time.Time { return now.Add(settleTime + rand.N(settleTime)) }
 
 // dialFailure says why there may be no connection. It is permanent if every gateway has
 // rejected the token, or shown a certificate that the CA did not sign.
@@ -402,8 +415,9 @@ func (p *pool) dial(g *gateway, hello []byte) {
 			worst.GiveUp(true)
 		}
 	}
-	p.open, p.returnAt = append(p.open, added), now.Add(settleTime+rand.N(settleTime))
+	p.open, p.returnAt = append(p.open, added), nextReturn(now)
 	p.monitoring.Do(func() {
+		p.pulse.Beat()
 		go p.monitor()
 		go p.watchForStalls()
 		go p.turns.giveOut(p.life, p.delay)
@@ -418,7 +432,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 func (p *pool) connect(address string, hello []byte) (*mux.Conn, *pb.Welcome, error) {
 	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
 	defer cancel()
-	conn, payload, err := mux.Dial(ctx, address, p.roots, hello, p.memory)
+	conn, payload, err := mux.Dial(ctx, address, p.config.latestRoots(p.roots), hello, p.memory)
 	if (err != nil && ctx.Err() != nil) || errors.Is(err, io.EOF) {
 		err = errNoAnswer // not to be mistaken for the end of the caller's context, or of a body
 	}
@@ -439,11 +453,22 @@ func (p *pool) supervise(c *connection) {
 	select {
 	case <-c.Done():
 	case <-p.life.Done():
-		c.Close()
 	}
+	c.Quit()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.open = slices.DeleteFunc(p.open, func(other *connection) bool { return other == c })
+}
+
+// quit ends the pool's life, and waits until the gateways have been told.
+func (p *pool) quit() {
+	p.close()
+	p.mu.Lock()
+	open := slices.Clone(p.open)
+	p.mu.Unlock()
+	for _, c := range open {
+		c.Quit()
+	}
 }
 
 func (p *pool) learn(addresses []string) {

@@ -60,6 +60,7 @@ type spool struct {
 	cleared   uint64          // the body may be sent up to here, and the next stripe begins here
 	ended     bool
 	discarded bool
+	hasSlot   bool   // without one it can free no page
 	short     bool   // memory is wanted back
 	asked     uint64 // the checkpoint that this attempt has asked for
 	tail      []byte // what has been flushed of the block after blocks
@@ -99,17 +100,19 @@ func (s *spool) flush(tail []byte) {
 	signal(s.toUpload)
 }
 
-// reserve gets a page of the budget. A spool that has some waits for its own to be freed.
+// reserve gets a page of the budget. A spool that has some waits for its own to be freed. One that has
+// no slot takes only surplus, or those that have the slots would wait for its pages.
 func (s *spool) reserve(done <-chan struct{}) bool {
 	for {
 		s.mu.Lock()
 		held := len(s.blocks)
-		if held > 0 && s.cleared < s.position().Size+maxUnsent*blockSize {
+		hasSlot := s.hasSlot
+		if (held > 0 || !hasSlot) && s.cleared < s.position().Size+maxUnsent*blockSize {
 			counted := held
 			if s.mayGather() {
 				counted = 0
 			}
-			if s.memory.Take(1, counted) == 1 {
+			if (hasSlot && s.memory.Take(1, counted) == 1) || (!hasSlot && s.memory.TakeSurplus(counted)) {
 				s.mu.Unlock()
 				return true
 			}
@@ -117,7 +120,7 @@ func (s *spool) reserve(done <-chan struct{}) bool {
 			signal(s.toUpload)
 		}
 		s.mu.Unlock()
-		if held == 0 {
+		if held == 0 && hasSlot {
 			return s.memory.Wait(done)
 		}
 		select {
@@ -170,7 +173,7 @@ func (s *spool) rereadable() bool { return false }
 func (s *spool) begin(u *upload) (*piece, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.taken, s.asked, s.previewed = 0, 0, 0
+	s.taken, s.asked, s.previewed, s.hasSlot = 0, 0, 0, false
 	for !s.live && !u.commitBegun && s.forgotten.Size == 0 && len(s.blocks) <= mux.SmallBody {
 		if s.ended {
 			return new(s.take()), nil
@@ -188,6 +191,8 @@ func (s *spool) begin(u *upload) (*piece, error) {
 func (s *spool) skip(u *upload, saved checksum.Prefix) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.hasSlot, s.short = true, s.short && len(s.blocks) > 0
+	signal(s.toCaller)
 	if saved.Size < s.forgotten.Size {
 		return ErrCannotResume // O-32
 	}

@@ -57,6 +57,16 @@ func (b *Budget) Take(want, held int) int {
 	return got
 }
 
+// TakeSurplus is Take of one page, for a transfer that could not give it back soon.
+func (b *Budget) TakeSurplus(held int) bool { return b.Take(1, max(held, 1)) == 1 }
+
+// HasWaiters reports whether some transfer has no page at all.
+func (b *Budget) HasWaiters() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.waiters) > 0
+}
+
 // Wait gets one page for a transfer that holds none. It returns false if cancel closes first.
 func (b *Budget) Wait(cancel <-chan struct{}) bool {
 	b.mu.Lock()

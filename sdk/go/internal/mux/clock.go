@@ -8,6 +8,8 @@ type Clock struct {
 	Timeout time.Duration
 	// WaitsUntil is how long the gateway may rightly be silent, since it is waiting for a write.
 	WaitsUntil time.Time
+	// Pulse, unless it is nil, excuses the time in which the process did not run.
+	Pulse *Pulse
 
 	progressAt time.Time
 	// moving is how long the present attempt has moved without getting further: on what an earlier
@@ -20,7 +22,12 @@ func NewClock(timeout time.Duration) *Clock { return &Clock{Timeout: timeout, pr
 
 // Limit is when the operation gives up, unless it makes progress first.
 func (c *Clock) Limit() time.Time {
-	return later(c.progressAt, c.WaitsUntil).Add(c.moving).Add(c.Timeout)
+	since := later(c.progressAt, c.WaitsUntil)
+	limit := since.Add(c.moving).Add(c.Timeout)
+	if c.Pulse != nil && time.Since(since) >= shortestPause {
+		return limit.Add(c.Pulse.pausedSince(since))
+	}
+	return limit
 }
 
 // Restart gives the operation its whole timeout again.

@@ -80,10 +80,11 @@ func (s *slots) hasSpare() bool { return s.used < s.limit }
 
 // Conn is a connection to a gateway.
 type Conn struct {
-	link   net.Conn
-	memory *budget.Budget
-	wake   chan struct{} // to the writer
-	done   chan struct{}
+	link    net.Conn
+	memory  *budget.Budget
+	wake    chan struct{} // to the writer
+	done    chan struct{}
+	flushed chan struct{} // closed when the writer has ended
 
 	mu         sync.Mutex
 	err        error
@@ -128,6 +129,7 @@ func newConn(link net.Conn, memory *budget.Budget) *Conn {
 		memory:  memory,
 		wake:    make(chan struct{}, 1),
 		done:    make(chan struct{}),
+		flushed: make(chan struct{}),
 		streams: map[uint32]*Stream{},
 	}
 	go c.receive()
@@ -142,6 +144,8 @@ type State struct {
 	Silent  bool // a ping is overdue, and nothing else has been heard
 	CutOff  bool // the gateway says that it cannot reach the cluster
 	Streams int
+	Waiting int       // those of them that have no slot
+	MovedAt time.Time // when a block last crossed
 	// Full means that the gateway has left a request for slots unanswered for longer than a tick.
 	Full bool
 	// HasReserved means that a small stream could be opened even so.
@@ -161,6 +165,8 @@ func (c *Conn) State() State {
 		Silent:        c.isSilentFor(silenceTicks),
 		CutOff:        c.cutOff,
 		Streams:       c.load(),
+		Waiting:       len(c.unopened),
+		MovedAt:       later(c.flow.sentAt, c.flow.receivedAt),
 		Full:          !c.askedAt.IsZero() && time.Since(c.askedAt) > tick,
 		HasReserved:   c.reserved.hasSpare(),
 		BestRoundTrip: c.bestRoundTrip,
@@ -255,6 +261,18 @@ func (c *Conn) Close() {
 		code = codeCancelled
 	}
 	c.fail(net.ErrClosed, code)
+}
+
+// Quit is Close, for a client that will resume nothing. It cancels each stream, since the followers of
+// an upload that is only lost wait for its writer (O-167). It returns when that has left, or after a moment.
+func (c *Conn) Quit() {
+	c.mu.Lock()
+	for _, s := range c.streams {
+		s.cancel(&Lost{net.ErrClosed}, codeCancelled)
+	}
+	c.mu.Unlock()
+	c.Close()
+	<-c.flushed
 }
 
 func (c *Conn) load() int { return len(c.streams) + len(c.unopened) }

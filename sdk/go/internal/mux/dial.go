@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
@@ -44,6 +45,7 @@ func Dial(ctx context.Context, address string, roots *x509.CertPool, hello []byt
 		return nil, nil, err
 	}
 	c := newConn(link, memory)
+	socket.listener.Store(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.timePing() // Lag compares with the best round trip, so it needs one from before any trouble
@@ -92,14 +94,22 @@ func (l secureLink) Close() error { return l.socket.Close() }
 // batchingSocket gathers TLS records, which crypto/tls would read and write one at a time.
 type batchingSocket struct {
 	net.Conn
-	in *bufio.Reader
+	in       *bufio.Reader
+	listener atomic.Pointer[Conn]
 
 	mu      sync.Mutex // crypto/tls also writes while it reads, to answer a key update
 	holding bool
 	out     []byte
 }
 
-func (s *batchingSocket) Read(p []byte) (int, error) { return s.in.Read(p) }
+func (s *batchingSocket) Read(p []byte) (int, error) {
+	isNews := s.in.Buffered() == 0
+	n, err := s.in.Read(p)
+	if c := s.listener.Load(); c != nil && isNews && n > 0 {
+		c.onBytes()
+	}
+	return n, err
+}
 
 func (s *batchingSocket) Write(p []byte) (int, error) {
 	s.mu.Lock()

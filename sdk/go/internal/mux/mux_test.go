@@ -242,3 +242,26 @@ func TestT56OnlyStreamsAfterLastAreKnownToBeUnprocessed(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamThatWaitsForItsHeadAnswersAWant(t *testing.T) {
+	withPeer(t, func(p peer) {
+		p.say(frame.Slots, 0, 1, 0, "")
+		s := p.open(Opening{Window: 1})
+		go s.Head()
+		p.expect(frame.Open, 1, 0, 1)
+		p.say(frame.Forfeit, 1, 1, 1, "")
+		p.say(frame.Want, 1, 1, 1, "")
+		p.expect(frame.WindowUpdate, 1, 2, 2)
+	})
+}
+
+func TestO167AClientThatQuitsCancelsItsStreams(t *testing.T) {
+	withPeer(t, func(p peer) {
+		p.say(frame.Slots, 0, 1, 0, "")
+		p.open(Opening{})
+		p.expect(frame.Open, 1, 0, 0)
+		go p.client.Quit()
+		p.expect(frame.Close, 1, codeCancelled, 0)
+		p.expect(frame.GoAway, 0, 0, codeOK)
+	})
+}

@@ -17,7 +17,7 @@ func (c *Conn) receive() {
 
 		c.mu.Lock()
 		if err == nil && c.err == nil {
-			c.quietTicks, c.silentTicks, c.flow.heardAt = 0, 0, time.Now()
+			c.noteHeard()
 			if f.Type == frame.Data {
 				err = c.onData(f, page)
 			} else {
@@ -37,6 +37,15 @@ func (c *Conn) receive() {
 			return
 		}
 	}
+}
+
+func (c *Conn) noteHeard() { c.quietTicks, c.silentTicks, c.flow.heardAt = 0, 0, time.Now() }
+
+// onBytes is for any part of a frame. On a slow link, a block takes longer than a gateway may be silent.
+func (c *Conn) onBytes() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteHeard()
 }
 
 func (c *Conn) onData(f frame.Frame, page *budget.Page) error {
@@ -116,7 +125,7 @@ func (s *Stream) onFrame(f frame.Frame) error {
 			s.note, s.movedAt = f.Bytes, s.conn.flow.heardAt
 		}
 	case frame.Want:
-		s.wanted = true
+		s.wanted, s.wantedAt = true, f.A
 	case frame.Close:
 		if f.A == codeOK {
 			s.answer = f.Bytes

@@ -23,6 +23,10 @@ const (
 	spareForSlowWindow = 16
 )
 
+// keepsLastCredit is how long a stream that gets nothing keeps one page from those that have none.
+// With less, a gateway whose reads are slow might never have credit by the time that one ends.
+const keepsLastCredit = 2 * time.Second
+
 // ErrUnexpected means that the gateway answered OK where the operation needs something first.
 var ErrUnexpected = errors.New("the gateway answered too early")
 
@@ -53,6 +57,8 @@ type Opening struct {
 	SettledForLess bool
 	// Clock bounds the waits for the gateway, and is told for how long the stream moves meanwhile.
 	Clock *Clock
+	// OnLoss, unless it is nil, is called in a goroutine of its own if the gateway fails the stream, or is lost.
+	OnLoss func()
 }
 
 // Stream is one request. Only one goroutine at a time may wait on it, and it must be closed.
@@ -60,6 +66,7 @@ type Stream struct {
 	conn    *Conn
 	request []byte
 	clock   *Clock
+	onLoss  func()
 	unwatch func() bool
 	changed chan struct{}
 	done    chan struct{}
@@ -92,9 +99,10 @@ type Stream struct {
 	window, sinceGrown int
 	grantDue           uint64
 	firstWindow        int
-	grantedAt          time.Time
+	madeAt, grantedAt  time.Time
 	slow               bool
-	wanted             bool // the gateway has more than it was first offered credit for
+	wanted             bool   // the gateway has more than it was first offered credit for
+	wantedAt           uint64 // what had been granted when it last said so
 
 	reclaimable              bool // no block has come since the last call of Reclaim
 	reclaimDue               bool
@@ -106,7 +114,7 @@ type Stream struct {
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
 		conn: c, request: o.Request, clock: o.Clock, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
-		small: o.Small, settledForLess: o.SettledForLess, changed: make(chan struct{}, 1), done: make(chan struct{}),
+		onLoss: o.OnLoss, madeAt: time.Now(), small: o.Small, settledForLess: o.SettledForLess, changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -194,6 +202,13 @@ func (s *Stream) SendNote(note []byte) {
 	s.schedule()
 }
 
+// HasFailed reports whether the stream has ended in any way but with an answer.
+func (s *Stream) HasFailed() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.err != nil
+}
+
 // Changed signals that Poll may have news.
 func (s *Stream) Changed() <-chan struct{} { return s.changed }
 
@@ -211,7 +226,8 @@ func (s *Stream) Poll() (note []byte, err error) {
 func (s *Stream) Head() ([]byte, error) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	s.await(func() bool { return s.head != nil })
+	// The gateway may hold the head back for the first block, whose credit has been taken back.
+	s.awaitGranting(func() bool { return s.head != nil })
 	if s.head != nil {
 		return s.head, nil
 	}
@@ -270,12 +286,7 @@ func (s *Stream) Recv() (Block, error) {
 	}
 	s.slow = len(s.inbox) > 0 && (s.slow || time.Since(s.grantedAt) >= tick)
 	s.topUp()
-	for len(s.inbox) == 0 && !s.ended {
-		if s.starving() {
-			s.waitForPage()
-		}
-		s.await(func() bool { s.topUp(); return len(s.inbox) > 0 || s.starving() })
-	}
+	s.awaitGranting(func() bool { return len(s.inbox) > 0 })
 	if len(s.inbox) == 0 {
 		if s.err == nil {
 			return Block{}, io.EOF
@@ -289,14 +300,30 @@ func (s *Stream) Recv() (Block, error) {
 	return next.Block, nil
 }
 
+// awaitGranting is await, for what the gateway may need credit to send.
+func (s *Stream) awaitGranting(ready func() bool) {
+	for !ready() && !s.ended {
+		if s.starving() {
+			s.waitForPage()
+		}
+		s.await(func() bool { s.topUp(); return ready() || s.starving() })
+	}
+}
+
 // Reclaim takes back the stream's credit if none has been used since the last call, unless its blocks
 // may only be waiting their turn.
 func (s *Stream) Reclaim() {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	isQueued := s.awaitsTurn() && s.conn.flow.movingBytes() > 0
-	if s.reclaimable && !isQueued && s.recv.available() > 1 && s.reclaimPing == 0 {
+	kept := uint64(1)
+	if time.Since(later(s.madeAt, s.grantedAt)) >= keepsLastCredit && s.conn.memory.HasWaiters() {
+		kept = 0
+	}
+	if s.reclaimable && !isQueued && s.recv.available() > kept && s.reclaimPing == 0 {
 		s.reclaimDue, s.window = true, 1
+		// The gateway asks only once for each value of granted (T-23).
+		s.wanted = s.wanted && (kept > 0 || s.wantedAt == s.recv.granted)
 		s.schedule()
 	}
 	s.reclaimable = true
@@ -428,6 +455,12 @@ func (s *Stream) finish(err error) {
 	}
 	c.unsettled += s.recv.available() // T-28
 	s.release(int(s.recv.available() + s.grantDue))
+	switch err.(type) {
+	case *Lost, *Closed:
+		if s.onLoss != nil {
+			go s.onLoss()
+		}
+	}
 	close(s.done)
 	signal(s.changed)
 	c.closeIfDrained()

@@ -26,6 +26,7 @@ func (b *batch) add(kind frame.Type, stream uint32, first, second uint64, bytes 
 // transmit writes frames until the connection ends.
 func (c *Conn) transmit() {
 	defer c.link.Close()
+	defer close(c.flushed)
 	var out batch
 	for {
 		c.mu.Lock()

@@ -1,0 +1,130 @@
+package keelhaul
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
+)
+
+// inflow is what a Reader and a Follower share: one stream after another, each of which may be lost,
+// or dropped for the sake of its memory.
+type inflow struct {
+	cancel context.CancelFunc
+	closed atomic.Bool
+	stream atomic.Pointer[mux.Stream] // op.stream, for use without mu
+
+	mu       sync.Mutex // held throughout a Read
+	op       *operation
+	verified []byte // what the caller has not had of the last block
+	lastRead time.Time
+	err      error
+
+	// keep, unless it is nil, keeps the version for as long as it runs. It does while there is no stream.
+	keep        func(context.Context)
+	stopKeeping context.CancelFunc
+}
+
+// attach returns the context for the operation, which Close cancels.
+func (r *inflow) attach(ctx context.Context, c *Client) context.Context {
+	ctx, r.cancel = context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { c.memory.Leave((*inflowMemory)(r)) })
+	return ctx
+}
+
+// openFirst makes attempts until open succeeds.
+func (r *inflow) openFirst(open func() error) error {
+	for err := open(); err != nil; err = open() {
+		if err := r.op.recover(err); err != nil {
+			return r.finish(err)
+		}
+	}
+	r.op.progressed()
+	r.op.clock.WaitsUntil, r.lastRead = time.Time{}, time.Now()
+	return nil
+}
+
+// head opens a stream, and waits for its head.
+func (r *inflow) head(opening mux.Opening) ([]byte, error) {
+	if r.stopKeeping != nil {
+		r.stopKeeping()
+		r.stopKeeping = nil
+	}
+	opening.OnLoss = func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.rest()
+	}
+	r.op.client.memory.Join((*inflowMemory)(r))
+	if err := r.op.open(opening); err != nil {
+		return nil, err
+	}
+	r.stream.Store(r.op.stream)
+	return r.op.stream.Head()
+}
+
+// Close ends the transfer. It may be called while a Read is waiting.
+func (r *inflow) Close() error {
+	r.closed.Store(true)
+	r.cancel()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.finish(r.op.fail(ErrClosed))
+	return nil
+}
+
+// advance makes one try at the next block. It sets verified, or err, or neither.
+func (r *inflow) advance(receive func() error) {
+	err := receive()
+	if err != nil && r.closed.Load() {
+		err = ErrClosed
+	}
+	if err != nil {
+		if err := r.op.recover(err); err != nil {
+			r.finish(err)
+		}
+	}
+}
+
+// drop gives up the stream and its memory. The next Read asks for the rest.
+func (r *inflow) drop() {
+	r.verified = nil
+	r.op.hangUp(false)
+	r.op.client.memory.Leave((*inflowMemory)(r))
+}
+
+// rest starts to keep the version, if there is no stream to do so.
+func (r *inflow) rest() {
+	if r.keep != nil && r.stopKeeping == nil && r.err == nil && (r.op.stream == nil || r.op.stream.HasFailed()) {
+		ctx, stop := context.WithCancel(r.op.ctx)
+		r.stopKeeping = stop
+		go r.keep(ctx)
+	}
+}
+
+func (r *inflow) finish(err error) error {
+	r.drop()
+	r.cancel()
+	r.err = err
+	return err
+}
+
+// inflowMemory is an inflow as the budget sees it.
+type inflowMemory inflow
+
+func (m *inflowMemory) Shed() {
+	r := (*inflow)(m)
+	if !r.mu.TryLock() { // the caller is reading, but the gateway may be sitting on credit
+		if stream := r.stream.Load(); stream != nil {
+			stream.Reclaim()
+		}
+		return
+	}
+	defer r.mu.Unlock()
+	if time.Since(r.lastRead) >= stalledAfter {
+		r.drop()
+		r.rest()
+	}
+}

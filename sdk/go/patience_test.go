@@ -1,0 +1,162 @@
+package keelhaul_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
+)
+
+// soon is a context that only a hang outlasts.
+func soon(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestIdleFollowsGiveUpTheirLastPages(t *testing.T) {
+	writing := newStore(t)
+	s, w := writing.with(memory(16*block)), writing.goLive("live")
+	defer w.Abort()
+	writing.put("a", []byte("small"))
+	ctx, cancel := context.WithCancel(soon(t))
+	var follows errgroup.Group
+	for range 20 {
+		f := must(s.Follow(ctx, s.bucket, "live", &keelhaul.FollowOptions{Wait: time.Minute}))
+		follows.Go(func() error { io.Copy(io.Discard, f); return f.Close() })
+	}
+	for range 10 {
+		must(w.Write(random(3 * block)))
+		time.Sleep(100 * time.Millisecond)
+	}
+	if _, _, err := s.GetBytes(ctx, s.bucket, "a", nil); err != nil {
+		t.Error(err)
+	}
+	cancel()
+	follows.Wait()
+}
+
+func TestWritersThatWaitForSlotsLeaveMemoryToThoseThatHaveThem(t *testing.T) {
+	s := newStore(t, oneConnection, memory(64*block), func(c *keelhaul.Config) { c.Timeout = time.Hour })
+	puts, ctx := errgroup.WithContext(soon(t))
+	for n := range 300 {
+		puts.Go(func() error {
+			return errorOf(s.Put(ctx, s.bucket, fmt.Sprint(n), pipe(bytes.NewReader(make([]byte, 4*block))), nil))
+		})
+	}
+	if err := puts.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATransferWaitsForASlotWhileThoseThatHaveThemMove(t *testing.T) {
+	var opens atomic.Int32
+	s := newStore(t, oneConnection, func(c *keelhaul.Config) { c.Timeout = 6 * time.Second }, through(t, func(_ bool, f *frame.Frame) bool {
+		if f.Type == frame.Open {
+			opens.Add(1)
+		}
+		return true
+	}))
+	ctx, writers := soon(t), make([]*keelhaul.Writer, 128)
+	for n := range writers {
+		writers[n] = s.Create(ctx, s.bucket, fmt.Sprint(n), &keelhaul.PutOptions{Live: true})
+		defer writers[n].Abort()
+	}
+	for opens.Load() < 128 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	var waiting errgroup.Group
+	waiting.Go(func() error { return errorOf(s.PutBytes(ctx, s.bucket, "waiting", random(mib), nil)) })
+	for range 80 {
+		must(writers[0].Write(random(block)))
+		time.Sleep(100 * time.Millisecond)
+	}
+	writers[0].Abort()
+	if err := waiting.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestP4dAPausedDownloadThatHasLostItsStreamOpensOneForItsVersion(t *testing.T) {
+	var isDown atomic.Bool
+	standIns := make(chan uint64, 100)
+	s := newStore(t, oneConnection, through(t, func(_ bool, f *frame.Frame) bool {
+		var request pb.Request
+		if f.Type == frame.Open && f.B == 0 && proto.Unmarshal(f.Bytes, &request) == nil && request.GetGet() != nil {
+			standIns <- request.GetGet().GetVersion()
+		}
+		return !isDown.Swap(false)
+	}))
+	body := random(4 * mib)
+	version := s.put("a", body).Version
+	r := must(s.Get(t.Context(), s.bucket, "a", nil))
+	defer r.Close()
+	isDown.Store(true)
+	select {
+	case kept := <-standIns:
+		if kept != version || !bytes.Equal(must(io.ReadAll(r)), body) {
+			t.Errorf("it kept version %d, or then gave other bytes", kept)
+		}
+	case <-soon(t).Done():
+		t.Error("nothing keeps its version")
+	}
+}
+
+func TestAWriteWhoseOwnKeyHasExpiredUnusedTakesAnother(t *testing.T) {
+	var hasRefused atomic.Bool
+	s := newStore(t, through(t, func(fromClient bool, f *frame.Frame) bool {
+		if f.Type == frame.Close && !fromClient && !hasRefused.Swap(true) {
+			f.A, f.Bytes = uint64(keelhaul.ErrKeyExpired), nil
+		}
+		return true
+	}))
+	if _, err := s.Delete(t.Context(), s.bucket, "a", nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestO14NoStepOfARepeatSaysThatItHasFailed(t *testing.T) {
+	s := newStore(t)
+	upload := must(s.CreateMultipart(t.Context(), s.bucket, "a", nil))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	source := iotest.ErrReader(errorOf(s.Get(ctx, s.bucket, "a", nil)))
+	for _, err := range []error{
+		errorOf(upload.Finish(ctx, 1, nil)),
+		errorOf(s.Put(t.Context(), s.bucket, "a", source, &keelhaul.PutOptions{Key: keelhaul.Key{ID: "job"}})),
+	} {
+		if !errors.Is(err, keelhaul.ErrOutcomeUnknown) || errors.Is(err, keelhaul.ErrFailed) {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTheAuthorityIsReadAgainFromWhereTheConfigWas(t *testing.T) {
+	s, folder := newStore(t), t.TempDir()
+	right, ca := must(keelhaul.LoadConfig("")), filepath.Join(folder, "ca.pem")
+	text := fmt.Sprintf("gateways = [%q]\nca = \"ca.pem\"\ntoken = %q\n", right.Gateways[0], right.Token)
+	must(0, os.WriteFile(filepath.Join(folder, "client.toml"), []byte(text), 0o600))
+	must(0, os.WriteFile(ca, must(os.ReadFile(filepath.Join(cluster.Dir, "nodes/storage-0/node.pem"))), 0o600))
+	t.Chdir(folder)
+	client := must(keelhaul.Open("client.toml"))
+	defer client.Close()
+	t.Chdir(t.TempDir())
+	must(0, os.WriteFile(ca, right.CA, 0o600))
+	if _, err := client.PutBytes(t.Context(), s.bucket, "a", nil, nil); err != nil {
+		t.Error(err)
+	}
+}
