@@ -408,6 +408,7 @@
 - [`apply` vouched for disks that it had never seen](bugs/apply-vouches-for-disks-that-it-never-saw.md).
 - [Copies, large uploads and Go calls did not keep to their timeouts](bugs/calls-outlast-or-waste-their-timeouts.md).
 - [A change gave up waiting when one request for the status timed out](bugs/change-gives-up-on-one-late-status.md).
+- [A client read its token from another folder, and Go never read a new authority](bugs/client-reads-its-files-from-another-folder.md).
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
 - [No client left a gateway that was already slow when it was dialled](bugs/clients-stay-on-a-gateway-that-was-slow-when-dialled.md).
 - [`cluster up` waited for a root that waited for nodes which it had not started](bugs/cluster-up-waits-for-nodes-it-has-not-started.md). A new wait can close a circle with an old one.
@@ -426,6 +427,7 @@
 - [An upload missed an edit that moved none of its file's times](bugs/edit-that-moves-no-time-is-saved-torn.md).
 - [A file that was empty when `cp` opened it was saved torn](bugs/empty-file-is-read-as-a-pipe.md).
 - [`cp --exec` saved a pipeline that had failed](bugs/exec-saves-a-failed-pipeline.md).
+- [fsspec acted on other objects than it was given](bugs/fsspec-acts-on-other-objects-than-it-was-given.md).
 - [A file behind one of fsspec's caches was saved after an exception](bugs/fsspec-cache-saves-after-an-exception.md).
 - [Behind one of fsspec's caches, `exists` took an outage for an absence](bugs/fsspec-cache-takes-an-outage-for-an-absence.md).
 - [A transaction of fsspec's `filecache` failed, and took effect](bugs/fsspec-caches-transaction-fails-and-takes-effect.md).
@@ -447,17 +449,20 @@
 - [A wrapper's close saved half of a failed job](bugs/fsspec-saves-on-a-wrappers-close.md).
 - [fsspec took a name with brackets for a pattern](bugs/fsspec-takes-a-name-for-a-pattern.md).
 - [An fsspec transaction took in other threads' writes](bugs/fsspec-transaction-is-shared-by-all-threads.md).
+- [An fsspec transaction saved some writes at once, and others over them](bugs/fsspec-transaction-saves-some-writes-at-once.md).
 - [An fsspec write went on after its call had ended](bugs/fsspec-write-outlasts-its-call.md).
 - [One call of `get_ranges` gave bytes of two versions](bugs/get-ranges-mixes-two-versions.md).
 - [The Go CDK's `Open` took an error for an absence](bugs/go-cdk-open-takes-an-error-for-an-absence.md).
 - [The Go CDK's `Open` took an object for the folder of its name](bugs/go-cdk-open-takes-an-object-for-a-folder.md).
 - [One Go CDK reader gave bytes of two versions](bugs/go-cdk-reader-mixes-two-versions.md).
 - [The Go CDK's `Upload` replaced a good object with a partial one](bugs/go-cdk-upload-saves-a-partial-object.md).
+- [A Go client closed its connections without cancelling their streams](bugs/go-client-closes-without-cancelling.md).
 - [Running Go clients never used a gateway that had been added](bugs/go-clients-never-use-a-new-gateway.md).
 - [Go's `Put` saved a prefix of a file that shrank](bugs/go-put-saves-a-file-that-shrinks.md).
 - [Go saved part of an upload whose context had ended](bugs/go-saves-part-of-a-cancelled-upload.md).
 - [A slow upload from a file was refused as too old](bugs/go-slow-file-outlives-its-key.md).
 - [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
+- [Go's transfers waited for ever for each other's memory](bugs/go-transfers-wait-for-each-others-memory.md).
 - [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
@@ -470,14 +475,17 @@
 - [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).
 - [`mv` removed a file that had just taken its source's name](bugs/mv-removes-a-file-that-took-the-name.md).
 - [`mv -r` followed a link among its sources](bugs/mv-removes-files-through-a-link.md).
+- [Running clients left a new gateway idle, and Go stayed with a slow one](bugs/new-gateway-stays-idle.md).
 - [A node that was started just after its predecessor was killed exited](bugs/node-meets-its-killed-predecessor.md).
 - [`object_store`'s `BufReader` mixes two versions](bugs/object-store-buffered-reader-mixes-two-versions.md).
 - [`object_store` reported two writes that had taken effect as definite failures](bugs/object-store-denies-a-write.md).
+- [`object_store`'s lists left names out, and its puts dropped tags](bugs/object-store-drops-names-and-tags.md).
 - [One failed call on its data folder stopped `keelhaul serve`](bugs/one-failed-mkdir-stops-serve.md).
 - [`rm --dry-run` deleted, and `cp --part --live` replaced the whole object](bugs/one-flag-voids-anothers-requirement.md).
 - [After one gateway's pause, clients were slow to leave the next](bugs/one-pause-spoils-the-next.md). A detour, an ejection and a mean round trip each remembered too much.
 - [Only the pinned fsspec worked](bugs/only-one-fsspec-worked.md).
 - [Some patterns chose other names than they said](bugs/patterns-choose-other-names.md).
+- [A paused download that had no stream lost its version](bugs/paused-download-with-no-stream-loses-its-version.md).
 - [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).
 - [A Python writer that another thread closed saved half a job](bugs/python-close-from-another-job.md).
 - [Ctrl-C during a wrapper's last flush saved a short object](bugs/python-ctrl-c-in-a-wrappers-close-saves-a-short-object.md).
@@ -492,6 +500,7 @@
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
+- [A repeated `finish` failed for certain, though it was saved](bugs/repeated-finish-is-called-a-failure.md).
 - [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [Restarts went by another cluster's health, an old bundle, or too short a wait](bugs/restarts-go-by-the-wrong-facts.md).
@@ -500,10 +509,12 @@
 - [`admin revoke` succeeded for a word that was no token's id](bugs/revoke-succeeds-for-any-word.md).
 - [`rm -r --idempotency-key`, run again, deleted newer objects](bugs/rm-r-with-a-key-is-applied-again.md).
 - [A rotation replaced no key, or signed with the wrong one](bugs/rotation-replaces-no-key.md).
+- [A Rust reader ended cleanly after its error](bugs/rust-reader-ends-cleanly-after-an-error.md).
 - [A call with a short timeout spent all of it at a gateway that lacked a shard](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).
 - [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).
 - [Time spent reading a file counted against the timeout](bugs/slow-file-counts-against-the-timeout.md).
 - [Five small mistakes of `cp`, `mv` and `sync`](bugs/small-mistakes-of-cp-and-sync.md).
+- [Small transfers and lists never ended on a slow link](bugs/small-transfers-cancel-themselves-on-a-slow-link.md).
 - [A small upload through a writer never got a reserved slot](bugs/small-writer-misses-the-reserved-slots.md).
 - [A stalled upload added up its lost connections, and gave up](bugs/stalled-upload-runs-out-of-retries.md).
 - [`cluster start` succeeded for a node that took long to refuse its folder](bugs/start-succeeds-for-a-node-that-fails-late.md).
@@ -513,12 +524,14 @@
 - [`sync --delete` deleted a playlist that was being replaced](bugs/sync-deletes-a-file-that-is-being-replaced.md).
 - [A mirror, a sync and a log each trusted something that had changed](bugs/the-same-name-for-something-else.md).
 - [A topology's invisible slips were taken as typed](bugs/topology-takes-slips-as-typed.md).
+- [A transfer timed out for time that was not its own](bugs/transfer-is-blamed-for-time-that-was-not-its-own.md).
 - [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
 - [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [An undo destroyed the version that it replaced](bugs/undo-destroys-what-is-not-kept.md).
 - [One future that was not polled blocked every new operation of a Rust client](bugs/unpolled-waiter-blocks-the-whole-client.md).
 - [`cluster up` waited in vain for nodes that were started under another group](bugs/up-waits-in-vain-for-another-group.md).
 - [Uploads that shared a slow link timed out while they were sending](bugs/uploads-on-a-slow-link-time-out-while-they-move.md).
+- [A write failed because the key that was made for it had expired](bugs/write-fails-because-its-own-key-has-expired.md).
 
 ### In the keeper and storage
 

@@ -26,6 +26,9 @@ described. The reader then got an error in place of the new byte. But so did the
 reader mixed two versions again. The second pins only if the call stack names `BufReader`'s source file. In the tests' optimised
 build it never did, so the reader mixed them as now. Neither was kept.
 
+**A third reading** weighed refusing a range that begins where one of another version had ended. A reader that seeks would pass that, and a sound reader of
+a replaced table with the same layout would be refused. It was not built.
+
 **Test.** `p4_e_a_buffered_reader_gives_one_version_only_from_a_pinned_store` shows the limit, and the way round it.
 
 **Topic:** In the clients and commands.

@@ -98,6 +98,7 @@ impl Builder {
         let pool = Pool::start(&config, budget.clone(), observer.clone(), &mut tasks)?;
         let downloads = Arc::new(Downloads::default());
         tasks.spawn(downloads.clone().reclaim(budget.clone(), release_after));
+        tasks.spawn(downloads.clone().keep_versions());
         let shared = Shared {
             pool,
             uploads: budget.account(""),

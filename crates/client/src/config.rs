@@ -98,7 +98,9 @@ impl Config {
         let text = std::fs::read_to_string(path).map_err(|error| invalid_file(path, error))?;
         let mut config: Self = parse_secret_toml(&text).map_err(|it| invalid_file(path, it))?;
         config.problem().map_or(Ok(()), |problem| Err(invalid_file(path, problem)))?;
-        let folder = path.parent().unwrap_or(Path::new(""));
+        // Both files are read again later, perhaps from another working directory.
+        let whole_path = std::path::absolute(path).map_err(|error| invalid_file(path, error))?;
+        let folder = whole_path.parent().unwrap_or(Path::new(""));
         config.ca = folder.join(&config.ca);
         if let Some(file) = &mut config.token_file {
             *file = folder.join(&file);

@@ -70,6 +70,11 @@ impl Doubt {
         self.attempts -= 1;
     }
 
+    /// Whether every attempt so far is known to have had no effect.
+    pub(crate) fn is_clear(&self) -> bool {
+        self.attempts == 0
+    }
+
     /// The error for a write that ends with `fault`. A change of settings has no `key`.
     pub(crate) fn verdict(&self, fault: Fault, key: Option<&Key>) -> Error {
         let is_definite = match key.map_or(Word::Nothing, |key| self.word(&fault, key)) {

@@ -156,6 +156,11 @@ impl Fault {
         }
     }
 
+    /// Whether the gateway has gone or is going, which says nothing against the request.
+    pub(crate) fn has_lost_gateway(&self) -> bool {
+        matches!(self, Self::Lost(_)) || self.kind() == ErrorKind::Draining
+    }
+
     /// Whether an upload's source has said that what it gave was damaged.
     pub(crate) fn is_of_damaged_source(&self) -> bool {
         matches!(self, Self::Fatal(Error { cause: Some(it), .. }) if it.kind() == io::ErrorKind::InvalidData)

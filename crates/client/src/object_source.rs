@@ -98,10 +98,11 @@ impl Object {
     }
 }
 
-/// Each clone reads by itself.
+/// Each clone reads by itself, and may need the very slot that the original has.
 impl Clone for ObjectSource {
     fn clone(&self) -> Self {
-        let Self { object, piece, offset, .. } = self;
+        let Self { object, piece, offset, download } = self;
+        download.iter().for_each(|it| it.rest());
         Self { object: object.clone(), piece: piece.clone(), offset: *offset, download: None }
     }
 }

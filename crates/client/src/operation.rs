@@ -29,6 +29,8 @@ pub(crate) struct Operation {
     pub(crate) retry: Retry,
     id: u64,
     effect: Effect,
+    /// Its key is made for it alone, so no other call can have sent that.
+    owns_key: bool,
     pub(crate) doubt: Doubt,
     /// This is a put, which can be taken back until its end mark has left.
     is_put: bool,
@@ -126,9 +128,12 @@ impl Operation {
     }
 
     fn new(client: &Client, effect: Effect) -> Self {
+        let mut retry = Retry::new(client.limits);
+        retry.pulse = Some(client.pool().pulse.clone());
         Self {
             client: client.clone(),
-            retry: Retry::new(client.limits),
+            retry,
+            owns_key: matches!(effect, Effect::Undated(_)),
             id: rand::random(),
             effect,
             doubt: Doubt::default(),
@@ -156,18 +161,32 @@ impl Operation {
             lacking: self.lacking.as_deref(),
             is_small: opening.is_small,
         };
-        let (stream, link) = match self.client.pool().try_open(route, |link| frame.on(link)) {
-            Some(opened) => opened,
-            None => {
-                let (pool, limit) = (self.client.pool().clone(), frame.limit);
-                // Boxed, so that the many streams that never wait do not carry room for waiting.
-                match Box::pin(pool.open(route, move |link| frame.on(link), limit)).await {
-                    Ok(opened) => opened,
-                    Err(error) if error.is_outcome_unknown() => return Err(error),
-                    Err(error) => return Err(self.give_up(error.into())),
+        let (stream, link) =
+            match self.client.pool().try_open(route, |link| frame.on(link, self.retry.limit())) {
+                Some(opened) => opened,
+                None => {
+                    let pool = self.client.pool().clone();
+                    // A transfer only waits its turn while those that have the slots are moving.
+                    let (pulse, is_small) = (pool.pulse.clone(), opening.is_small);
+                    let queued = move || pulse.moved_after(started.into()) * u32::from(!is_small);
+                    let (before, so_far) = (self.retry.clone(), queued.clone());
+                    let limit = move || {
+                        let mut retry = before.clone();
+                        retry.leave_out(so_far());
+                        retry.limit()
+                    };
+                    let frame_limit = limit.clone();
+                    let open = move |link: &Link| frame.on(link, frame_limit());
+                    // Boxed, so that the many streams that never wait do not carry room for waiting.
+                    let opened = Box::pin(pool.open(route, open, limit)).await;
+                    self.retry.leave_out(queued());
+                    match opened {
+                        Ok(opened) => opened,
+                        Err(error) if error.is_outcome_unknown() => return Err(error),
+                        Err(error) => return Err(self.give_up(error.into())),
+                    }
                 }
-            }
-        };
+            };
 
         // The request was made before the wait for a slot, with all the time that was left then.
         if let Some(until) = &mut self.retry.waits_until {
@@ -210,8 +229,7 @@ impl Operation {
         opening: &Opening,
         started: Instant,
     ) -> Result<Box<FirstFrame>, Fault> {
-        let limit = self.retry.limit();
-        if limit <= started.into() {
+        if self.retry.limit() <= started.into() {
             return Err(Error::new(ErrorKind::TimedOut, "before the request was sent").into());
         }
         // What is not known yet is as long as it can be.
@@ -236,7 +254,6 @@ impl Operation {
         Ok(Box::new(FirstFrame {
             request: request.into(),
             undated: if let Effect::Undated(id) = self.effect { Some((id, started)) } else { None },
-            limit,
             timeout: self.retry.timeout(),
             body: opening.body.clone(),
             end: opening.end.clone(),
@@ -334,6 +351,12 @@ impl Operation {
                 return Ok(());
             }
         }
+        // A put's checkpoint is under its key, and its source may have moved on.
+        let may_rekey = self.owns_key && !self.is_put && self.doubt.is_clear();
+        if may_rekey && fault.kind() == ErrorKind::KeyExpired {
+            (self.effect, self.owns_key) = (Effect::Undated(rand::random()), false);
+            return Ok(());
+        }
         let lacks = matches!(fault, Fault::Answered(_))
             && matches!(fault.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
         if lacks {
@@ -384,7 +407,6 @@ struct FirstFrame {
     request: Mutex<Request>,
     /// The id of a key that is yet to be made, and the time that it is to have by its gateway's clock.
     undated: Option<([u8; 16], Instant)>,
-    limit: tokio::time::Instant,
     timeout: Duration,
     body: Vec<Block>,
     end: Option<Bytes>,
@@ -395,7 +417,7 @@ struct FirstFrame {
 }
 
 impl FirstFrame {
-    fn on(&self, link: &Link) -> Open {
+    fn on(&self, link: &Link, limit: tokio::time::Instant) -> Open {
         let mut request = self.request.lock();
         if let (Some((id, at)), Some(key)) =
             (self.undated, request.operation.as_mut().and_then(key_of))
@@ -403,7 +425,7 @@ impl FirstFrame {
             *key = link.make_key(id, at).to_wire();
         }
         // While a body is still to be sent, its progress restarts the clock (O-75).
-        let time_left = self.limit.saturating_duration_since(Instant::now().into());
+        let time_left = limit.saturating_duration_since(Instant::now().into());
         request.time_left_ms =
             time_left::encode(if self.is_whole { time_left } else { self.timeout });
         Open {

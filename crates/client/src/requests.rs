@@ -330,7 +330,11 @@ impl Operation {
             }
             (reached, since) = (size, Instant::now());
         }
-        Ok(stream.answer().await?)
+        let answer = stream.answer().await.map_err(Fault::from);
+        if reached > 0 && answer.as_ref().is_err_and(Fault::has_lost_gateway) {
+            self.retry.was_interrupted();
+        }
+        answer
     }
 }
 

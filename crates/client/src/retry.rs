@@ -1,5 +1,6 @@
 //! The retry policy: whether to try again, and when.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::{ErrorKind, Outcome, RetryBudget};
@@ -7,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::error::Fault;
+use crate::pool::Pulse;
 use crate::timing::POLL_PERIOD;
 
 /// The longest pause between attempts. Longer would spare a cluster that is down, and service would
@@ -83,6 +85,7 @@ pub(crate) struct Limits {
 }
 
 /// What one operation's attempts have come to so far.
+#[derive(Clone)]
 pub(crate) struct Retry {
     limits: Limits,
     /// When it last got further than ever before, plus the time since that was the application's.
@@ -95,6 +98,8 @@ pub(crate) struct Retry {
     has_retried: bool,
     /// Until then the gateway may rightly be silent, since it is waiting for a write.
     pub(crate) waits_until: Option<Instant>,
+    /// Tells of the time in which the process did not run.
+    pub(crate) pulse: Option<Arc<Pulse>>,
 }
 
 impl Retry {
@@ -108,6 +113,7 @@ impl Retry {
             garbled,
             has_retried,
             waits_until: None,
+            pulse: None,
         }
     }
 
@@ -120,7 +126,10 @@ impl Retry {
     pub(crate) fn limit_in_queue(&self, at: Option<Instant>) -> Instant {
         let since =
             self.waits_until.max(at).map_or(self.progress_at, |it| it.max(self.progress_at));
-        let limit = since + self.resending + self.timeout();
+        let mut limit = since + self.resending + self.timeout();
+        if let Some(pulse) = self.pulse.as_ref().filter(|_| limit <= Instant::now() + MAX_BACKOFF) {
+            limit += pulse.paused_since(since);
+        }
         self.limits.deadline.map_or(limit, |deadline| deadline.min(limit))
     }
 
@@ -149,7 +158,11 @@ impl Retry {
 
     /// Leaves out the time `since` then, which was spent in the operation's source.
     pub(crate) fn excuse(&mut self, since: Instant) {
-        self.progress_at += since.elapsed();
+        self.leave_out(since.elapsed());
+    }
+
+    pub(crate) fn leave_out(&mut self, time: Duration) {
+        self.progress_at += time;
     }
 
     /// The time `since` then has brought this attempt nearer to where an earlier one had got.

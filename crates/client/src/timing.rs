@@ -15,6 +15,6 @@ pub(crate) const ANSWER_TIME: Duration = Duration::from_millis(500);
 /// large transfers sooner, but moves connections off machines that were busy for a moment.
 pub(crate) const SETTLE_TIME: Duration = Duration::from_secs(2);
 
-/// How old the client's idea of which gateways exist may become. Shorter gives a new gateway its share
-/// sooner, and costs a handshake for each connection that often.
+/// How long the client goes by what a name or a proxy stood for, or waits for a gateway to return. Shorter
+/// follows such changes sooner, and replaces each connection that often.
 pub(crate) const MEMBERSHIP_AGE: Duration = Duration::from_secs(600);

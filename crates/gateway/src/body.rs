@@ -136,9 +136,13 @@ pub(crate) async fn send_report(
     until_overdue(sent, short_of_memory(call)).await
 }
 
+/// Resolves when memory is short, and none of the body's blocks has left for a while.
 async fn short_of_memory(call: Call<'_>) {
-    sleep(SLOW_CLIENT).await;
-    call.gateway.node.budget().pressure().await;
+    let mut before = None;
+    while before.replace(call.stream.queued()) != before {
+        sleep(SLOW_CLIENT).await;
+        call.gateway.node.budget().pressure().await;
+    }
 }
 
 /// A body can be made again, so one that its client does not read may be dropped (O-49).

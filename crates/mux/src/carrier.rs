@@ -37,6 +37,10 @@ impl Carrier {
         }
     }
 
+    pub(crate) fn has_heard(&mut self) -> bool {
+        self.socket().is_some_and(Socket::has_heard)
+    }
+
     pub(crate) fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
         match self {
             Self::Socket(socket) => socket.write(batch)?,

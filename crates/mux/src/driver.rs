@@ -93,6 +93,7 @@ impl<M> Driver<M> {
         on_open: &mut impl FnMut(StreamId, Bytes),
     ) -> Result<(), Loss> {
         let read = self.carrier.poll_read(cx, &mut self.frames, self.peer_credit);
+        let has_heard = self.carrier.has_heard();
         let flushed = self.poll_flush(cx);
         let has_fired = self.timer.as_mut().poll(cx).is_ready();
 
@@ -101,6 +102,8 @@ impl<M> Driver<M> {
             state.loss().map_or(Ok(()), Err)?;
             if !self.frames.is_empty() {
                 state.receive(self.frames.drain(..), &mut opened)?;
+            } else if has_heard {
+                state.receive_part();
             }
             // What came before the end of the socket still counts: it may be an answer.
             let more_to_read = read?.is_ready();

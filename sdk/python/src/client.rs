@@ -81,8 +81,6 @@ impl Client {
             }
             Some(Written::Text(text)) => text.parse::<Time>().map_err(|it| bad("timeout", &it))?.0,
         };
-        // A child may connect again from another working directory.
-        config.ca = std::path::absolute(&config.ca)?;
         Ok(Self { pool: Mutex::new(connect(py, &config)?), config })
     }
 

@@ -1,10 +1,13 @@
 """Stalls, dead gateways, signals and forks."""
 
 import asyncio
+import contextlib
 import multiprocessing
 import os
 import signal
 import threading
+import time
+import tomllib
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -133,3 +136,28 @@ def test_a_client_can_be_used_while_another_thread_is_entering_a_call(client, bu
     with client.writer(bucket, "a", size=Size()) as writer:
         writer.write(b"xyz")
     assert client.get(bucket, "a") == b"xyz"
+
+
+def test_a_client_keeps_its_files_when_the_working_directory_changes(
+    cluster, bucket, tmp_path, monkeypatch
+):
+    table = tomllib.loads(cluster.config.read_text())
+    fields = {
+        "gateways": table["gateways"],
+        "ca": str(cluster.folder / table["ca"]),
+        "token_file": "token",
+    }
+    (tmp_path / "client.toml").write_text(
+        "".join(f"{key} = {it!r}\n" for key, it in fields.items())
+    )
+    (tmp_path / "token").write_text("not valid")
+    monkeypatch.chdir(tmp_path)
+    client = keelhaul.Client("client.toml")
+    monkeypatch.chdir("/")
+    (tmp_path / "token").write_text(table["token"])
+    for _ in range(600):
+        with contextlib.suppress(keelhaul.PermissionDenied):
+            assert bucket in client.list_buckets()
+            return
+        time.sleep(0.1)
+    pytest.fail("the new token was never read")

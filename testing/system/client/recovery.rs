@@ -644,3 +644,25 @@ async fn small_operations_pass_over_a_gateway_that_is_not_slow_enough_to_be_ejec
         tokio::time::timeout(Duration::from_secs(60), twenty_in_a_row).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn p6_c_a_gateway_that_is_added_gets_connections_within_minutes() {
+    const CONNECTIONS: usize = 32;
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).start();
+    let farm =
+        std::sync::Arc::new(Farm::on(cluster, |config| config.connections = CONNECTIONS).await);
+    eventually("all are connected", async || farm.log.connections_made() >= CONNECTIONS).await;
+    let adder = farm.clone();
+    let add = move || adder.cluster.run(&["cluster", "add", adder.dir(), "gateway"]);
+    tokio::task::spawn_blocking(add).await.unwrap();
+
+    // The client's clock runs fast, in steps that its pings survive.
+    let began = tokio::time::Instant::now();
+    while (0..CONNECTIONS).all(|place| farm.log.gateway_at(place) != "gateway-1") {
+        assert!(began.elapsed() < Duration::from_secs(500), "the new gateway is still idle");
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_millis(50)).await;
+        tokio::time::resume();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}

@@ -77,11 +77,26 @@ async fn what_the_suite_leaves_out() {
     assert!(upload.complete().await.is_err());
     farm.assert_holds("a", &body).await;
 
+    // An empty marker of a folder is no object. Any other name that is no path fails the list.
+    farm.put("marker/", &Bytes::new()).await;
     for name in ["/a", "a/", "b//c"] {
         farm.put(name, &body).await;
+        let error = store.list(None).try_collect::<Vec<_>>().await.unwrap_err();
+        assert!(error.to_string().contains(name), "{error}");
+        farm.client.delete(BUCKET, name, Default::default()).await.unwrap();
     }
     let listed: Vec<_> = store.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
     assert_eq!(listed, [path]);
+}
+
+#[tokio::test]
+async fn tags_are_stored_as_the_s3_front_stores_them() {
+    let (farm, mut how) = (Farm::single().await, object_store::PutOptions::default());
+    how.tags.push("keep", "yes");
+    let store = Store::new(farm.client.clone(), BUCKET);
+    store.put_opts(&"a".into(), "x".into(), how).await.unwrap();
+    let stored = farm.client.head(BUCKET, "a", None).await.unwrap().metadata.unwrap_or_default();
+    assert_eq!(stored.attributes.to_map::<Vec<_>>(), [("s3:tagging".into(), "keep=yes".into())]);
 }
 
 /// Replaces the object as soon as the first stream of a read has ended.

@@ -1,13 +1,11 @@
 //! Follows: reading an upload while it is written.
 
+use std::fmt;
 use std::future::poll_fn;
-use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
-use std::{fmt, io};
 
 use bytes::{Bytes, BytesMut};
-use futures::{FutureExt, Stream, TryStreamExt, stream};
+use futures::{FutureExt, Stream, stream};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::object::{self, FollowStart, request};
@@ -15,12 +13,12 @@ use keelhaul_mux::Block;
 use prost::Message;
 use tokio::io::AsyncBufRead;
 use tokio::time::Instant;
-use tokio_util::io::StreamReader;
 
-use super::reclaim::StreamSlot;
+use super::inflow::{Arrival, EARLY_END, Inflow, reader_of};
 use super::{Chunk, PIECE_BYTES};
 use crate::error::Fault;
 use crate::operation::{Opening, Operation, Wait};
+use crate::timing::ANSWER_TIME;
 use crate::{Client, Error, ErrorKind, FollowOptions, Metadata, ObjectInfo, Result};
 
 /// A stream that has waited this long for its writer without failing has shown that all was well. A
@@ -41,14 +39,11 @@ impl Client {
             object: None,
             next: BlockPosition { salt: 0, offset: options.offset },
             sum: (options.offset == 0).then(BodySum::default),
-            stream_slot: Arc::default(),
+            inflow: Inflow::new(self, None, None),
             ending: None,
         };
         follow.open(wait).await?;
         follow.operation.retry.waits_until = None;
-        if self.read_ahead.is_none() {
-            self.shared.downloads.watch(&follow.stream_slot);
-        }
         Ok(follow)
     }
 }
@@ -70,16 +65,8 @@ pub struct Follow {
     next: BlockPosition,
     /// Of all that has been handed over, if that is to be the whole object.
     sum: Option<BodySum>,
-    stream_slot: Arc<StreamSlot>,
+    inflow: Inflow,
     ending: Option<Result<()>>,
-}
-
-/// What a follow's stream gives next.
-enum Arrival {
-    Block(Block),
-    Answer(Bytes),
-    /// It has been dropped for the sake of its memory, or a resume was cancelled.
-    NoStream,
 }
 
 impl Follow {
@@ -151,33 +138,24 @@ impl Follow {
 
     /// The remaining bytes as a reader.
     pub fn into_reader(self) -> impl AsyncBufRead + Send + Unpin + 'static {
-        StreamReader::new(self.into_stream().map_err(io::Error::from))
+        reader_of(self.into_stream())
     }
 
     /// The next bytes, if they have arrived already. Errors are left for [`next`](Self::next).
     pub fn try_next(&mut self) -> Option<Chunk> {
-        let has_arrived = self.stream_slot.lock().exchange.as_ref()?.stream.unread() > 0;
-        has_arrived.then(|| self.next().now_or_never()?.ok()?)?
+        self.inflow.has_block().then(|| self.next().now_or_never()?.ok()?)?
     }
 
     async fn receive(&mut self) -> Result<Arrival, Fault> {
-        let arrival = poll_fn(|cx| {
-            let mut slot = self.stream_slot.lock();
-            slot.unread_since = None;
-            let Some(exchange) = &slot.exchange else { return Poll::Ready(Ok(Arrival::NoStream)) };
-            exchange.stream.poll_recv(cx).map(|block| match block? {
-                Some(block) => Ok::<_, Fault>(Arrival::Block(block)),
-                None => {
-                    Ok(Arrival::Answer(exchange.stream.answer().now_or_never().ok_or(EARLY_END)??))
-                }
-            })
-        });
+        let arrival = poll_fn(|cx| self.inflow.poll(cx));
         if self.object.is_some() {
             return self.operation.wait("the next bytes", arrival).await;
         }
         let since = Instant::now();
         let arrival = self.operation.wait_without_timeout("the writer", arrival).await;
-        match since.elapsed() >= SILENCE_IS_PROGRESS {
+        // As for the writer, gateways that are lost while it rests do not add up.
+        let lost_gateway = arrival.as_ref().is_err_and(Fault::has_lost_gateway);
+        match since.elapsed() >= if lost_gateway { ANSWER_TIME } else { SILENCE_IS_PROGRESS } {
             true => self.operation.retry.progress(),
             false if self.operation.retry.is_failing() => {}
             false => self.operation.retry.excuse(since),
@@ -217,7 +195,7 @@ impl Follow {
     fn conclude(&mut self, answer: Bytes) -> Result<(), Fault> {
         let object = ObjectInfo::decode(answer)?;
         self.compare(&object)?;
-        let exchange = self.stream_slot.lock().exchange.take();
+        let exchange = self.inflow.take();
         if let Some(mut exchange) = exchange {
             exchange.set_version(Some(object.version));
             self.operation.succeed(exchange);
@@ -229,12 +207,7 @@ impl Follow {
 
     /// Opens a new stream for the rest of the same upload (O-166).
     async fn resume(&mut self, fault: Option<Fault>) -> Result<()> {
-        let exchange = self.stream_slot.lock().exchange.take();
-        match (exchange, fault) {
-            (Some(exchange), Some(fault)) => self.operation.recover(exchange, fault).await?,
-            (None, Some(Fault::Fatal(error))) => return Err(error),
-            _ => {}
-        }
+        self.inflow.recover(&mut self.operation, fault).await?;
         self.open(Wait::new(Duration::ZERO)).await
     }
 
@@ -270,12 +243,10 @@ impl Follow {
         (self.upload, self.next.salt) = (start.upload, start.salt);
         self.object = start.object.map(|it| ObjectInfo { metadata: start.metadata.clone(), ..it });
         self.metadata = start.metadata.unwrap_or_default();
-        self.stream_slot.lock().exchange = Some(exchange);
+        self.inflow.set(exchange);
         Ok(())
     }
 }
-
-const EARLY_END: Fault = Fault::Garbled("the gateway ended the body early");
 
 impl fmt::Debug for Follow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -3,30 +3,31 @@
 mod cursor;
 mod file;
 mod follow;
+mod inflow;
 mod ranges;
 mod reclaim;
+mod stand_in;
 
+use std::fmt;
 use std::future::poll_fn;
 use std::ops::{self, Deref};
 use std::sync::Arc;
-use std::task::Poll;
-use std::{fmt, io};
 
 use bytes::{Bytes, BytesMut};
-use futures::{FutureExt, Stream, TryStreamExt, stream};
+use futures::{FutureExt, Stream, stream};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{Get, GetStart, request};
 use keelhaul_mux::Block;
 use prost::Message;
 use tokio::io::AsyncBufRead;
-use tokio_util::io::StreamReader;
 
 use self::cursor::Cursor;
 pub use self::follow::Follow;
+use self::inflow::{Arrival, EARLY_END, Inflow, reader_of};
 pub use self::ranges::Sink;
 pub(crate) use self::reclaim::Downloads;
-use self::reclaim::{SharedStream, StreamSlot};
+use self::stand_in::stand_in;
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation, Wait};
@@ -63,19 +64,22 @@ impl Client {
 pub struct Download {
     fetcher: Fetcher,
     cursor: Cursor,
-    stream_slot: Arc<StreamSlot>,
+    inflow: Inflow,
     /// Once there has been an error, there is never anything else.
     error: Option<Error>,
 }
 
 impl Download {
     fn new(fetcher: Fetcher, cursor: Cursor, exchange: Option<Exchange>) -> Self {
-        let stream_slot = Arc::new(StreamSlot::new(SharedStream { exchange, unread_since: None }));
-        let client = &fetcher.operation.client;
-        if client.read_ahead.is_none() {
-            client.shared.downloads.watch(&stream_slot);
-        }
-        Self { fetcher, cursor, stream_slot, error: None }
+        let Fetcher { operation: Operation { client, .. }, bucket, name } = &fetcher;
+        let stand_in = stand_in(client, bucket.clone(), name.clone(), cursor.object.version);
+        let inflow = Inflow::new(client, exchange, Some(stand_in));
+        Self { fetcher, cursor, inflow, error: None }
+    }
+
+    /// Lets others have its memory and its slot until it is next read.
+    pub(crate) fn rest(&self) {
+        self.inflow.rest();
     }
 
     /// The object that is being read.
@@ -152,13 +156,12 @@ impl Download {
 
     /// The remaining bytes as a reader.
     pub fn into_reader(self) -> impl AsyncBufRead + Send + Unpin + 'static {
-        StreamReader::new(self.into_stream().map_err(io::Error::from))
+        reader_of(self.into_stream())
     }
 
     /// The next bytes, if they have arrived already. Errors are left for [`next`](Self::next).
     pub fn try_next(&mut self) -> Option<Chunk> {
-        let has_arrived = self.stream_slot.lock().exchange.as_ref()?.stream.unread() > 0;
-        has_arrived.then(|| self.next().now_or_never()?.ok()?)?
+        self.inflow.has_block().then(|| self.next().now_or_never()?.ok()?)?
     }
 
     /// How many bytes are still to come.
@@ -169,18 +172,11 @@ impl Download {
 
     /// The next block's bytes, or `None` if the download has no stream.
     async fn receive(&mut self) -> Result<Option<Chunk>, Fault> {
-        // The lock is held only during each poll, so the reclaiming task can take the stream even from a
-        // reader that has walked away from this future.
-        let block = poll_fn(|cx| {
-            let mut moored = self.stream_slot.lock();
-            moored.unread_since = None;
-            let Some(exchange) = &moored.exchange else { return Poll::Ready(Ok(None)) };
-            exchange.stream.poll_recv(cx).map(|block| {
-                block?.ok_or(Fault::Garbled("the gateway ended the body early")).map(Some)
-            })
-        });
-        let Some(block) = self.fetcher.operation.wait("the next bytes", block).await? else {
-            return Ok(None);
+        let arrival = poll_fn(|cx| self.inflow.poll(cx));
+        let block = match self.fetcher.operation.wait("the next bytes", arrival).await? {
+            Arrival::Block(block) => block,
+            Arrival::Answer(_) => return Err(EARLY_END),
+            Arrival::NoStream => return Ok(None),
         };
         let wanted = self.cursor.take(&block, block.checksum())?;
         Ok(Some(Chunk { block, wanted }))
@@ -188,14 +184,7 @@ impl Download {
 
     /// Opens a new stream for the rest, after a `fault` or after the reclaiming task has taken the old one.
     async fn resume(&mut self, fault: Option<Fault>) -> Result<()> {
-        let exchange = self.stream_slot.lock().exchange.take();
-        match (exchange, fault) {
-            (Some(exchange), Some(fault)) => {
-                self.fetcher.operation.recover(exchange, fault).await?
-            }
-            (None, Some(Fault::Fatal(error))) => return Err(error),
-            _ => {}
-        }
+        self.inflow.recover(&mut self.fetcher.operation, fault).await?;
         let options = GetOptions {
             range: Some(Range::Bounded(self.cursor.rest())),
             version: Some(self.cursor.object.version),
@@ -206,14 +195,14 @@ impl Download {
         let accept = |start| self.cursor.resume(&start);
         let (exchange, ()) =
             self.fetcher.open(&options, Wait::new(options.wait), is_small, accept).await?;
-        self.stream_slot.lock().exchange = Some(exchange);
+        self.inflow.set(exchange);
         Ok(())
     }
 
     /// Once every byte is verified, the gateway's last word could add nothing.
     fn close_if_done(&mut self) {
         if self.cursor.rest().is_empty() {
-            let exchange = self.stream_slot.lock().exchange.take();
+            let exchange = self.inflow.take();
             exchange.into_iter().for_each(|exchange| self.fetcher.operation.succeed(exchange));
         }
     }
@@ -231,8 +220,8 @@ impl fmt::Debug for Download {
 /// Opens streams for one object.
 struct Fetcher {
     operation: Operation,
-    bucket: Box<str>,
-    name: Box<str>,
+    bucket: Arc<str>,
+    name: Arc<str>,
 }
 
 impl Fetcher {

@@ -44,7 +44,7 @@ impl Download {
             return self.write_all(sink_for(0..size)).await;
         }
 
-        let whole = self.stream_slot.lock().exchange.take();
+        let whole = self.inflow.take();
         whole.into_iter().for_each(|exchange| self.fetcher.operation.succeed(exchange));
         let length = size.div_ceil(turns.len() as u64 + 1);
         let length = length.next_multiple_of(client.pool().stripe_size().bytes());

@@ -10,10 +10,11 @@ use std::time::Duration;
 use keelhaul_mux::Budget;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::exchange::Exchange;
 use crate::memory::shortage_or;
-use crate::timing::POLL_PERIOD;
+use crate::timing::{ANSWER_TIME, POLL_PERIOD};
 
 /// So many unread blocks, more than a slow reader is given, are worth taking back as soon as their
 /// reader pauses.
@@ -22,11 +23,19 @@ const MANY_BLOCKS: u32 = 80;
 /// A download's stream, kept where both its reader and the reclaiming task can reach it.
 pub(super) type StreamSlot = Mutex<SharedStream>;
 
+/// Starts a task that keeps a download's version.
+pub(super) type StandIn = Box<dyn Fn() -> AbortOnDropHandle<()> + Send>;
+
 #[derive(Default)]
 pub(super) struct SharedStream {
     pub(super) exchange: Option<Exchange>,
     /// Set by the reclaiming task and cleared by each read, so that reading needs no clock.
     pub(super) unread_since: Option<Instant>,
+    pub(super) is_reclaimable: bool,
+    /// Its stream has been taken from it, and it has not been read since.
+    pub(super) is_resting: bool,
+    pub(super) stand_in: Option<StandIn>,
+    pub(super) standing_in: Option<AbortOnDropHandle<()>>,
 }
 
 /// A client's downloads.
@@ -54,10 +63,24 @@ impl Downloads {
         }
     }
 
+    /// Runs for as long as the client does. A stream's loss is otherwise noticed only by the next read.
+    pub(crate) async fn keep_versions(self: Arc<Self>) {
+        loop {
+            sleep(2 * ANSWER_TIME).await;
+            for stream_slot in self.all() {
+                stream_slot.lock().keep_version();
+                tokio::task::consume_budget().await;
+            }
+        }
+    }
+
+    fn all(&self) -> impl Iterator<Item = Arc<StreamSlot>> + use<> {
+        self.0.lock().clone().into_iter().filter_map(|it| it.upgrade())
+    }
+
     fn drop_stalled(&self) {
-        let stream_slots: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
         let now = Instant::now();
-        for stream_slot in stream_slots {
+        for stream_slot in self.all() {
             // Dropped outside the lock, since that calls the observer.
             let stalled = stream_slot.lock().take_if_stalled(now);
             drop(stalled);
@@ -66,15 +89,27 @@ impl Downloads {
 }
 
 impl SharedStream {
+    pub(super) fn rest(&mut self) -> Option<Exchange> {
+        self.is_resting |= self.exchange.is_some();
+        self.exchange.take()
+    }
+
+    fn keep_version(&mut self) {
+        let has_failed = || self.exchange.as_ref().is_some_and(|it| it.stream.has_failed());
+        if self.standing_in.is_none() && (self.is_resting || has_failed()) {
+            self.standing_in = self.stand_in.as_ref().map(|start| start());
+        }
+    }
+
     fn take_if_stalled(&mut self, now: Instant) -> Option<Exchange> {
         let unread = self.exchange.as_ref()?.stream.unread();
-        if unread == 0 {
+        if unread == 0 || !self.is_reclaimable {
             return None;
         }
         let idle = now - *self.unread_since.get_or_insert(now);
         // With few blocks it must have stopped for much longer, or a reader that is only slow would be
         // made to fetch every block twice.
         let timeout = if unread >= MANY_BLOCKS { POLL_PERIOD } else { 10 * POLL_PERIOD };
-        self.exchange.take_if(|_| idle >= timeout)
+        if idle >= timeout { self.rest() } else { None }
     }
 }

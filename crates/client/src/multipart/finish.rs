@@ -32,7 +32,11 @@ impl Multipart {
             Err(error) if error.kind() == ErrorKind::UploadNotFound => {
                 self.earlier_result(options).await.map(written)
             }
-            Err(error) => Err(error),
+            // Its key may have been sent before, so only the catalog's word settles it (O-14).
+            Err(error) => match error.kind() {
+                ErrorKind::BucketNotFound | ErrorKind::Invalid => Err(error),
+                _ => Err(error.in_doubt()),
+            },
         }
     }
 }

@@ -285,7 +285,7 @@ impl Connector<'_> {
     /// unless that gateway is ejected; or one that shows a new token.
     async fn return_to_assigned(self, link: &Link) -> Arc<Link> {
         let directory = &self.pool.directory;
-        // Only a welcome tells of gateways that have joined.
+        // A name, or a proxy, may have come to stand for other gateways.
         let renew_at = link.welcomed_at + at_least(MEMBERSHIP_AGE);
         loop {
             sleep(at_least(SETTLE_TIME)).await;
@@ -304,8 +304,9 @@ impl Connector<'_> {
                 directory.gateways.lock().answered(&assigned);
                 return returned;
             }
-            // A stalled stream can keep a connection for ever. One of those is enough.
-            if !self.pool.subchannels[self.index].retiring.lock().is_empty() {
+            // A stalled stream can keep a connection for ever. Age alone is worth only one of those.
+            let most = if assigned == link.address { 1 } else { MAX_RETIRING - 1 };
+            if self.pool.subchannels[self.index].retiring.lock().len() >= most {
                 continue;
             }
             let is_old = Instant::now() >= renew_at;

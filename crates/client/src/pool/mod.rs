@@ -10,8 +10,10 @@ mod dial;
 mod gateways;
 mod link;
 mod load;
+mod membership;
 mod monitor;
 mod pacing;
+mod pulse;
 mod route;
 mod stalls;
 
@@ -35,6 +37,7 @@ pub(crate) use self::link::Link;
 use self::link::Status;
 pub(crate) use self::load::Outstanding;
 use self::pacing::Turns;
+pub(crate) use self::pulse::Pulse;
 use self::route::Candidate;
 pub(crate) use self::route::Route;
 use crate::stripe::StripeSize;
@@ -48,6 +51,7 @@ pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
     detour: Detour,
     pub(crate) turns: Turns,
+    pub(crate) pulse: Arc<Pulse>,
     directory: Directory,
     observer: Option<Arc<dyn Observer>>,
     /// Wakes waiters when a subchannel gets a connection or fails to, or a connection's status changes.
@@ -101,6 +105,7 @@ impl Pool {
             subchannels: (0..config.connections).map(|_| Subchannel::default()).collect(),
             detour: Detour::default(),
             turns: Turns::new(),
+            pulse: Arc::new(Pulse::new()),
             directory: Directory::new(config, budget)?,
             observer,
             changed: Notify::new(),
@@ -120,6 +125,9 @@ impl Pool {
         tasks.spawn(stalls::run(pool.clone()));
         tasks.spawn(pacing::run(pool.clone()));
         tasks.spawn(detour::run(pool.clone()));
+        if config.discover {
+            tasks.spawn(membership::run(pool.clone()));
+        }
         Ok(pool)
     }
 
@@ -151,6 +159,11 @@ impl Pool {
 
     pub(crate) fn has_streams(&self) -> bool {
         self.all_links().iter().any(|link| link.connection.open_streams() > 0)
+    }
+
+    /// Whether any attempt is waiting for a slot.
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.links().any(|link| link.connection.waiting() > 0)
     }
 
     fn set_status(&self, link: &Link, status: Status) {
@@ -204,15 +217,21 @@ impl Pool {
         self: Arc<Self>,
         route: Route<'_>,
         open: impl Fn(&Link) -> Open + Send + Sync + 'static,
-        limit: Instant,
+        limit: impl Fn() -> Instant + Send + 'static,
     ) -> Result<(ClientStream, Arc<Link>)> {
         let Route { subchannel, is_small, .. } = route;
         let [avoid, lacking] = [route.avoid, route.lacking].map(|it| it.map(Box::<str>::from));
         let mut waiting = Box::pin(async move {
             let (avoid, lacking) = (avoid.as_deref(), lacking.as_deref());
             let route = Route { subchannel, is_small, avoid, lacking };
-            let opened = timeout_at(limit, self.wait_and_open(route, open)).await;
-            opened.unwrap_or_else(|_| Err(self.why_no_slot(subchannel)))
+            let mut opening = std::pin::pin!(self.wait_and_open(route, open));
+            loop {
+                match timeout_at(limit(), &mut opening).await {
+                    Ok(opened) => return opened,
+                    Err(_) if limit() <= Instant::now() => return Err(self.why_no_slot(subchannel)),
+                    Err(_) => {}
+                }
+            }
         });
         // It joins the queue here, since tasks do not start in the order in which they are spawned.
         if let Some(opened) = (&mut waiting).now_or_never() {

@@ -47,6 +47,7 @@ pub(super) async fn run(pool: Arc<Pool>) {
         sleep(POLL_PERIOD).await;
         let now = Instant::now();
         let links = pool.all_links();
+        pool.pulse.beat(links.iter().any(|link| link.connection.moving_bytes().is_some()));
         let best = links.iter().filter_map(|link| link.connection.best_round_trip()).min();
         let best = best.unwrap_or_default();
         slow_since = since(judge_gateways(&links, best, now), &slow_since, now);
@@ -82,7 +83,13 @@ pub(super) async fn run(pool: Arc<Pool>) {
         }
         let has_alternative = pool.links().any(|link| link.is_good());
         for link in links.iter().filter(|link| has_alternative && !link.is_good()) {
-            link.connection.give_up(Repeatable::Small);
+            // A gateway that answers on another connection is well. This one may only be waiting its turn
+            // on a slow link, to which work that moved would add.
+            if link.connection.silence() >= 2 * SETTLE_TIME + link.connection.slack()
+                || pool.links().any(|other| other.is_good() && other.gateway != link.gateway)
+            {
+                link.connection.give_up(Repeatable::Small);
+            }
         }
         let cut_off = links.iter().filter(|it| has_alternative && it.status() == Status::CutOff);
         cut_off_since = since(cut_off.map(|link| &link.address), &cut_off_since, now);

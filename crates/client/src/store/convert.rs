@@ -5,10 +5,11 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use chrono::DateTime;
+use keelhaul_model::TAGS_ATTRIBUTE;
 use object_store::path::Path;
 use object_store::{
     Attribute, Attributes, Error, GetRange, ListResult, ObjectMeta, PutPayload, PutResult, Result,
-    UpdateVersion,
+    TagSet, UpdateVersion,
 };
 
 use crate::{
@@ -77,7 +78,7 @@ pub(super) fn meta(location: Path, object: &ObjectInfo) -> ObjectMeta {
     }
 }
 
-pub(super) fn metadata(attributes: &Attributes) -> Result<Metadata> {
+pub(super) fn metadata(attributes: &Attributes, tags: &TagSet) -> Result<Metadata> {
     let mut metadata = Metadata::default();
     for (attribute, value) in attributes {
         let name = match (attribute, HEADERS.iter().find(|(header, _)| header == attribute)) {
@@ -93,6 +94,9 @@ pub(super) fn metadata(attributes: &Attributes) -> Result<Metadata> {
             }
         };
         metadata.attributes.insert(&name, value);
+    }
+    if !tags.is_empty() {
+        metadata.attributes.insert(TAGS_ATTRIBUTE, tags.encoded());
     }
     Ok(metadata)
 }
@@ -120,24 +124,28 @@ pub(super) fn folder(prefix: Option<&Path>) -> ListOptions {
     ListOptions { prefix: prefix.unwrap_or_default(), ..ListOptions::default() }
 }
 
-pub(super) fn listed(Entry { name, object }: Entry) -> Option<ObjectMeta> {
-    Some(meta(exact_path(&name)?, &object?))
+/// `None` for the empty object with which some tools mark a folder.
+pub(super) fn listed(Entry { name, object }: Entry) -> Result<Option<ObjectMeta>> {
+    let object = object.filter(|it| it.size > 0 || !name.ends_with('/'));
+    object.map(|object| Ok(meta(exact_path(&name)?, &object))).transpose()
 }
 
-pub(super) fn list_result(entries: Vec<Entry>) -> ListResult {
-    let (objects, prefixes): (Vec<_>, Vec<_>) =
-        entries.into_iter().partition(|e| e.object.is_some());
-    let as_path = |entry: &Entry| exact_path(entry.name.strip_suffix('/').unwrap_or(&entry.name));
-    ListResult {
-        common_prefixes: prefixes.iter().filter_map(as_path).collect(),
-        objects: objects.into_iter().filter_map(listed).collect(),
-        extensions: Default::default(),
+pub(super) fn list_result(entries: Vec<Entry>) -> Result<ListResult> {
+    let (mut common_prefixes, mut objects) = (Vec::new(), Vec::new());
+    for entry in entries {
+        match entry.object {
+            Some(_) => objects.extend(listed(entry)?),
+            None => common_prefixes
+                .push(exact_path(entry.name.strip_suffix('/').unwrap_or(&entry.name))?),
+        }
     }
+    Ok(ListResult { common_prefixes, objects, extensions: Default::default() })
 }
 
 /// Parsing drops a slash at either end, and the result would be another object's name.
-fn exact_path(name: &str) -> Option<Path> {
-    Path::parse(name).ok().filter(|path| !name.is_empty() && path.as_ref() == name)
+fn exact_path(name: &str) -> Result<Path> {
+    let path = Path::parse(name).ok().filter(|path| !name.is_empty() && path.as_ref() == name);
+    path.ok_or_else(|| invalid(&format!("the list has {name:?}, which cannot be a `Path`")))
 }
 
 pub(super) fn page_token(cursor: Bytes) -> Option<String> {

@@ -1,7 +1,7 @@
 //! A bucket as an [`ObjectStore`], for DataFusion, delta-rs and their kin.
 //!
-//! An object's ETag here is its version. Tags are ignored, and names that cannot be a [`Path`],
-//! such as `a//b` or `a/`, are left out of lists.
+//! An object's ETag here is its version. A list fails at a name that cannot be a [`Path`], such as
+//! `a//b`. It passes over only the empty markers of folders.
 //!
 //! `object_store`'s own `BufReader` makes an unrelated get for each buffer, so it can mix versions
 //! of an object that is replaced. To keep to one, give it a [pinned](Store::pinned) store.
@@ -110,7 +110,7 @@ impl Store {
         let options = ListOptions { start_after: after.to_owned(), ..convert::folder(prefix) };
         let prefix = options.prefix.clone();
         let entries = self.client.list(&self.bucket, options).map_err(move |e| error(e, &prefix));
-        entries.try_filter_map(|entry| future::ok(convert::listed(entry))).boxed()
+        entries.try_filter_map(|entry| future::ready(convert::listed(entry))).boxed()
     }
 }
 
@@ -128,7 +128,7 @@ impl ObjectStore for Store {
             PutMode::Create => Some(Condition::Absent),
             PutMode::Update(old) => Some(Condition::Version(convert::version(&old, path)?)),
         };
-        let metadata = convert::metadata(&how.attributes)?;
+        let metadata = convert::metadata(&how.attributes, &how.tags)?;
         let options = crate::PutOptions { condition, metadata, ..Default::default() };
         let put =
             self.client.put_parallel(&self.bucket, path.as_ref(), Payload::new(body), options);
@@ -211,7 +211,7 @@ impl ObjectStore for Store {
         let options = ListOptions { delimiter: "/".to_owned(), ..convert::folder(prefix) };
         let prefix = options.prefix.clone();
         let entries = self.client.list(&self.bucket, options).try_collect().await;
-        entries.map(convert::list_result).map_err(|e| error(e, prefix))
+        convert::list_result(entries.map_err(|e| error(e, prefix))?)
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
@@ -261,6 +261,6 @@ impl PaginatedListStore for Store {
         let page = self.client.list_page(&self.bucket, &options).await;
         let page = page.map_err(|e| error(e, prefix))?;
         let page_token = convert::page_token(page.next.into());
-        Ok(PaginatedListResult { result: convert::list_result(page.entries), page_token })
+        Ok(PaginatedListResult { result: convert::list_result(page.entries)?, page_token })
     }
 }

@@ -17,7 +17,7 @@ use crate::{CompleteOptions, Key, Multipart, MultipartOptions, PartInfo};
 
 impl Store {
     pub(super) async fn begin(&self, path: &Path, how: &PutMultipartOptions) -> Result<Multipart> {
-        let metadata = convert::metadata(&how.attributes)?;
+        let metadata = convert::metadata(&how.attributes, &how.tags)?;
         let options = MultipartOptions { metadata, ..MultipartOptions::default() };
         let upload = self.client.create_multipart(&self.bucket, path.as_ref(), options).await;
         upload.map_err(|e| error(e, path))

@@ -46,6 +46,8 @@ pub(super) struct Inbox {
     /// What the last poll left: most often the start of a record, or nothing. After a flood of
     /// tiny frames it is the rest of one read, which the peer's credit has paid for.
     pub(super) kept: Vec<u8>,
+    /// Bytes have come since this was last cleared, though perhaps no whole frame.
+    pub(super) has_heard: bool,
     cursor: Cursor,
     decoder: Decoder<Buffer>,
 }
@@ -68,7 +70,7 @@ impl Inbox {
         frames: &mut Vec<Frame<Buffer>>,
         quota: ReadQuota,
     ) -> Poll<Result<(), Loss>> {
-        let Self { kept, cursor, decoder } = self;
+        let Self { kept, cursor, decoder, has_heard } = self;
         if cursor.decode(kept, records, decoder, frames, quota)?.is_ready() {
             return Poll::Ready(Ok(()));
         }
@@ -86,6 +88,7 @@ impl Inbox {
             if end == start {
                 return Poll::Ready(Err(Loss::HungUp));
             }
+            *has_heard = true;
             let bytes = &mut scratch[..end];
             bytes[..start].copy_from_slice(kept);
             let decoded = cursor.decode(bytes, records, decoder, frames, quota)?;

@@ -82,6 +82,11 @@ impl Socket {
         self.poll_frames(cx, frames, ReadQuota::with_credit(credit))
     }
 
+    /// Whether any byte has come since the last call.
+    pub(crate) fn has_heard(&mut self) -> bool {
+        std::mem::take(&mut self.inbox.has_heard)
+    }
+
     fn poll_frames(
         &mut self,
         cx: &mut Context<'_>,

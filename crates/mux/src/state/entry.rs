@@ -56,7 +56,7 @@ pub(crate) struct Entry {
     pub(super) note: Option<Box<Bytes>>,
     pub(super) trailer: Option<Box<Bytes>>,
     /// How the stream ended; a successful answer is `Closed` with the code OK.
-    pub(super) ending: Option<Box<Error>>,
+    pub(crate) ending: Option<Box<Error>>,
     pub(crate) end_sent: bool,
     pub(crate) repeatable: Option<Repeatable>,
     pub(crate) is_reserved: bool,

@@ -47,6 +47,15 @@ impl State {
         Ok(())
     }
 
+    /// Part of a frame has come. On a slow link, a block takes longer than a peer may be silent.
+    pub(crate) fn receive_part(&mut self) {
+        let now = Instant::now();
+        self.liveness.heard(now);
+        if self.liveness.should_acknowledge(now) {
+            self.ping(now);
+        }
+    }
+
     fn on_open(&mut self, id: StreamId, drawn: u32, is_reserved: bool) {
         let End::Server(server) = &mut self.wire else { return };
         server.slots.occupy(is_reserved);

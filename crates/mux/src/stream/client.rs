@@ -33,6 +33,14 @@ impl ClientStream {
         self.with(|state| state.entry.end_sent)
     }
 
+    /// Whether it has ended in any way but with an answer.
+    pub fn has_failed(&self) -> bool {
+        self.with(|state| {
+            let ending = state.entry.ending.as_ref();
+            ending.is_some_and(|it| !matches!(**it, Error::Closed { code: Code::OK, .. }))
+        })
+    }
+
     /// Lets [`Connection::give_up`](crate::Connection::give_up) cancel the stream.
     pub fn set_repeatable(&self, repeatable: Repeatable) {
         self.with(|state| state.entry.repeatable = Some(repeatable));
