@@ -115,7 +115,10 @@ pub(crate) async fn scrub(store: &Store, config: &Config) {
     }
     loop {
         sleep(config.scrub_pause.0.max(Duration::from_millis(10))).await;
-        if let Err(error) = scrub_once(store, bytes_a_second, config.scrub_period.0).await {
+        // A chunk that just misses one pass is read at the end of the next.
+        let period = config.scrub_period.0.saturating_sub(config.scrub_pause.0) / 2;
+        let period = period.max(config.scrub_period.0 / 4);
+        if let Err(error) = scrub_once(store, bytes_a_second, period).await {
             tracing::warn!(%error, "cannot finish scrubbing");
         }
     }

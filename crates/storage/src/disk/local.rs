@@ -1,7 +1,7 @@
 //! A folder on a Linux filesystem.
 
 use std::fs;
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut, Read};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -19,8 +19,8 @@ use super::{Disk, File, Mode, Reach, Stamp};
 /// and wakes an idle one more often.
 const GONE_POLL: Duration = Duration::from_secs(1);
 
-/// The kernel caches in folios, and drops only those that a range covers whole.
-const EVICTION_GRAIN: u64 = 64 << 10;
+/// What a direct read's memory, offset and length must be multiples of.
+const DIRECT_GRAIN: usize = 4096;
 
 /// `RWF_DONTCACHE`, which kernels before 6.14 and some filesystems refuse.
 const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
@@ -157,6 +157,29 @@ impl LocalFile {
         let direct = rustix::fs::open(path, flags, 0.into())?;
         Ok(self.1.get_or_init(|| direct))
     }
+
+    /// To evict a range first would not do: the kernel keeps a folio that the range covers only in part.
+    fn read_past_cache(&self, buffers: &mut [IoSliceMut<'_>], offset: u64) -> io::Result<()> {
+        let skipped = offset as usize % DIRECT_GRAIN;
+        let wanted: usize = buffers.iter().map(|buffer| buffer.len()).sum();
+        let length = (skipped + wanted).next_multiple_of(DIRECT_GRAIN);
+        let mut memory = vec![0u8; length + DIRECT_GRAIN];
+        let start = memory.as_ptr().align_offset(DIRECT_GRAIN);
+        let (pages, mut read) = (&mut memory[start..start + length], 0);
+        // A failure to open it says nothing of its bytes.
+        let direct = self.direct().map_err(|_| Errno::INVAL)?;
+        while read < skipped + wanted {
+            let at = offset + read as u64 - skipped as u64;
+            let more =
+                rustix::io::retry_on_intr(|| rustix::io::pread(direct, &mut pages[read..], at))?;
+            read += more;
+            if more == 0 || !more.is_multiple_of(DIRECT_GRAIN) {
+                break;
+            }
+        }
+        let mut bytes = pages.get(skipped..read).unwrap_or_default();
+        buffers.iter_mut().try_for_each(|buffer| bytes.read_exact(buffer))
+    }
 }
 
 impl File for LocalFile {
@@ -167,10 +190,11 @@ impl File for LocalFile {
         reach: Reach,
     ) -> io::Result<()> {
         if reach == Reach::PastCache {
-            let length: u64 = buffers.iter().map(|buffer| buffer.len() as u64).sum();
-            let start = offset - offset % EVICTION_GRAIN;
-            let end = (offset + length).next_multiple_of(EVICTION_GRAIN);
-            rustix::fs::fadvise(&self.0, start, NonZeroU64::new(end - start), Advice::DontNeed)?;
+            match self.read_past_cache(buffers, offset) {
+                // This file system has no direct reads.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.evict()?,
+                outcome => return outcome,
+            }
         }
         IoSliceMut::advance_slices(&mut buffers, 0);
         while !buffers.is_empty() {

@@ -102,7 +102,7 @@ pub enum Reach {
     Once,
     /// The device fills the buffers itself, if they are whole pages. That takes the least CPU.
     Direct,
-    /// Drops what the cache holds first, as that would hide damage.
+    /// Passes over what the cache holds, as that would hide damage.
     PastCache,
 }
 

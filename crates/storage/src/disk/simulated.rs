@@ -351,6 +351,10 @@ impl File for SimulatedFile {
         }
         let range = offset as usize..offset as usize + bytes.len();
         let touched = sectors(range.clone());
+        // The kernel has to read the rest of the sector first.
+        if bytes.len() < SECTOR && state.inodes[self.inode].unreadable.contains(&touched.start) {
+            return Err(Errno::IO.into());
+        }
         let reused = state.inodes[self.inode].allocated.range(touched.clone()).count();
         let needed = touched.len() - if state.copies_on_write { 0 } else { reused };
         if needed > 0 && state.used_bytes() + (needed * SECTOR) as u64 > state.capacity {

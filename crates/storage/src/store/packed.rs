@@ -17,8 +17,10 @@ const MOST_BITS: [u8; FIELDS] = [64, 64, 32, 32, 64, 16, 32, 32, 32, 16];
 /// A field is loaded as part of a word this long, so as many zeros follow the last row.
 const WORD_BYTES: usize = size_of::<u128>();
 
-/// A run grows by this many rows at a time, and shrinks when it has twice as many to spare.
+/// A run grows by this many rows at a time.
 const GROWTH: usize = 16;
+/// A removal shrinks a run that has so many to spare. New chunks go to other runs, and need that memory.
+const MOST_SPARE: usize = 4;
 
 type Fields = [u64; FIELDS];
 
@@ -124,7 +126,7 @@ impl Packed {
     pub(super) fn remove(&mut self, place: usize) {
         self.rows.drain(self.start_of(place)..self.start_of(place + 1));
         self.count -= 1;
-        if self.rows.capacity() - self.rows.len() >= self.start_of(2 * GROWTH) {
+        if self.rows.capacity() - self.rows.len() >= self.start_of(MOST_SPARE) {
             // Shrinking it in place leaves the allocator with scraps that are too small for any run.
             self.rows = self.rows.clone();
         }

@@ -166,7 +166,7 @@ pub(super) fn kill(file: &dyn File, entries: impl IntoIterator<Item = u32>) -> i
 
 /// Whether a restart would find this chunk's entry.
 pub(super) fn is_listed(file: &dyn File, disk_id: u64, sealed: &Sealed) -> io::Result<bool> {
-    let bytes = file.read_vec(entry_offset(sealed.entry), ENTRY_BYTES, Reach::Device)?;
+    let bytes = file.read_vec(entry_offset(sealed.entry), ENTRY_BYTES, Reach::PastCache)?;
     let entry = Entry::decode(&bytes, disk_id, sealed.segment, sealed.entry);
     Ok(entry.is_some_and(|entry| entry.sealed == *sealed) && !is_dead(&bytes))
 }

@@ -91,6 +91,15 @@ impl SortedIndex {
             if !self.bounds.is_empty() {
                 self.bounds.remove(number.saturating_sub(1));
             }
+        } else if number > 0 && self.runs[number - 1].len() + self.runs[number].len() <= MAX_RUN / 4
+        {
+            let run = self.runs.remove(number);
+            self.run_bytes -= run.bytes();
+            self.bounds.remove(number - 1);
+            self.replace(
+                number - 1,
+                &Vec::from_iter(self.runs[number - 1].from(0).chain(run.from(0))),
+            );
         }
         Some(sealed)
     }

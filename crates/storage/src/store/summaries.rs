@@ -15,6 +15,7 @@ use std::sync::Arc;
 use super::contents::{Contents, Flaws};
 use super::files::{FileId, Kind};
 use super::index::{SegmentUse, SummaryUse};
+use super::salvage::is_damage;
 use super::sealed::Listed;
 use super::slot_set::SlotSet;
 use super::summary::{Deletion, HEAD_BYTES, Head, Subject, Summary};
@@ -86,20 +87,48 @@ impl Core {
             && !self.is_read_only()
         {
             self.note_summary(id, Some(SummaryUse { bytes: offset, is_current: true }));
-            // A write that fails is no damage, and must hide no chunk.
-            self.carry_out(id, &deletion).map_err(io::Error::other)?;
+            if self.carry_out(id, &deletion).is_err() {
+                // A write that fails is no damage, and must hide no chunk.
+                return self.discard_summary(id).map(|()| None).map_err(io::Error::other);
+            }
         }
         Ok(Some(contents))
     }
 
     /// Durably marks records of one segment as dead, and returns their slots. A damaged record's are
     /// left out, for it might name another chunk's.
+    ///
+    /// An entry in a bad sector cannot be marked, but no start can read it either. It keeps its slots, in
+    /// case the sector recovers.
     pub(super) fn kill(&self, id: FileId, chunks: &[Listed]) -> io::Result<SlotSet> {
+        let error = match self.kill_all(id, chunks) {
+            Err(error) if is_damage(&error) => error,
+            outcome => return outcome,
+        };
+        let file = self.files.reader(id, Reach::Device)?;
+        let mut readable = chunks.to_vec();
+        readable.retain(|(_, it)| {
+            !segment::is_listed(&*file, self.disk_id, it).is_err_and(|it| is_damage(&it))
+        });
+        if readable.len() == chunks.len() {
+            return Err(error);
+        }
+        self.discard_summary(id)?;
+        let slots = self.kill_all(id, &readable)?;
+        let was_pinned = self.edit_usage(id, |usage| std::mem::replace(&mut usage.pinned, true));
+        self.metrics.unreadable_files.inc_by((!was_pinned).into());
+        Ok(slots)
+    }
+
+    fn kill_all(&self, id: FileId, chunks: &[Listed]) -> io::Result<SlotSet> {
         let mut slots = SlotSet::default();
         if id.kind == Kind::Large {
             for ((_, sealed), bytes) in chunks.iter().zip(self.read_records(chunks)) {
                 if let Some(bytes) = bytes.ok().filter(|it| record::is_intact(sealed, it)) {
                     slots.insert(&record::slots(sealed, &bytes));
+                } else {
+                    // It would list this one's slots as live through every start.
+                    self.discard_summary(id)?;
                 }
             }
         }

@@ -1,5 +1,7 @@
 //! Summaries only make a start quicker, whatever happens to them.
 
+use keelhaul_model::chunk::Health;
+
 use super::*;
 use crate::disk::Reach;
 
@@ -165,4 +167,44 @@ async fn compaction_moves_a_chunk_whose_entry_has_been_damaged_since_the_start()
     reclaim_all(&store).await;
     assert!(!disk.names().unwrap().contains(&segment));
     assert_holds(&cut_power(&disk, store), &samples).await;
+}
+
+#[tokio::test]
+async fn a_bad_sector_in_a_table_fails_no_deletion() {
+    let disk = SimulatedDisk::new(0);
+    let (store, samples) = stock(&disk).await;
+    reclaim_all(&store).await;
+    let (segment, offset) = disk.find(&samples[0].label.key.0);
+    disk.set_unreadable(&segment, offset, true);
+    samples[0].remove(&store).await.unwrap();
+    let status = store.upkeep().status();
+    assert_eq!((status.chunks, status.unreadable_files, status.health()), (3, 1, Health::Good));
+    assert!(samples[0].read_all(&cut_power(&disk, store)).await.is_err());
+}
+
+#[tokio::test]
+async fn a_bad_sector_under_the_last_deletion_stops_no_start() {
+    for seed in 0..8 {
+        let disk = SimulatedDisk::new(seed);
+        let (store, samples) = stock(&disk).await;
+        reclaim_all(&store).await;
+        let (segment, offset) = disk.find(&samples[0].label.key.0);
+        samples[0].remove(&store).await.unwrap();
+        kill(&disk, store);
+        disk.lose_power();
+        disk.set_unreadable(&segment, offset, true);
+        assert!(samples[0].read_all(&open(&disk)).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_record_s_blocks_are_freed_by_the_next_start() {
+    let disk = SimulatedDisk::new(0);
+    let (store, samples) = stock(&disk).await;
+    reclaim_all(&store).await;
+    let (segment, offset) = disk.find(samples[0].label.owner.name.as_bytes());
+    disk.flip(&segment, offset);
+    samples[0].remove(&store).await.unwrap();
+    drop(store);
+    assert_holds(&open(&disk), &samples[1..]).await;
 }
