@@ -89,6 +89,8 @@ pub async fn run(
         moved: Default::default(),
         stalls: Default::default(),
         reaches: Default::default(),
+        proof_failed_at: Default::default(),
+        map_read_at: tokio::time::Instant::now().into(),
         audit_progress: Default::default(),
         pass_progress: Default::default(),
         work: Default::default(),
@@ -99,6 +101,7 @@ pub async fn run(
         tokio::select! {
             () = leading::lead_when_elected(&keeper, &shutdown) => {}
             () = witnesses::enlist_root(&keeper) => {}
+            () = own_status::keep_reading_map(&keeper) => {}
             () = rivals::count_reach(&keeper) => {}
         }
         keeper.node.set_ready(false);

@@ -1,62 +1,82 @@
 //! When the maintenance that an operator has announced is over.
+//!
+//! No wall clock decides that. The leader counts the time down in the map, so the next one goes on from there.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
-use keelhaul_model::cluster::Maintenance;
+use keelhaul_model::cluster::{ClusterMap, Maintenance};
 use keelhaul_model::now_ms;
 use tokio::time::Instant;
 
+/// The map changes when this part of what is left has passed. A change of leader adds up to as much.
+const STEPS: u64 = 16;
+const LEAST_STEP: Duration = Duration::from_secs(2);
+
+/// When this keeper first saw each announcement as it is now.
 #[derive(Default)]
-pub(crate) struct Announcements {
-    /// When this keeper first saw each, by the date of its end.
-    seen: HashMap<u64, Instant>,
-    /// The dates of those that were there when it began to lead.
-    inherited: Option<Vec<u64>>,
-}
+pub(crate) struct Announcements(HashMap<(u64, u64), Instant>);
 
 impl Announcements {
     pub(crate) fn observe(&mut self, announced: &[Maintenance]) {
-        let since =
-            |it: &Maintenance| self.seen.get(&it.until_ms).copied().unwrap_or_else(Instant::now);
-        self.seen = announced.iter().map(|it| (it.until_ms, since(it))).collect();
-        self.inherited.get_or_insert_with(|| announced.iter().map(|it| it.until_ms).collect());
+        let since = |key| (key, self.0.get(&key).copied().unwrap_or_else(Instant::now));
+        self.0 = announced.iter().map(|it| since((it.until_ms, it.for_ms))).collect();
     }
 
-    /// The date is by a gateway's clock, which may be wrong. So the time is counted here, and the date
-    /// serves only for an announcement whose beginning this keeper has not seen.
-    pub(crate) fn is_over(&self, it: &Maintenance) -> bool {
-        let seen_for = self.seen.get(&it.until_ms).map(Instant::elapsed).unwrap_or_default();
-        let is_inherited = self.inherited.as_ref().is_none_or(|dates| dates.contains(&it.until_ms));
-        is_inherited && now_ms() >= it.until_ms || seen_for >= Duration::from_millis(it.for_ms)
+    /// The time that is left, if the map should be told: a step has passed, or its date misleads operators.
+    pub(crate) fn news(&self, it: &Maintenance) -> Option<u64> {
+        let seen_for = self.0.get(&(it.until_ms, it.for_ms))?.elapsed();
+        let left_ms = it.for_ms.saturating_sub(seen_for.as_millis() as u64);
+        let error_ms = it.until_ms.abs_diff(now_ms() + left_ms).max(it.for_ms - left_ms);
+        (left_ms == 0 || seen_for >= LEAST_STEP && error_ms >= it.for_ms / STEPS).then_some(left_ms)
+    }
+
+    /// Also forgets the nodes that have left, since a new one may get the same name.
+    pub(crate) fn count_down(&self, map: &mut ClusterMap) {
+        for mut it in std::mem::take(&mut map.policy.maintenance) {
+            if let Some(left_ms) = self.news(&it) {
+                (it.for_ms, it.until_ms) = (left_ms, now_ms() + left_ms);
+            }
+            it.nodes.retain(|name| map.storage_nodes.iter().any(|node| node.name == *name));
+            map.policy
+                .maintenance
+                .extend(Some(it).filter(|it| it.for_ms > 0 && !it.nodes.is_empty()));
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::placement::first_map;
+    use crate::roster::tests::roster;
 
-    #[tokio::test(start_paused = true)]
-    async fn maintenance_ends_on_time_though_a_wrong_clock_has_dated_it() {
-        let late = Maintenance { until_ms: u64::MAX, for_ms: 60_000, ..Maintenance::default() };
-        let mut announcements = Announcements::default();
-        for is_over in [false, false, true] {
-            announcements.observe(std::slice::from_ref(&late));
-            assert_eq!(announcements.is_over(&late), is_over);
-            tokio::time::sleep(Duration::from_secs(40)).await;
-        }
-        assert!(Announcements::default().is_over(&Maintenance { until_ms: 1, ..late }));
+    fn announced(until_ms: u64) -> ClusterMap {
+        let mut map = first_map("c", &roster(4, 4)).unwrap();
+        let nodes = vec![map.storage_nodes[3].name.clone()];
+        map.policy.maintenance.push(Maintenance { nodes, for_ms: 60_000, until_ms });
+        map
     }
 
     #[tokio::test(start_paused = true)]
-    async fn maintenance_lasts_though_a_slow_clock_has_dated_it() {
-        let early = Maintenance { until_ms: 1, for_ms: 60_000, ..Maintenance::default() };
-        let mut announcements = Announcements::default();
-        announcements.observe(&[]);
-        for is_over in [false, false, true] {
-            announcements.observe(std::slice::from_ref(&early));
-            assert_eq!(announcements.is_over(&early), is_over);
-            tokio::time::sleep(Duration::from_secs(40)).await;
+    async fn maintenance_ends_on_time_though_a_wrong_clock_has_dated_it() {
+        for until_ms in [1, u64::MAX] {
+            let mut map = announced(until_ms);
+            for is_over in [false, false, true] {
+                let mut new_leader = Announcements::default();
+                new_leader.observe(&map.policy.maintenance);
+                tokio::time::sleep(Duration::from_secs(20)).await;
+                new_leader.count_down(&mut map);
+                assert_eq!(map.policy.maintenance.is_empty(), is_over);
+            }
         }
+    }
+
+    #[test]
+    fn a_node_s_maintenance_leaves_with_it() {
+        let mut map = announced(u64::MAX);
+        map.storage_nodes.pop();
+        Announcements::default().count_down(&mut map);
+        assert_eq!(map.policy.maintenance, []);
     }
 }

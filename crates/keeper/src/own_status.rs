@@ -12,11 +12,11 @@ use keelhaul_node::Role;
 use keelhaul_node::document::stream_error;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Keeper;
 use crate::status::{Work, WorkKind};
-use crate::timers::{REQUEST_TIMEOUT, ROUND};
+use crate::timers::{REQUEST_TIMEOUT, ROUND, SETTLE};
 
 #[derive(Default, Deserialize, Serialize)]
 pub(crate) struct OwnStatus {
@@ -35,6 +35,8 @@ impl OwnStatus {
         // This allows for a storage request that times out, and for another attempt.
         let problem = if expected.is_some_and(|expected| expected.elapsed() > 3 * REQUEST_TIMEOUT) {
             Some("its audit is stuck, so a loss would go unnoticed; its log says why".to_owned())
+        } else if keeper.map_read_at.lock().elapsed() > REQUEST_TIMEOUT {
+            Some("it cannot read the cluster map, and so cannot lead".to_owned())
         } else if roster.revision >= map.roster_revision {
             roster.check(&map).err().map(|error| format!("its config has a {error}"))
         } else {
@@ -58,6 +60,17 @@ impl OwnStatus {
             Ok(Err(error)) => Err(stream_error(error).reason),
             Err(_) => Err("no answer in time".to_owned()),
         }
+    }
+}
+
+/// Keeps showing that this keeper could take the lead. Never returns.
+pub(crate) async fn keep_reading_map(keeper: &Keeper) {
+    loop {
+        if matches!(timeout(2 * ROUND, keeper.catalog.refresh_map()).await, Ok(Ok(_))) {
+            *keeper.map_read_at.lock() = Instant::now();
+            sleep(2 * ROUND).await;
+        }
+        sleep(SETTLE).await;
     }
 }
 

@@ -6,6 +6,8 @@
 //! exception is [a copy too damaged to name its owner](Reclaimer::delete_nameless).
 
 use std::collections::{BTreeMap, HashSet};
+use std::future::ready;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_catalog::Garbage;
@@ -13,8 +15,10 @@ use keelhaul_model::GroupId;
 use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use keelhaul_model::column::Holder;
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::storage_admin::IDS_PER_REMOVE;
+use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::walk::{ChunkKey, Copies};
 use crate::{Error, Keeper};
 
@@ -122,7 +126,7 @@ impl Reclaimer<'_> {
             .filter_map(|note| Some((&note.owner, note.layout.extents.first()?.chunk?)))
             .collect();
         let keys = suspects.iter().map(|(owner, chunk)| (*owner, ChunkKey::of(chunk))).collect();
-        let proven = self.prove_orphans(keys, |_| true).await;
+        let proven = self.prove_orphans(keys, |_| true, false).await;
         // Whatever could not be proved, the sweep finds again.
         for batch in notes.chunks(NOTES_PER_COMMAND) {
             self.0.catalog.collector().remove_notes(batch).await?;
@@ -140,9 +144,10 @@ impl Reclaimer<'_> {
         group: GroupId,
         candidates: Vec<Copies>,
         abandoned: impl Fn(ChunkKey) -> bool,
+        is_urgent: bool,
     ) -> Vec<Copies> {
         let keys = candidates.iter().filter_map(|it| Some((it.owner()?, it.key))).collect();
-        let proven = self.prove_orphans(keys, abandoned).await;
+        let proven = self.prove_orphans(keys, abandoned, is_urgent).await;
         let (orphans, others): (Vec<_>, _) =
             candidates.into_iter().partition(|copies| proven.contains(&copies.key));
         self.0.metrics.orphan_chunks.inc_by(orphans.len() as u64);
@@ -192,7 +197,10 @@ impl Reclaimer<'_> {
         }
         for (holder, ids) in orders {
             for ids in ids.chunks(IDS_PER_REMOVE) {
-                self.0.storage.remove_damaged(holder, ids.to_vec()).await?;
+                if let Err(error) = self.0.storage.remove_damaged(holder, ids.to_vec()).await {
+                    tracing::warn!(%holder.node, %error, "damaged copies were not deleted");
+                    break;
+                }
             }
         }
         Ok(())
@@ -206,15 +214,20 @@ impl Reclaimer<'_> {
     /// Those of `candidates` that nothing names, or ever will.
     ///
     /// Fencing ends an upload. So a chunk is looked into only if its upload is fenced already, or
-    /// is said to be `abandoned` and has no checkpoint to say otherwise.
+    /// is said to be `abandoned` and has no checkpoint to say otherwise. If it `is_urgent`, the rest
+    /// are spared as soon as one name's proof fails.
     async fn prove_orphans(
         self,
         candidates: Vec<(&Owner, ChunkKey)>,
         abandoned: impl Fn(ChunkKey) -> bool,
+        is_urgent: bool,
     ) -> HashSet<ChunkKey> {
         if self.spares_orphans() {
             return HashSet::new();
         }
+        let has_failed =
+            self.0.proof_failed_at.lock().is_some_and(|it| it.elapsed() < REQUEST_TIMEOUT);
+        let patience = if is_urgent && has_failed { ROUND } else { Duration::MAX };
         // A proof reads all of a name's records, so it is made once for all of its chunks.
         let prove = async |(owner, keys)| {
             let owner = &owner;
@@ -222,11 +235,16 @@ impl Reclaimer<'_> {
                 self.orphans_among(owner, self.over(owner, keys, &abandoned).await?).await
             };
             let spare = |error: &Error| tracing::debug!(%error, "sparing a name's chunks");
-            orphans.await.inspect_err(spare).unwrap_or_default()
+            let proof =
+                timeout(patience, orphans).await.ok().and_then(|it| it.inspect_err(spare).ok());
+            if proof.is_none() {
+                *self.0.proof_failed_at.lock() = Some(Instant::now());
+            }
+            proof.or((!is_urgent).then(Vec::new))
         };
         let proofs =
             futures::stream::iter(by_name(candidates)).map(prove).buffer_unordered(PARALLEL_PROOFS);
-        proofs.concat().await.into_iter().collect()
+        proofs.scan((), |(), proof| ready(proof)).concat().await.into_iter().collect()
     }
 
     /// Those of `keys` whose uploads are fenced, or are `abandoned` and hold no checkpoint.

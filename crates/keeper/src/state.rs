@@ -31,6 +31,9 @@ pub(crate) struct Keeper {
     pub(crate) stalls: stalls::Stalls,
     /// See [`OwnStatus::reaches`](own_status::OwnStatus::reaches).
     pub(crate) reaches: parking_lot::Mutex<Option<usize>>,
+    /// When the catalog last could not say whether a chunk is an orphan. Last copies do not wait for that again.
+    pub(crate) proof_failed_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
+    pub(crate) map_read_at: parking_lot::Mutex<tokio::time::Instant>,
     pub(crate) audit_progress: own_status::AuditProgress,
     pub(crate) pass_progress: parking_lot::Mutex<Option<own_status::PassProgress>>,
     /// What was under way at the last survey that this keeper took as the leader.

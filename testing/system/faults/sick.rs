@@ -101,6 +101,30 @@ fn p1_h_a_disk_that_takes_no_writes_is_named_though_nobody_writes() {
 }
 
 #[test]
+fn p1_h_a_member_that_cannot_reach_a_witness_is_named() {
+    with_storage(3, |lab| {
+        for member in &lab.names("catalog")[..2] {
+            lab.network().partition(&[member], &[SICK]);
+            let problem = format!("{member}: it cannot reach {SICK}");
+            lab.wait_status("it is named", |it| has_problem(it, &problem));
+            lab.network().heal();
+            lab.wait_healthy();
+        }
+    });
+}
+
+#[test]
+fn p1_h_a_standby_keeper_that_cannot_reach_the_catalog_is_named() {
+    with_storage(3, |lab| {
+        let members = lab.names("catalog");
+        lab.network().partition(&["keeper-1"], &Vec::from_iter(members.iter().map(String::as_str)));
+        lab.wait_status("it is named", |it| {
+            has_problem(it, "keeper-1: it cannot read the cluster map")
+        });
+    });
+}
+
+#[test]
 fn p1_c_a_hung_disk_and_a_read_only_one_that_share_groups_can_be_drained() {
     with_storage(5, |lab| {
         let _ending = PowerCut(lab, &[SICK]);

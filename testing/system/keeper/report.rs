@@ -1,8 +1,9 @@
 //! `healthy` is leave to stop the next node.
 
 use futures::StreamExt;
+use keelhaul_lab::farm::Gated;
 use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
-use keelhaul_lab::{Cluster, random_bytes, wait_until};
+use keelhaul_lab::{Cluster, KIB, random_bytes, wait_until};
 use serde_json::Value;
 
 #[test]
@@ -41,6 +42,39 @@ fn it_is_healthy_under_load_but_not_while_a_node_that_is_up_lacks_chunks() {
         status["nodes"].as_array().unwrap().iter().all(|node| node["up"] == true),
         "{status:#}"
     );
+}
+
+#[test]
+fn p1_c_chunks_that_were_open_when_their_groups_began_to_move_do_not_wait_for_the_moves() {
+    let cluster = Harness::start(Cluster::builder().storage(4).set("keeper.repair_rate=1MB/s"));
+    cluster.fill("objects", 1600);
+    cluster.wait_healthy();
+    let uploads = Vec::from_iter((0..12).map(|number| {
+        let (source, mut gate) = Gated::new(&random_bytes(number, 320 * KIB), false, 304 * KIB);
+        let (client, name) = (cluster.client.clone(), format!("open/{number}"));
+        let put = async move { client.put(BUCKET, &name, source, Default::default()).await };
+        let put = cluster.runtime.spawn(put);
+        cluster.runtime.block_on(gate.reached());
+        (gate, put)
+    }));
+    wait_until("their chunks are open", || {
+        cluster.metric("storage-0", "keelhaul_storage_open_chunks") > 0.0
+    });
+    let held = cluster.metric("storage-0", "keelhaul_storage_live_bytes");
+    let fetched = |node: &String| cluster.metric(node, "keelhaul_storage_fetched_bytes_total");
+    let fetched = || cluster.names("storage").iter().map(fetched).sum::<f64>();
+    let before = fetched();
+    let drain = ["cluster", "drain", cluster.dir().to_str().unwrap(), "storage-0"];
+    let mut drain = cluster.command().args(drain).spawn().unwrap();
+    cluster.wait_status("the groups move", |status| status["moving_groups"] != 0);
+    wait_until("their chunks have been listed", || fetched() - before > held / 20.0);
+    drain.kill().and_then(|()| drain.wait()).unwrap();
+    for (gate, put) in uploads {
+        gate.open();
+        cluster.runtime.block_on(put).unwrap().unwrap();
+    }
+    cluster.wait_status("it is healthy", |status| status["healthy"] == true);
+    assert!(fetched() - before < 0.9 * held, "they waited for the moves");
 }
 
 /// While a large collection is under way, some nodes have deleted what others still hold. Here that

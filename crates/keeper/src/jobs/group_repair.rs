@@ -7,7 +7,8 @@
 //! 3. If that left nothing out, take the leavers off the map, and free their disks.
 //!
 //! A holder that fails at any step is left out of the rest, as if it were silent, and keeps its chunks.
-//! So is one with a chunk that nobody else has, that cannot be copied, and that no record names.
+//! So is one with a chunk that nobody else has, that cannot be copied, and that no record names or
+//! nothing can mend.
 //!
 //! No step records that it was done, and each can be done twice. After a crash, start again.
 
@@ -23,11 +24,11 @@ use keelhaul_model::{Epoch, ErrorKind, NodeId, now_ms};
 use keelhaul_mux::Code;
 use prost::Message;
 
-use super::{crash_point, describe};
+use super::{crash_point, describe, young_chunks};
 use crate::compare::Comparison;
 use crate::survey::{GroupSurvey, agree, ids};
 use crate::timers::SETTLE;
-use crate::walk::{ChunkKey, Copies, Unheard};
+use crate::walk::{ChunkKey, Copies, Unheard, distinct};
 use crate::{Error, Keeper};
 
 /// A fetch must fit in a request, and not keep other groups' fetches waiting for long.
@@ -46,6 +47,14 @@ pub(super) struct GroupRepair {
 impl GroupRepair {
     /// Says whether it left nothing to do.
     pub(super) async fn run(&self) -> Result<bool, Error> {
+        tokio::select! {
+            biased;
+            whole = self.make_whole() => whole,
+            never = young_chunks::tend(self) => match never {},
+        }
+    }
+
+    async fn make_whole(&self) -> Result<bool, Error> {
         let storage = &self.keeper.storage;
         let (members, holders) =
             (ids(&self.group_survey.members), ids(self.group_survey.holders()));
@@ -134,7 +143,7 @@ impl GroupRepair {
 
     /// Gives each of `members` these chunks, garbage aside. If it does without a chunk that nothing
     /// names, it adds that chunk's holders to `left_with`.
-    async fn copy(
+    pub(super) async fn copy(
         &self,
         short: Vec<Copies>,
         members: &[Holder],
@@ -142,14 +151,19 @@ impl GroupRepair {
     ) -> Vec<Filled> {
         // A lone copy may be one that the collector could not reach. To copy it would undo that
         // work, so ask. If it is not garbage, it is the most urgent.
-        let (lone, rest) = short.into_iter().partition(|copies| !copies.has_spare());
+        let (lone, mut rest): (_, Vec<_>) =
+            short.into_iter().partition(|copies| !copies.has_spare());
         // A collected version leaves no fence, but its upload is older than the grace time.
         let old_ms = now_ms().saturating_sub(millis(self.keeper.config.grace.0));
         let is_old = |key: ChunkKey| key.started_ms <= old_ms;
-        let mut short =
-            self.keeper.reclaimer().delete_orphans(self.group_survey.number, lone, is_old).await;
+        let mut short = self
+            .keeper
+            .reclaimer()
+            .delete_orphans(self.group_survey.number, lone, is_old, true)
+            .await;
         let lone = short.len();
-        short.extend::<Vec<_>>(rest);
+        rest.sort_by_cached_key(|copies| distinct(copies.intact()));
+        short.extend(rest);
 
         // One member's trouble must not cut short another's copying.
         let mut filled = join_all(members.iter().map(|&member| self.fill(member, &short))).await;
@@ -159,14 +173,33 @@ impl GroupRepair {
         // A failed write leaves such chunks, and one on a node that is cut off from its peers would hold
         // up the move until it is old enough to delete.
         let unnamed = self.unnamed_among(&short[..lone]).await;
-        let left = Vec::from_iter(short.extract_if(.., |it| unnamed.contains(&it.key)));
-        left_with.extend(left.iter().flat_map(|it| &it.held).map(|(holder, _)| *holder));
+        let is_left = |it: &mut Copies| unnamed.contains(&it.key) || self.is_hopeless(it);
+        let left = Vec::from_iter(short.extract_if(.., is_left));
+        for copies in &left {
+            let is_handed_over = |holder: &Holder| {
+                members.iter().any(|&it| it.column == holder.column && copies.is_intact_on(it))
+            };
+            left_with.extend(copies.held.iter().map(|it| it.0).filter(|it| !is_handed_over(it)));
+        }
         for (&member, filled) in members.iter().zip(&mut filled) {
             if *filled == Filled::Partly && !left.is_empty() {
                 *filled = self.fill(member, &short).await;
             }
         }
         filled
+    }
+
+    /// Whether a chunk that could not be copied would gain nothing by the move's waiting. Either it is only a
+    /// sick outsider's scrap, which does not even say whose it is, or no leaver is left to wait for.
+    fn is_hopeless(&self, copies: &Copies) -> bool {
+        let GroupSurvey { group, leavers, given_up, .. } = &self.group_survey;
+        let is_scrap = |(holder, it): &(Holder, Holding)| {
+            it.damaged && it.owner.is_none() && !group.members.contains(&holder.node)
+        };
+        copies.held.iter().all(is_scrap)
+            || copies.held.iter().any(|(_, it)| it.damaged)
+                && distinct(copies.intact()) < copies.scheme().data()
+                && leavers.len() + given_up == group.leavers.len()
     }
 
     /// None, if the catalog cannot say, or may have forgotten some.
@@ -293,7 +326,7 @@ impl GroupRepair {
 
 /// How far a member has been filled. Later is worse.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Filled {
+pub(super) enum Filled {
     Whole,
     Partly,
     /// It takes nothing, so it is asked no more this time.

@@ -19,6 +19,7 @@ mod sweep;
 mod usage;
 mod watch;
 mod witnesses;
+mod young_chunks;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

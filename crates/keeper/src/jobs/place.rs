@@ -54,7 +54,7 @@ impl Placement {
             !node.broken
                 && self.failing.get(&node.id).is_some_and(|it| it.1.elapsed() >= dead_after)
         };
-        map.policy.maintenance.iter().any(|it| self.announcements.is_over(it))
+        map.policy.maintenance.iter().any(|it| self.announcements.news(it).is_some())
             || self.stalled.values().any(|last| last.elapsed() > STALLED_FOR * dead_after)
             || !self.failing.is_empty()
                 && map.storage_nodes.iter().filter(|it| !it.down).any(breaks)
@@ -82,7 +82,7 @@ impl Placement {
             seen.survey.map.storage_nodes.iter().filter(answered).map(|it| it.id).collect();
         // `map` may have made a node fit since the survey, but the gateways were not asked about it.
         let (_, unasked) = nodes_with_no_group(&seen.survey);
-        map.policy.maintenance.retain(|it| !self.announcements.is_over(it));
+        self.announcements.count_down(map);
         let announced: HashSet<_> =
             map.policy.maintenance.iter().flat_map(|it| it.nodes.clone()).collect();
         let (mut states, mut returned) = (PerNode::default(), HashSet::new());

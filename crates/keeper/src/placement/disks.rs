@@ -71,13 +71,17 @@ impl<'a> Disks<'a> {
             let bytes = held.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
             disks.columns.push(bytes);
             let (members, leavers) = held.split_at(group.members.len());
+            // Nothing can be rebuilt from fewer pieces than the data had.
+            let mut sizes = Vec::from_iter(held.iter().map(|(_, bytes)| *bytes));
+            sizes.sort_unstable();
+            let readable = sizes.into_iter().nth_back(group.scheme().data() - 1).unwrap_or(0);
             for &(member, own) in members {
                 let same = leavers.iter().filter(|(leaver, _)| leaver.column == member.column);
                 let kept = own + same.map(|(_, bytes)| *bytes).max().unwrap_or(0);
                 let disk = &mut disks.nodes[member.node];
                 disk.due += bytes;
                 disk.lacking += bytes - own;
-                disk.bare += bytes.saturating_sub(kept);
+                disk.bare += readable.saturating_sub(kept);
             }
         }
         disks

@@ -117,7 +117,14 @@ pub(crate) fn choose_scheme(
         }
         exists(map)
     };
-    let staying = domains(map, Pool::bulk(Scheme::Copies), &|_| true);
+    let mut staying = domains(map, Pool::bulk(Scheme::Copies), &|_| true);
+    // Wider groups would keep classes that have been apart from ever parting again.
+    if !tiers.are_apart()
+        && map.groups.iter().any(|group| group.for_small_chunks)
+        && map.storage_nodes.iter().any(|node| node.spinning)
+    {
+        staying = staying.min(map.groups.iter().map(|it| it.members.len() + 1).max().unwrap_or(0));
+    }
     let scheme = if is_coding { scheme_for(staying) } else { Scheme::Copies };
     if open(map, Pool::bulk(scheme), scheme.pieces(), scheme.pieces() + 1) {
         map.set_scheme(scheme);

@@ -141,7 +141,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         let ids = Vec::from_iter(map.storage_nodes.iter().map(|node| node.id));
         let states: PerNode<_> = ids.iter().map(|&id| (id, Some(state_of(id)))).collect();
         let mut pools = BTreeMap::new();
-        for group in &map.groups {
+        for (number, group) in map.groups_by_id() {
             let plan = pools.entry(Pool::of(group)).or_insert_with_key(|&pool| {
                 let mut takers = Vec::from_iter(tiers.nodes(map, pool).map(|node| node.id));
                 takers.retain(|&node| states[node] == Some(NodeState::Fit));
@@ -152,15 +152,22 @@ impl<'a, 'b> Planner<'a, 'b> {
                     allowance: ids.len().max(8),
                 }
             });
+            // One that waits for dead leavers may do so until an operator comes.
+            let is_unheard = |&&it: &&NodeId| !states[it].is_some_and(NodeState::answers);
+            let awaits_leavers =
+                group.leavers.iter().filter(is_unheard).count() > group.scheme().parity().max(1);
             let places = BTreeSet::from_iter(&group.leaver_positions);
-            let newcomers = places.into_iter().filter_map(|&it| group.members.get(it as usize));
-            newcomers.for_each(|&node| plan.note_incoming(node, &domains));
+            let newcomers =
+                places.into_iter().filter_map(|&it| group.members_of(number).nth(it as usize));
+            let newcomers =
+                newcomers.filter(|&it| !(awaits_leavers && disks.holds_half(group, it)));
+            newcomers.for_each(|it| plan.note_incoming(it.node, &domains));
             // A move that waits for a sick member is not under way, and must hold up no other.
             let works = |&member: &NodeId| {
                 use NodeState::{Draining, Fit, Recovered};
                 matches!(states[member], Some(Fit | Draining | Recovered))
             };
-            if !group.leavers.is_empty() && group.members.iter().all(works) {
+            if !(group.leavers.is_empty() || awaits_leavers) && group.members.iter().all(works) {
                 plan.allowance = plan.allowance.saturating_sub(1);
             }
         }
@@ -182,10 +189,16 @@ impl<'a, 'b> Planner<'a, 'b> {
         self.pools.values().flat_map(move |plan| plan.loads.groups_of(node)).copied()
     }
 
-    /// When half the nodes seem gone, the trouble is more likely with the network or the keeper.
+    /// When half the nodes seem gone, the trouble is more likely with the network or the keeper. That
+    /// leaves out those whose silence is explained, or has been dealt with.
     fn hears_most(&self) -> bool {
         let heard = self.ids.iter().filter(|&&node| self.state(node).answers()).count();
-        2 * heard > self.ids.len() - self.presumed_dead.len()
+        let is_missed = |&&node: &&NodeId| {
+            matches!(self.state(node), NodeState::Silent | NodeState::Dead)
+                && !self.presumed_dead.contains(&node)
+                && self.groups_of(node).next().is_some()
+        };
+        heard > self.ids.iter().filter(is_missed).count()
     }
 
     /// Gives a node that was taken for dead its place back in each group of which it still has half,

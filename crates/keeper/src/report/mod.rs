@@ -17,7 +17,6 @@ mod warnings;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use keelhaul_catalog::transport::{self, MemberStatus};
 use keelhaul_model::chunk::{Health, Status};
@@ -77,17 +76,21 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         gateways::ask_all(keeper, &map),
         probe_keepers(keeper, &map),
         probe_shards(keeper),
-        keeper.catalog.standings(2 * ROUND).map(Standings),
+        Standings::ask(keeper, &map),
     );
     problems.extend(standings.problems().chain(unserved));
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
-    problems.extend(shard_problems(&shards, &members));
+    problems.extend(shard_problems(&shards, &members).into_iter().chain(standings.silences()));
     let mut warnings = warnings::all(&survey, &members, &keeper.config);
     warnings.extend(standings.warnings().chain(usage::warnings(&map)));
     let gateways = map.gateways.iter().zip(reaches);
     let gateways =
         gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards, &members));
     let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
+    // A member that is down has been named, and would only be waited for.
+    if shards.iter().all(|it| it.members_up == it.members) {
+        problems.extend(standings.broken_links(keeper, &survey).await);
+    }
     problems.extend(audit_problems(&survey));
     let short = check_chunks(keeper, &survey, &mut problems).await;
     let moves = moves::Outlook::of(&survey, &keeper.config);

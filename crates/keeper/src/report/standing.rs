@@ -1,19 +1,59 @@
 //! What the shards' leaders say of their proofs: who is stopped, who waits, and what may be lost.
 
+use std::collections::HashSet;
+
+use futures::future::join_all;
 use keelhaul_catalog::trouble_of;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::note::{Doubt, Phase, Standing, Witness};
+use keelhaul_model::note::{Doubt, Order, Phase, Standing, Witness};
 
+use crate::Keeper;
 use crate::status::{Warning, WarningKind};
+use crate::survey::Survey;
+use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::witnesses::listed;
 
-/// Those of the shards whose leaders have answered.
-pub(super) struct Standings(pub(super) Vec<(ShardId, Standing)>);
+/// Those of the shards whose leaders have answered, and the other shards.
+pub(super) struct Standings(Vec<(ShardId, Standing)>, Vec<ShardId>);
 
 impl Standings {
+    pub(super) async fn ask(keeper: &Keeper, map: &ClusterMap) -> Self {
+        let known = keeper.catalog.standings(2 * ROUND).await;
+        let mut silent = Vec::from_iter(map.shards.iter().map(|shard| shard.id));
+        silent.retain(|id| known.iter().all(|(other, _)| other != id));
+        Self(known, silent)
+    }
+
     pub(super) fn problems(&self) -> impl Iterator<Item = String> {
         self.0.iter().filter_map(|(_, standing)| trouble_of(standing))
+    }
+
+    pub(super) fn silences(&self) -> impl Iterator<Item = String> {
+        self.1
+            .iter()
+            .map(|shard| format!("shard {shard} has yet to say which storage nodes it relies on"))
+    }
+
+    /// Has every member dial its shard's witnesses. What the keeper cannot reach either is not their problem.
+    pub(super) async fn broken_links(&self, keeper: &Keeper, survey: &Survey) -> Vec<String> {
+        let up = survey.map.storage_nodes.iter().filter(|node| survey.status(node.id).is_some());
+        let up = HashSet::<_>::from_iter(up.map(|node| &node.address));
+        let mut checks = Vec::new();
+        for (shard, standing) in &self.0 {
+            let mut links_to_try = standing.witnesses.clone();
+            links_to_try
+                .iter_mut()
+                .for_each(|list| list.nodes.retain(|it| up.contains(&it.address)));
+            checks.push(async move {
+                let order = Order { links_to_try, ..Order::default() };
+                match keeper.catalog.order(*shard, order, REQUEST_TIMEOUT).await {
+                    Ok(standing) => standing.broken_links,
+                    Err(_) => vec![format!("shard {shard} did not try its links to storage nodes")],
+                }
+            });
+        }
+        join_all(checks).await.concat()
     }
 
     pub(super) fn any_is_stopped(&self) -> bool {
@@ -47,7 +87,9 @@ impl Standings {
         };
         let changing =
             self.0.iter().filter(move |(_, it)| it.is_changing || !listed(it).all(stays));
-        changing.map(|(shard, _)| format!("shard {shard} is to get other witnesses"))
+        changing
+            .map(|(shard, _)| format!("shard {shard} is to get other witnesses"))
+            .chain(self.silences())
     }
 
     /// Only an operator can have a shard do without telling its old witnesses. That word also gives up

@@ -9,6 +9,7 @@
 
 mod creation;
 mod driver;
+mod link_check;
 mod metrics;
 mod peers;
 mod pledge;

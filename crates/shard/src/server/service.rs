@@ -122,7 +122,7 @@ impl<E: Engine> Service for Run<E> {
                 return;
             }
             (Some(Operation::Reach(list)), Caller::Member(..)) => {
-                let answers = vec![Bytes::new(); self.reach(list).await];
+                let answers = self.reach(list).await;
                 Ok(Response { answers, ..self.response(&self.status.read()) })
             }
             (Some(Operation::Read(read)), Caller::Reader) if is_for_anybody(&read.queries) => {
@@ -236,8 +236,13 @@ impl<E: Engine> Run<E> {
                 let status = *self.status.read();
                 Response { answers, mark: status.mark, ..self.response(&status) }
             }
-            Some(Operation::Order(order)) => {
-                let standing = Some(self.order(order).await.ok_or(CallError::NotLeader)?);
+            Some(Operation::Order(mut order)) => {
+                let links_to_try = order.links_to_try.take();
+                let mut standing = self.order(order).await.ok_or(CallError::NotLeader)?;
+                if let Some(list) = links_to_try {
+                    standing.broken_links = Box::pin(self.broken_links(&list)).await;
+                }
+                let standing = Some(standing);
                 return Ok(Response { standing, ..self.response(&self.status.read()) });
             }
             _ => return Ok(self.response(&self.status.read())),

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request};
@@ -134,10 +135,11 @@ impl<E: Engine> Run<E> {
         Some(Standing { creation: self.creation.digest(), ..standing })
     }
 
-    /// How many of the nodes this member can dial.
-    pub(super) async fn reach(&self, list: &WitnessList) -> usize {
+    /// The names of those of the nodes that this member can dial.
+    pub(super) async fn reach(&self, list: &WitnessList) -> Vec<Bytes> {
         let dials = list.nodes.iter().map(|node| timeout(REACH_WITHIN, self.dial_witness(node)));
-        join_all(dials).await.into_iter().flatten().flatten().count()
+        let dials = list.nodes.iter().zip(join_all(dials).await);
+        dials.filter(|it| matches!(it.1, Ok(Ok(_)))).map(|it| it.0.name.clone().into()).collect()
     }
 
     /// Reports a leader that cannot confirm writes, and hands over if another member could.
@@ -178,6 +180,6 @@ impl<E: Engine> Run<E> {
         let (most, id) =
             join_all(self.server.settings.peers().map(ask)).await.into_iter().flatten().max()?;
         // This comes second, so that nodes which have just started count for this member too.
-        (most > self.reach(list).await).then_some(id)
+        (most > self.reach(list).await.len()).then_some(id)
     }
 }

@@ -18,7 +18,7 @@ use keelhaul_model::chunk::{
 };
 use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId};
 use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open};
-use keelhaul_queue::RequestContext;
+use keelhaul_queue::{RequestContext, Tenant};
 use prost::Message;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
@@ -71,13 +71,15 @@ impl StorageService {
         let sources: Vec<_> =
             fetch.sources.iter().map(|&node| Source::new(node, fetch.urgent)).collect();
         let limits = FetchLimits { bytes_a_second: fetch.bytes_a_second, gives_way: !fetch.urgent };
+        // Requests take turns as tenants do, so one for a single chunk does not wait for all of a move's.
+        let turns = &RequestContext { tenant: Tenant(rand::random()), ..*CONTEXT };
         let fetch_one = async |holding: Holding| {
             let chunk = holding.chunk;
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
             // A piece waits for the slowest of its sources, so twice as many keep spinning ones busy.
             let coded = chunk.and_then(CodedChunk::new);
             let weight = step.div_ceil(1 + u32::from(coded.is_some() && self.store.is_spinning()));
-            let permit = self.fetches.acquire(CONTEXT, weight).await;
+            let permit = self.fetches.acquire(turns, weight).await;
             let copying = async {
                 match coded {
                     Some(coded) => {

@@ -125,7 +125,7 @@ pub enum Operation {
     /// Give the leader an order. The response has its [`Standing`].
     #[prost(message, tag = "16")]
     Order(Order),
-    /// Among members only: the response has one empty answer for each of these storage nodes that
+    /// Among members only: the answers are the names of those of these storage nodes that
     /// the member can reach.
     #[prost(message, tag = "17")]
     Reach(keelhaul_model::note::WitnessList),

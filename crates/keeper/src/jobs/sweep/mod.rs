@@ -125,7 +125,7 @@ async fn sweep_group(
         if marks.are_complete {
             keeper.reclaimer().delete_nameless(&chunks).await?;
         }
-        let unproven = keeper.reclaimer().delete_orphans(group, chunks, |_| false).await;
+        let unproven = keeper.reclaimer().delete_orphans(group, chunks, |_| false, false).await;
         notes.fetch_add(unproven.len(), Relaxed);
         keeper.reclaimer().note_suspects(&unproven).await?;
         keeper.metrics.suspect_chunks.inc_by(unproven.len() as u64);

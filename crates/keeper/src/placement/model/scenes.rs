@@ -1,11 +1,13 @@
 use std::collections::HashSet;
+use std::time::Duration;
 
 use keelhaul_model::NodeId;
 use keelhaul_model::chunk::Scheme;
 
 use super::{Model, TB};
 use crate::Class::{self, Hdd, Ssd};
-use crate::placement::NodeState::{Away, Dead, Fit, Silent};
+use crate::placement::Disks;
+use crate::placement::NodeState::{Away, Dead, Draining, Fit, Silent};
 
 const MIXED: [(Class, u64); 5] =
     [(Hdd, 8 * TB), (Hdd, 8 * TB), (Hdd, 16 * TB), (Hdd, 24 * TB), (Hdd, 24 * TB)];
@@ -207,4 +209,51 @@ fn repair_leaves_half_of_each_solid_state_disk_to_small_objects() {
     model.settle();
     let most = (61..=72).map(|node| model.disk(NodeId(node)).used()).max().unwrap();
     assert!((1..=2 * TB).contains(&most), "{most}");
+}
+
+#[test]
+fn p1_c_a_death_during_maintenance_is_repaired_in_a_cluster_of_four() {
+    let mut model = Model::new(4, &[(Ssd, TB)]);
+    model.set([1], Away);
+    model.set([2], Dead);
+    model.plan();
+    let heard = |members: &[NodeId]| members.iter().filter(|it| it.0 > 2).count();
+    assert!(model.map.groups.iter().all(|group| heard(&group.members) == 2));
+}
+
+#[test]
+fn moves_that_wait_for_two_dead_nodes_hold_up_no_others() {
+    let mut model = Model::new(5, &[(Ssd, TB)]);
+    model.set([1, 2], Dead);
+    model.plan();
+    for group in model.map.groups.iter_mut().filter(|group| group.leavers.len() == 1) {
+        (group.leavers, group.leaver_positions) = Default::default();
+    }
+    model.add("new", &[(Ssd, TB)]);
+    model.plan();
+    assert!(is_member(&model, 6));
+}
+
+#[test]
+fn pieces_that_cannot_be_rebuilt_are_not_waited_for() {
+    let mut model = Model::new(7, &[(Ssd, TB)]);
+    model.write(0.1);
+    for disk in model.disks.values_mut() {
+        disk.columns.retain(|column, _| column.position < Some(3));
+    }
+    let survey = model.survey();
+    let disks = Disks::of(&survey, &model.map, Duration::from_secs(60));
+    assert!(!(1..=7).any(|node| disks.is_rebuilding(NodeId(node))));
+}
+
+#[test]
+fn a_short_drain_does_not_mix_the_classes_for_good() {
+    let mut model = Model::new(7, &[(Hdd, TB)]);
+    (7..12).for_each(|machine| model.add(&machine.to_string(), &[(Ssd, TB)]));
+    for (draining, state) in [(false, Fit), (true, Draining), (false, Fit)] {
+        model.map.storage_nodes[..2].iter_mut().for_each(|node| node.draining = draining);
+        model.set([1, 2], state);
+        model.settle();
+    }
+    assert_eq!((classes(&model), model.map.scheme()), (APART, Scheme::Rs4Plus2));
 }

@@ -185,8 +185,16 @@ impl Prover {
 
     /// See [`Order`].
     pub(super) fn obey<C>(&mut self, order: Order, now: Instant, actions: &mut Vec<Action<C>>) {
-        let Order { witnesses, give_up, without, stop, dismiss_doubts_ms, depends_on, must_have } =
-            order;
+        let Order {
+            witnesses,
+            give_up,
+            without,
+            stop,
+            dismiss_doubts_ms,
+            depends_on,
+            must_have,
+            ..
+        } = order;
         let known = self.history.witnesses.iter().chain(&self.order.witnesses);
         let epoch = known.map(|list| list.epoch).max().unwrap_or(0);
         if let Some(list) = &witnesses {

@@ -48,7 +48,8 @@ impl Prover {
             is_changing: !is_settled || self.lists().count() > 1 || self.next_list().is_some(),
             silent,
             is_inherited: self.is_inherited(),
-            // Only the driver knows it.
+            // Only the driver knows these two.
+            broken_links: Vec::new(),
             creation: 0,
             confirmed: (self.mark().filter(|_| self.confirmed >= self.last_change))
                 .map(|mark| Mark { write: mark.write.min(self.confirmed), ..mark }),
