@@ -274,6 +274,8 @@
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
+- [A follow was told that its upload was not saved, and it was](bugs/follow-is-aborted-though-its-upload-is-saved.md).
+- [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
 - [The front closed connections that had work, and kept those whose viewers had left](bugs/front-ends-the-wrong-connections.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
@@ -314,6 +316,7 @@
 - [A stranger could ask a gateway which nodes it could not reach](bugs/strangers-can-question-a-gateway.md).
 - [Credit that was never given back starved its own tenant](bugs/unanswered-take-backs-starve-their-own-tenant.md).
 - [Downloads on sockets that were never read starved their own tenant](bugs/unread-sockets-starve-their-own-tenant.md).
+- [A resumed upload was confirmed though its bytes were known to be lost](bugs/upload-is-confirmed-with-lost-bytes.md).
 - [Uploads that ended during a pause of the catalog deadlocked their gateway](bugs/uploads-deadlock-on-working-memory.md).
 - [A URL for a put could lock its object for 100 years](bugs/url-for-a-put-locks-its-object.md).
 - [A list of versions had all its markers first](bugs/versions-are-listed-out-of-order.md).
@@ -388,6 +391,7 @@
 - [A restore revived revoked access, lifted locks, and published private objects](bugs/restore-widens-access.md).
 - [A restore with a slow clock let a retry apply twice](bugs/restore-with-a-slow-clock.md).
 - [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
+- [A rival hid a live upload from new followers](bugs/rival-hides-a-live-upload.md). A dead upload and a resting one look the same until they are asked.
 - [A rolled-back leader overwrote the only copy of saved writes](bugs/rolled-back-leader-overwrites-the-only-copy.md).
 - [`keelhaul serve` silently lost the end of its log](bugs/serve-loses-the-end-of-its-log.md).
 - [Sets passed a quota without bound](bugs/set-passed-a-quota.md).
@@ -539,9 +543,12 @@
 - [The audit began again with each leader](bugs/audit-begins-again-with-each-leader.md).
 - [The audit missed some uploads that committed after their chunks were lost](bugs/audit-misses-some-late-commits.md).
 - [The audit stood still while leaders' terms were short](bugs/audit-stands-still-in-short-terms.md).
+- [One bad sector stopped every start, or kept a node failing](bugs/bad-sector-in-a-table.md).
 - [One tenant's cancelled puts stopped other tenants' large uploads](bugs/cancelled-puts-fill-the-open-chunks.md).
+- [Chunks that were open when a move began stayed short until it ended](bugs/chunks-stay-short-until-a-move-ends.md).
 - [`cluster add` deleted the folders of nodes that were still draining](bugs/cluster-add-wipes-draining-nodes.md).
 - [A commit that outlived its gateway escaped the audit](bugs/commit-outlives-its-gateway.md).
+- [Deletes gave no room in a full index](bugs/deletes-give-no-room-in-a-full-index.md).
 - [A storage node's disk engine was outside its memory budget](bugs/disk-engine-outgrows-the-budget.md).
 - [A disk that was mounted in a running node's place went unnoticed](bugs/disk-mounted-in-a-running-nodes-place.md).
 - [What a failed write left on a node that was cut off held up its groups' moves](bugs/failed-write-holds-up-a-move.md).
@@ -558,6 +565,7 @@
 - [`--give-up` accepted any loss](bugs/give-up-accepts-any-loss.md).
 - [Groups could move to a node before the gateways were asked about it](bugs/groups-move-before-gateways-are-asked.md).
 - [The status was healthy beside a disk that did not work](bugs/healthy-beside-a-disk-that-does-not-work.md).
+- [The status was healthy though members could not reach their witnesses](bugs/healthy-though-members-cannot-reach-storage.md).
 - [The cluster was healthy while no gateway could read anything](bugs/healthy-while-gateways-cannot-read.md).
 - [The cluster was healthy while a path to a storage node lost large packets](bugs/healthy-while-large-packets-are-lost.md).
 - [Collection that was held still deleted what an undo needed](bugs/held-collection-still-deletes.md).
@@ -570,6 +578,8 @@
 - [An upload that committed after the audit hid the loss of its chunks](bugs/late-commit-escapes-the-audit.md).
 - [Nodes that the keeper could not reach were given up, and `apply` succeeded](bugs/live-nodes-are-given-up.md).
 - [A lost kept version was reported as its sound object](bugs/lost-kept-version-blames-its-object.md).
+- [Announced maintenance ended at the wrong time, or passed to another node](bugs/maintenance-ends-by-a-wrong-clock.md).
+- [Drains and repairs waited for what could never come](bugs/moves-wait-for-what-cannot-come.md).
 - [A new cluster was unhealthy for its first second](bugs/new-cluster-is-unhealthy-for-a-second.md).
 - [A new leader gave groups to a disk that kept failing](bugs/new-leader-forgets-a-broken-disk.md).
 - [A storage node did not start on a read-only disk](bugs/no-start-on-a-read-only-disk.md).
@@ -584,9 +594,10 @@
 - [A restart turned a known loss into healthy](bugs/restart-forgets-known-loss.md).
 - [A returning node was sent full groups in place of its empty ones](bugs/returning-node-is-sent-full-groups.md).
 - [A returning node's damaged copies replaced good ones](bugs/returning-node-replaces-good-copies.md).
+- [The scrub missed damage under the page cache, and came late to new chunks](bugs/scrub-misses-cached-and-new-chunks.md).
 - [Under fast writes the scrubber never left its first group](bugs/scrubber-chases-new-chunks.md).
+- [A short drain mixed the classes for good](bugs/short-drain-mixes-the-classes.md).
 - [A `.small` file that was cut short still counted as good copies](bugs/short-segment-passes-the-audit.md).
-- [A gateway's slow clock ended maintenance at once](bugs/slow-clock-ended-maintenance.md).
 - [`apply` did not wait for a new node, and a keeper that was cut off answered every status](bugs/status-and-apply-go-by-too-little.md).
 - [Two sick disks in one group kept its move from ever ending](bugs/two-sick-disks-hold-up-a-move.md).
 

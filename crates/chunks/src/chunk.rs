@@ -286,6 +286,11 @@ impl OpenChunk {
             || self.copies.is_degraded()
     }
 
+    /// Its nodes and what each has taken, unless some blocks are on their way.
+    pub(crate) fn taken(&self) -> Option<(&[Arc<Node>], Chunk)> {
+        (self.copies.in_flight() == 0 && self.held.is_empty()).then_some((&self.nodes, self.chunk))
+    }
+
     pub(crate) fn cut_short(&mut self) {
         self.cut_short = true;
     }

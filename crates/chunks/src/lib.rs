@@ -17,6 +17,7 @@ mod layout;
 mod link;
 mod link_limit;
 mod live;
+mod loss;
 mod lottery;
 mod metrics;
 mod node;

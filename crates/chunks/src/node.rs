@@ -39,6 +39,8 @@ const SMALL_READ_PERMITS: u32 = 128;
 
 /// Requests that wait for live uploads leave the rest of a link's slots to those that have work to do.
 const WAIT_PERMITS: u32 = MAX_LINK_STREAMS / 4 * 3;
+/// Uploads that rest leave a sixth of those to the ones that have lately grown.
+const REST_PERMITS: u32 = WAIT_PERMITS / 6 * 5;
 
 /// Trying a node again costs only a hedged read or a late copy, so its cooldowns are short.
 const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
@@ -83,6 +85,8 @@ pub(crate) struct Node {
     pub(crate) read_queue: FairQueue,
     pub(crate) write_queue: FairQueue,
     pub(crate) wait_queue: FairQueue,
+    /// Comes before that, for an upload that has not grown for a second.
+    pub(crate) rest_queue: FairQueue,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
     seal_queue: FairQueue,
     /// An append that opens a chunk keeps its place here while the node has no room for it. So every
@@ -121,6 +125,7 @@ impl Node {
             read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
             write_queue: FairQueue::new([WRITE_PERMITS; 2]),
             wait_queue: FairQueue::new([WAIT_PERMITS]),
+            rest_queue: FairQueue::new([REST_PERMITS]),
             seal_queue: FairQueue::new([WRITE_PERMITS]),
             opening_queue: FairQueue::new([WRITE_PERMITS; 2]),
             bulk_writes: Mutex::default(),

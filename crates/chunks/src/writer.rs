@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::checksum::{BlockPosition, BodySum};
-use keelhaul_model::chunk::{Chunk, Layout};
+use keelhaul_model::chunk::{Chunk, Layout, UploadId};
 use keelhaul_model::limits::{MAX_TRANSFER_BLOCKS, SMALL_BYTES};
 use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block};
@@ -112,6 +112,11 @@ impl Writer {
         if let Some(coding) = &mut self.coding {
             coding.striper.announce(blocks());
         }
+    }
+
+    /// The attempt that it writes for.
+    pub fn upload(&self) -> UploadId {
+        self.destination.upload.id
     }
 
     /// Where the next block belongs.
@@ -330,6 +335,7 @@ impl Writer {
         let (is_long, is_full) = (self.size >= SMALL_BYTES, self.room() == 0);
         if let Some(open) = &mut self.open {
             progressed |= open.drive(|| is_long && (is_full || is_waiting()), context)?;
+            self.live.iter_mut().for_each(|live| live.check(open, context));
         }
         if self.coding.is_some() {
             progressed |= self.drive_coding(context)?;

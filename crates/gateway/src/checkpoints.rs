@@ -8,16 +8,17 @@ use std::future::{pending, poll_fn};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use keelhaul_catalog::{Checkpoint, Error as CatalogError, Interruption, Live, Write};
 use keelhaul_chunks::{FEWEST_EXTENTS, MAX_EXTENTS, Saved, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Extent;
-use keelhaul_model::object::Progress;
+use keelhaul_model::object::{Progress, Put};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
 use tokio::time::{Instant, sleep_until};
 
 use crate::call::{Call, encode};
+use crate::live::Listing;
 use crate::quotas::{self, Adding};
 use crate::timers::{CHECK_EVERY, SLOW_CLIENT};
 use crate::unnamed::Naming;
@@ -53,8 +54,7 @@ pub(crate) struct Checkpoints<'a> {
     alignment: u16,
     /// The length of the longest layout that has been paid for (P5.l). The slot pays for the first few.
     charged_extents: u16,
-    /// What the next checkpoint tells followers.
-    live: Option<Box<Live>>,
+    listing: Option<Box<Listing>>,
 }
 
 impl<'a> Checkpoints<'a> {
@@ -77,7 +77,7 @@ impl<'a> Checkpoints<'a> {
             has_drained: false,
             alignment,
             charged_extents: saved.layout.extents.len().max(FEWEST_EXTENTS) as u16,
-            live: None,
+            listing: None,
         }
     }
 
@@ -87,28 +87,37 @@ impl<'a> Checkpoints<'a> {
     }
 
     /// Records a live upload's first checkpoint, which may be of no bytes (O-160).
-    pub(crate) async fn go_live(&mut self, live: Live, writer: &mut Writer) -> Result<(), Error> {
+    pub(crate) async fn go_live(&mut self, put: &Put, writer: &mut Writer) -> Result<(), Error> {
         let Saved { sum, layout } = writer.saved().clone();
         let checkpoint = Checkpoint { sum, salt: writer.position().salt, layout };
-        let live = Some(Box::new(Live { unsaved: writer.unsaved().to_vec(), ..live }));
+        let (metadata, unsaved) = (put.metadata.clone(), writer.unsaved().to_vec());
+        let live = Live {
+            writer: put.live,
+            attempt: writer.upload(),
+            metadata,
+            unsaved,
+            ..Live::default()
+        };
         let write = self.write;
-        let record = || write.checkpoint_with(checkpoint.clone(), live.clone());
+        let record = || write.checkpoint_with(checkpoint.clone(), Some(Box::new(live.clone())));
         if !self.call.work(record).await? {
             return Err(held_by_another());
         }
         self.latest = Some(Box::new((checkpoint, Instant::now() + REFRESH_EVERY, None)));
-        (self.live, self.looked_up) = (live, true);
+        (self.listing, self.looked_up) =
+            (Some(Box::new(Listing::new(self.call, put, live)?)), true);
         Ok(())
     }
 
     pub(crate) fn is_live(&self) -> bool {
-        self.live.is_some()
+        self.listing.is_some()
     }
 
     /// Tells a live upload's followers that this attempt has failed (O-167).
     pub(crate) async fn interrupt(&mut self, interruption: Interruption) {
         self.settle().await;
-        if let Some((mut live, latest)) = self.live.take().zip(self.latest.as_deref()) {
+        if let Some((listing, latest)) = self.listing.take().zip(self.latest.as_deref()) {
+            let mut live = Box::new(listing.live);
             (live.interruption, live.revision) = (Some(interruption), live.revision + 1);
             // Failing this, they wait until the checkpoint expires.
             let write = self.write;
@@ -132,7 +141,8 @@ impl<'a> Checkpoints<'a> {
             let naming = earlier.unwrap_or_else(|| self.call.gateway.unnamed.begin());
             self.latest = Some(Box::new((checkpoint, Instant::now(), Some(naming))));
         }
-        if let Some((live, latest)) = self.live.as_mut().zip(self.latest.as_mut())
+        if let Some((Listing { live, .. }, latest)) =
+            self.listing.as_deref_mut().zip(self.latest.as_mut())
             && live.unsaved != writer.unsaved()
         {
             (live.unsaved, live.revision) = (writer.unsaved().to_vec(), live.revision + 1);
@@ -158,7 +168,14 @@ impl<'a> Checkpoints<'a> {
             let due = self.latest.as_deref().map(|(_, due, _)| *due).or(self.reserve_at);
             let Some(due) = due else { return pending().await };
             if due > Instant::now() {
-                sleep_until(due).await;
+                let challenged = self.listing.as_ref().map(|it| Box::pin(it.challenged.notified()));
+                tokio::select! {
+                    biased;
+                    Some(()) = OptionFuture::from(challenged) => {}
+                    () = sleep_until(due) => {}
+                }
+                // The wait for memory may be cancelled.
+                self.latest.iter_mut().for_each(|latest| latest.1 = Instant::now());
             }
         }
         let Some((latest, due, naming)) = self.latest.as_deref_mut() else {
@@ -170,8 +187,8 @@ impl<'a> Checkpoints<'a> {
                 // First, so that whoever settles the recording does not wait for memory.
                 let charge = self.call.charge_work().await;
                 *due = Instant::now() + REFRESH_EVERY;
-                let recording =
-                    record(self.write, latest.clone(), self.live.clone(), !self.looked_up);
+                let live = self.listing.as_ref().map(|it| Box::new(it.live.clone()));
+                let recording = record(self.write, latest.clone(), live, !self.looked_up);
                 let naming = naming.take();
                 idle.insert(Box::pin(recording.inspect(|_| drop(charge)).map(|it| (it, naming))))
             }
@@ -185,14 +202,18 @@ impl<'a> Checkpoints<'a> {
                 let stripe_bytes = self.call.gateway.storage.stripe_bytes();
                 self.call.stream.send_note(encode(&Progress { size, checksum, stripe_bytes }));
             }
-            Ok(None) if self.wanted == 0 && self.live.is_none() => {}
+            Ok(None) if self.wanted == 0 && self.listing.is_none() => {}
             Ok(None) => return Err(held_by_another()),
             Err(error) => {
                 let error = Error::from(error);
-                if error.outcome() == Outcome::Failed || error.kind == ErrorKind::Superseded {
+                // Another gateway may reach the shard, so those who wait for this must not wait here.
+                let is_awaited = covered.is_some() && (self.listing.is_some() || self.wanted > 0);
+                if is_awaited
+                    || error.outcome() == Outcome::Failed
+                    || error.kind == ErrorKind::Superseded
+                {
                     return Err(error);
                 }
-
                 tracing::debug!(%error, "could not record a checkpoint");
                 *due = Instant::now() + CHECK_EVERY;
                 *naming = covered.or(naming.take());

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_catalog::{BucketName, Followable, LiveState, LiveUpload, Waiter};
+use keelhaul_catalog::{BucketName, Followable, LiveState, LiveUpload, NotFollowable, Waiter};
 use keelhaul_chunks::Tail;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
@@ -28,6 +28,10 @@ use crate::{clock, validate, wait};
 /// How soon a follower asks again for bytes of an open chunk that no node could give, unless there are
 /// news first. Shorter costs more reads while an upload is moving to another gateway.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// How long a new follower waits for an upload to answer a challenge. Longer bears a slower gateway, and
+/// keeps followers waiting for longer when a dead writer is replaced.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
@@ -80,17 +84,23 @@ async fn find(
 ) -> Result<Followable, Error> {
     let until = wait::end_of_wait(call, follow.wait_ms)?;
     let (_charge, mut waiter) = (call.charge(2 * Waiter::BYTES)?, Waiter::default());
+    let mut answer_by = None;
     loop {
         let (is_last, waiting) = (Instant::now() >= until, &mut waiter);
+        let awaits_answers = answer_by.is_none_or(|it| Instant::now() < it);
         let read = || async move {
-            let date_ms = clock::date_ms(&call.gateway.maps);
-            call.catalog().objects().followable((bucket, &follow.name), date_ms, waiting).await
+            let (name, date_ms) = ((bucket, &follow.name[..]), clock::date_ms(&call.gateway.maps));
+            call.catalog().objects().followable(name, date_ms, awaits_answers, waiting).await
         };
-        match call.work(read).await? {
-            Some(found) => return Ok(found),
-            None if is_last => return Err(ErrorKind::NotFound.into()),
-            None => wait::park(call, until, waiter.changed()).await?,
-        }
+        let until = match call.work(read).await? {
+            Ok(found) => return Ok(found),
+            Err(NotFollowable::Challenged) => {
+                *answer_by.get_or_insert(Instant::now() + ANSWER_WITHIN)
+            }
+            Err(NotFollowable::Absent) if is_last => return Err(ErrorKind::NotFound.into()),
+            Err(NotFollowable::Absent) => until,
+        };
+        wait::park(call, until, waiter.changed()).await?;
     }
 }
 

@@ -24,6 +24,7 @@ mod cpu_queue;
 mod follow;
 mod get;
 mod live;
+mod lost;
 mod memory;
 mod metrics;
 mod multipart;

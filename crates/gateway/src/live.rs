@@ -1,27 +1,34 @@
 //! What a live upload has that other uploads do not (O-160 to O-162).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use keelhaul_catalog::{Interruption, Live};
+use keelhaul_catalog::{BucketName, Interruption, Live, Waiter};
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::object::Put;
 use keelhaul_model::{BLOCK_SIZE, Error, Outcome};
 use keelhaul_mux::Block;
+use keelhaul_mux::task::{Task, spawn_on};
+use keelhaul_node::token::Verb;
 use prost::Message;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use crate::call::Call;
+use crate::timers::CHECK_EVERY;
 use crate::{clock, validate};
 
-/// The latest preview and the one that is being sent, and the requests that carry it.
-const LIVE_BYTES: usize = 2 * BLOCK_SIZE + (8 << 10);
+/// The latest preview and the one that is being sent, the requests that carry it, and the watch for rivals.
+const LIVE_BYTES: usize = 2 * BLOCK_SIZE + (16 << 10);
 
-/// How long followers wait for a writer that is expected to resume. It is a client's usual timeout.
-/// Longer outlasts longer outages, and tells followers later of a writer that has died.
+/// For so long, new followers are given an upload whose writer is expected to resume. It is a client's usual
+/// timeout. Longer outlasts longer outages, and hides the old object for longer behind a writer that has died.
 const RESUME_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The same for one that has cancelled. It may only be moving to another gateway.
+/// How long followers wait for a writer that has cancelled. It may only be moving to another gateway.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Checks a put that may be live, and charges for what it will then hold.
@@ -33,8 +40,38 @@ pub(crate) fn admit(call: Call<'_>, put: &Put) -> Result<(), Error> {
     }
 }
 
-pub(crate) fn describe(put: &Put) -> Live {
-    Live { writer: put.live, metadata: put.metadata.clone(), ..Live::default() }
+/// What a live upload's checkpoints have besides.
+pub(crate) struct Listing {
+    /// What the next one tells followers.
+    pub(crate) live: Live,
+    /// Says that one is wanted at once, since the upload has been challenged (O-163).
+    pub(crate) challenged: Arc<Notify>,
+    _watching: Task<()>,
+}
+
+impl Listing {
+    pub(crate) fn new(call: Call<'_>, put: &Put, live: Live) -> Result<Self, Error> {
+        let bucket = call.session.object(Verb::Write, &put.bucket, &put.name)?;
+        let [tenant, bucket, name] = [bucket.tenant, bucket.name, &put.name].map(String::from);
+        let (catalog, own) = (call.catalog(), (live.writer, live.attempt));
+        let challenged = Arc::<Notify>::default();
+        let signal = challenged.clone();
+        let watch = async move {
+            let object = (BucketName { tenant: &tenant, name: &bucket }, &name[..]);
+            let mut waiter = Waiter::default();
+            loop {
+                let read =
+                    Box::pin(catalog.objects().is_challenged(object, own, &mut waiter)).await;
+                if matches!(read, Ok(true)) {
+                    signal.notify_one();
+                }
+                if read.is_err() || waiter.changed().await.is_err() {
+                    sleep(CHECK_EVERY).await;
+                }
+            }
+        };
+        Ok(Self { live, challenged, _watching: spawn_on(Handle::current(), watch) })
+    }
 }
 
 /// What followers are told of an attempt that has ended with `error` (O-167).

@@ -16,7 +16,7 @@ use prost::Message;
 
 use crate::call::{Answer, Call, encode};
 use crate::quotas::{self, Adding};
-use crate::{body, validate};
+use crate::{body, lost, validate};
 
 /// The memory that a part may take while it is read: the longest layout, raw and decoded.
 const PART_BYTES: u64 = 12 << 10;
@@ -56,7 +56,7 @@ pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
     let working_memory = || async { call.charge(u64::from(limit + 1) * PART_BYTES) };
     body::send_list(call, working_memory, limit as usize * PART_INFO_BYTES, |bytes| async move {
         let limit = limit.min((bytes / PART_INFO_BYTES) as u32);
-        Ok(call.catalog().multiparts().list_parts(upload, list.after, limit).await?.encode_to_vec())
+        Ok(lost::whole_parts(call, upload, list.after, limit).await?.encode_to_vec())
     })
     .await
 }
@@ -144,6 +144,10 @@ async fn join(
         for part in parts.into_iter().filter(|part| wanted.contains(part.info.number)) {
             sum = sum.then(BodySum { size: part.info.size, checksum: part.info.checksum });
             missing -= 1;
+            if lost::has_known_holes(call, &part.layout).await {
+                let reason = format!("storage has lost part {}; send it again", part.info.number);
+                return Err(Error::new(ErrorKind::PartMismatch, reason));
+            }
             joiner.push(part.layout).await?;
         }
     }

@@ -27,7 +27,7 @@ use crate::memory::WORK_BYTES;
 use crate::quotas::{self, Adding};
 use crate::timers::PEER_TIMEOUT;
 use crate::unnamed::Naming;
-use crate::validate;
+use crate::{lost, validate};
 
 /// How long a body's last blocks wait for the end mark, so that they can travel with the seal.
 /// The upload could not end sooner anyway, and without this a small one from a slow source costs a
@@ -52,7 +52,7 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
     let mut intake = Intake { call, declared: put.size, next: writer.position(), blocks, previews };
     let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
     if put.live != 0 {
-        Box::pin(checkpoints.go_live(live::describe(&put), &mut writer)).await?;
+        Box::pin(checkpoints.go_live(&put, &mut writer)).await?;
     }
     // Encoded, it is one allocation in place of four.
     let metadata = put.metadata.take().map(|it| it.encode_to_vec().into_boxed_slice());
@@ -72,7 +72,14 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
             let metadata = metadata.map_err(validate::undecodable)?;
             let (layout, ()) =
                 tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
-            Ok((work, Body { sum, layout: layout?, metadata, tag, copied_from: 0 }))
+            let layout = layout?;
+            if lost::has_known_holes(call, &layout).await {
+                return Err(Error::new(
+                    ErrorKind::Unavailable,
+                    "storage has lost part of the body",
+                ));
+            }
+            Ok((work, Body { sum, layout, metadata, tag, copied_from: 0 }))
         };
         let stored = stored.await;
         let answer = match stored {
@@ -134,7 +141,12 @@ async fn start(call: Call<'_>, put: &Put, is_slow: bool) -> Result<(Write, Start
         write.start_over().await?;
     }
     if put.resume {
-        match write.resume().await? {
+        let Some(resume) = Box::pin(lost::resume_unless_lost(call, &write)).await? else {
+            // To throw the checkpoint away fences its holder, so that takes a new attempt.
+            let afresh = Box::new(Put { start_over: true, ..put.clone() });
+            return Box::pin(start(call, &afresh, is_slow)).await;
+        };
+        match resume {
             Resume::Afresh => {}
             Resume::From(checkpoint) => {
                 salt = checkpoint.salt;

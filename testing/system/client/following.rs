@@ -1,18 +1,20 @@
 //! Live uploads and their followers, through the library.
 
 use std::io;
+use std::io::Write as _;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_client::{
-    BLOCK_SIZE, Client, Condition, ErrorKind, Follow, FollowOptions, Pages, PutOptions, Source,
-    Upload,
+    BLOCK_SIZE, Client, Condition, Config, ErrorKind, Follow, FollowOptions, Pages, PutOptions,
+    Source, Upload,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, client_at, connect, keyed};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{Cluster, MIB, random_bytes};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Only a test that is failing waits for so long. It is less than the age at which a chunk is sealed.
 const LONG: Duration = Duration::from_secs(50);
@@ -135,6 +137,134 @@ async fn l_b_a_follow_keeps_to_its_upload_and_fails_unless_that_is_committed() {
     assert_eq!(read_rest(&mut dropped, &body).await, Err(ErrorKind::UploadAborted));
     let again = farm.client.follow(BUCKET, "dropped", FollowOptions::default()).await;
     assert_eq!(again.unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+/// Begins a live upload of "a", and returns when it can be followed.
+async fn begin(client: &Client, body: &'static [u8]) -> Upload {
+    let mut upload = client.upload(BUCKET, "a", None, live());
+    upload.write(body).await.unwrap();
+    follow(client, "a", 0).await;
+    eventually("it has begun", async || first_followed(client).await == body).await;
+    upload
+}
+
+async fn first_followed(client: &Client) -> Vec<u8> {
+    let mut follow = client.follow(BUCKET, "a", FollowOptions::default()).await.unwrap();
+    timeout(LONG, follow.next()).await.unwrap().unwrap().unwrap().to_vec()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_163_a_rival_that_has_ended_does_not_hide_a_live_upload() {
+    let farm = Farm::single().await;
+    let client = &farm.client;
+    farm.put("a", &Bytes::from("old")).await;
+    let _first = begin(client, b"first").await;
+    let second = begin(client, b"second").await;
+
+    let if_absent = PutOptions { condition: Some(Condition::Absent), ..live() };
+    client.put(BUCKET, "a", Bytes::from("refused"), if_absent).await.unwrap_err();
+    assert_eq!(first_followed(client).await, b"second");
+    second.finish().await.unwrap();
+    assert_eq!(first_followed(client).await, b"first");
+
+    // They are more than a roster holds.
+    for _ in 0..20 {
+        drop(begin(client, b"dropped").await);
+        let is_back = async || {
+            let first = timeout(Duration::from_millis(200), first_followed(client)).await;
+            first.is_ok_and(|it| it == b"first")
+        };
+        timeout(LONG, eventually("the first is followed", is_back)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_163_a_writer_that_died_with_its_gateway_does_not_hide_its_replacement() {
+    let farm = Farm::replicated(|config| config.connections = 1).await;
+    let dead = begin(&farm.client, b"dead").await;
+    let gateway = farm.log.gateway_at(0);
+    farm.cluster.pause(&gateway);
+    drop(dead);
+    farm.cluster.kill(&gateway);
+    farm.client.put(BUCKET, "a", Bytes::from("again"), live()).await.unwrap();
+    assert_eq!(first_followed(&farm.client).await, b"again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_a_flushed_bytes_can_be_followed_after_storage_restarts_beside_a_resting_writer() {
+    let farm = Farm::replicated(|_| {}).await;
+    // This one would not ask for a checkpoint by itself.
+    let config = Config::load(farm.cluster.client_config()).unwrap();
+    let writer = Client::builder(config).release_stalled_after(10 * LONG).build().unwrap();
+    let (body, mut upload) = (random_bytes(1, 40_000), writer.upload(BUCKET, "a", None, live()));
+    let mut early = follow(&farm.client, "a", 0).await;
+    pass(&mut upload, &mut early, &body, 0, body.len()).await;
+    let soon = tokio::time::Instant::now() + LONG;
+    farm.cluster.names("storage").iter().for_each(|node| farm.cluster.restart(node));
+
+    let mut late = follow(&farm.client, "a", 0).await;
+    tokio::time::timeout_at(soon, read_to(&mut late, &body, body.len())).await.unwrap();
+    let version = upload.finish().await.unwrap().version;
+    for follow in [&mut early, &mut late] {
+        assert_eq!(read_rest(follow, &body).await, Ok(version));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_163_a_dead_writer_does_not_hide_an_object_that_was_saved_after_it_began() {
+    let farm = Farm::single().await;
+    let mut writer = spawn_writer(&farm).await;
+    farm.client.put(BUCKET, "a", Bytes::from("saved"), live()).await.unwrap();
+    writer.kill().and_then(|()| writer.wait()).unwrap();
+    // Its gateway records the interruption meanwhile.
+    sleep(Duration::from_secs(2)).await;
+    let is_followed = async || {
+        let follow = farm.client.follow(BUCKET, "a", FollowOptions::default()).await;
+        let first = timeout(Duration::from_secs(1), follow.unwrap().next()).await;
+        matches!(first, Ok(Ok(Some(block))) if *block == *b"saved")
+    };
+    // Any upload is passed over 30 s after its writer was lost.
+    timeout(Duration::from_secs(25), eventually("it is followed", is_followed)).await.unwrap();
+}
+
+/// A process that has begun a live upload of "a", and waits for more.
+async fn spawn_writer(farm: &Farm) -> Child {
+    let mut command = farm.cluster.command();
+    command.args(["cp", "--live", "-", &format!("kh://{BUCKET}/a")]).stdin(Stdio::piped());
+    let writer = command.spawn().unwrap();
+    writer.stdin.as_ref().unwrap().write_all(b"live").unwrap();
+    follow(&farm.client, "a", 0).await.next().await.unwrap();
+    writer
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_c_a_follow_waits_for_as_long_as_its_writer_can_resume() {
+    let farm = Farm::single().await;
+    let mut writer = spawn_writer(&farm).await;
+    let mut follow = follow(&farm.client, "a", 0).await;
+    let pid = writer.id().to_string();
+    let signal = |name: &str| Command::new("kill").args([name, &pid]).status().unwrap();
+    signal("-STOP");
+    sleep(Duration::from_secs(48)).await;
+    signal("-CONT");
+    assert!(writer.wait().unwrap().success());
+    read_rest(&mut follow, b"live").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_a_flushed_bytes_can_be_followed_after_all_their_nodes_have_been_drained() {
+    let farm = Farm::replicated(|_| {}).await;
+    let config = Config::load(farm.cluster.client_config()).unwrap();
+    let writer = Client::builder(config).release_stalled_after(10 * LONG).build().unwrap();
+    let (body, mut upload) = (random_bytes(1, 40_000), writer.upload(BUCKET, "a", None, live()));
+    let mut early = follow(&farm.client, "a", 0).await;
+    pass(&mut upload, &mut early, &body, 0, 20_000).await;
+    let (dir, old) = (farm.cluster.dir().to_str().unwrap(), farm.cluster.names("storage"));
+    for _ in 0..3 {
+        farm.cluster.run(&["cluster", "add", dir, "storage", "--no-wait"]);
+    }
+    old.iter().for_each(|node| _ = farm.cluster.run(&["cluster", "drain", dir, node]));
+    pass(&mut upload, &mut early, &body, 20_000, body.len()).await;
 }
 
 /// A file in which whatever has been read is then overwritten.

@@ -8,9 +8,10 @@ use std::process::Child;
 use std::time::Duration;
 
 use futures::StreamExt;
+use keelhaul_client::{CompleteOptions, Key};
 use keelhaul_lab::folders::{copy_disk, put_back};
 use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
-use keelhaul_lab::{Builder, Cluster, MIB, files_under, random_bytes, wait_until};
+use keelhaul_lab::{Builder, Cluster, MIB, damage_every, files_under, random_bytes, wait_until};
 use serde_json::Value;
 
 /// Three storage nodes with some objects that have all their copies, and are not to be lost.
@@ -209,7 +210,21 @@ fn p1_h_a_lost_part_is_named_before_and_after_its_upload_is_completed() {
     wait_lost(&cluster, ["film".to_owned()]);
 
     parts.extend(send(2..=200));
-    cluster.runtime.block_on(upload.complete(&parts, Default::default())).unwrap();
+    send(1..=1);
+    cluster.wait_healthy();
+
+    // Only a loss that is not known yet can be completed.
+    cluster.stop_repair();
+    cluster.kill("storage-0");
+    send(1..=1);
+    cluster.wipe("storage-1");
+    cluster.wipe("storage-2");
+    cluster.launch(&cluster.names("storage"));
+    wait_until("it is completed", || {
+        let options = CompleteOptions { key: Some(Key::new("film")), ..Default::default() };
+        cluster.runtime.block_on(upload.complete(&parts, options)).is_ok()
+    });
+    cluster.start_all();
     let passes = || cluster.keeper_metric("audits_total");
     let before = passes();
     wait_until("a whole audit has seen the object", || passes() >= before + 2.0);
@@ -370,6 +385,23 @@ fn begin_to_remove(cluster: &Harness, count: usize) {
 
 fn is_settled(status: &Value) -> bool {
     status["changes"].as_array().is_some_and(Vec::is_empty)
+}
+
+#[test]
+fn damaged_last_copies_do_not_keep_nodes_that_were_given_up() {
+    let cluster = Harness::start(Cluster::builder().storage(5).set("keeper.dead_after=3s"));
+    let body = random_bytes(7, 2000);
+    for name in numbered("lost", 60) {
+        let put = cluster.client.put(BUCKET, &name, body.clone(), Default::default());
+        cluster.runtime.block_on(put).unwrap();
+    }
+    cluster.wait_healthy();
+    for node in cluster.names("storage") {
+        damage_every(&cluster.node(&node).data_dir, &body[1000..1032]);
+    }
+    (0..2).for_each(|n| cluster.kill(&format!("storage-{n}")));
+    begin_to_remove(&cluster, 2);
+    cluster.wait_status("they have gone", |it| is_settled(it) && it["lost_chunks"] != 0);
 }
 
 #[test]

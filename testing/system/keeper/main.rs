@@ -8,6 +8,7 @@ mod domains;
 mod founding;
 mod late_commits;
 mod losses;
+mod lost_uploads;
 mod mistakes;
 mod placement;
 mod progress;

@@ -1,12 +1,12 @@
 //! Finding a live upload, and what has become of it.
 
 use bytes::Bytes;
-use keelhaul_model::chunk::Layout;
+use keelhaul_model::chunk::{Layout, UploadId};
 
 use super::router::Destination;
 use crate::format::decode_value;
 use crate::format::keys::{self, NamePosition};
-use crate::format::live::{Interruption, Live, LivePointer};
+use crate::format::live::{Interruption, Listed, Live, Roster};
 use crate::format::records::{BucketState, Counter, Progress, Receipt, Record};
 use crate::map::routes::Range;
 use crate::transport::{Query, Work};
@@ -30,6 +30,15 @@ pub enum Followable {
     Object(Box<Object>),
 }
 
+/// Why a new follower of a name has nothing to read yet.
+#[derive(Debug, PartialEq)]
+pub enum NotFollowable {
+    /// It has neither a live upload nor an object.
+    Absent,
+    /// Its live upload has yet to show that it is alive.
+    Challenged,
+}
+
 /// How far a live upload has come.
 #[derive(Debug, PartialEq)]
 pub enum LiveState {
@@ -49,28 +58,55 @@ pub enum LiveState {
 }
 
 impl Objects<'_> {
-    /// The name's live upload or else its object, in one linearizable read. If there is neither, `waiter`
-    /// can wait until there may be one. An upload that nobody is expected to resume by `date_ms` is passed over.
+    /// The name's live upload or else its object, in one linearizable read (O-163). Otherwise, `waiter` can
+    /// wait until there may be one. An upload that nobody is expected to resume by `date_ms` is passed over.
+    /// So is one that has been challenged, unless the caller `awaits_answers`.
     pub async fn followable(
         self,
         (bucket, name): (BucketName<'_>, &str),
         date_ms: u64,
+        awaits_answers: bool,
         waiter: &mut Waiter,
-    ) -> Result<Option<Followable>> {
+    ) -> Result<Result<Followable, NotFollowable>> {
         let keys = |at: &NamePosition| vec![at.live(), at.object()];
         let (generation, values) = self.read_and_watch((bucket, name), keys, 2, waiter).await?;
         let is_awaited = |it: Interruption| {
             it.may_resume && date_ms.abs_diff(it.date_ms) < it.patience_ms.into()
         };
-        if let Some(pointer) = decode_value::<LivePointer>(&values[0])?
-            && pointer.generation == generation
-            && pointer.interruption.is_none_or(is_awaited)
-            && let Ok(key) = pointer.key[..].try_into()
+        let roster = decode_value::<Roster>(&values[0])?.unwrap_or_default();
+        let chosen = (roster.uploads.iter())
+            .filter(|it| it.generation == generation)
+            .filter(|it| match it.interruption {
+                Some(interruption) => is_awaited(interruption) && !it.is_overtaken,
+                None => awaits_answers || !it.is_challenged,
+            })
+            // Of equals, it takes the last.
+            .max_by_key(|it| it.interruption.is_none());
+        if let Some(upload) = chosen
+            && let Ok(key) = upload.key[..].try_into()
         {
-            return Ok(Some(Followable::Upload(LiveUpload { key, id: pointer.id })));
+            return Ok(match upload.is_challenged && upload.interruption.is_none() {
+                false => Ok(Followable::Upload(LiveUpload { key, id: upload.id })),
+                true => Err(NotFollowable::Challenged),
+            });
         }
         let object = values[1].as_ref().map(Object::decode).transpose()?;
-        Ok(object.map(|object| Followable::Object(Box::new(object))))
+        Ok(object.map(|it| Followable::Object(Box::new(it))).ok_or(NotFollowable::Absent))
+    }
+
+    /// Whether this attempt of a live upload must record a checkpoint: to show new followers that it is alive, or
+    /// to learn that another attempt of its own call has taken over. `waiter` can then wait until that may have changed.
+    pub async fn is_challenged(
+        self,
+        (bucket, name): (BucketName<'_>, &str),
+        (writer, attempt): (u64, UploadId),
+        waiter: &mut Waiter,
+    ) -> Result<bool> {
+        let (_, values) =
+            self.read_and_watch((bucket, name), |at| vec![at.live()], 1, waiter).await?;
+        let roster = decode_value::<Roster>(&values[0])?.unwrap_or_default();
+        let is_due = |it: &Listed| it.is_challenged || it.attempt != attempt;
+        Ok(roster.uploads.iter().any(|it| it.writer == writer && is_due(it)))
     }
 
     /// The state of `upload`, in one linearizable read. `waiter` can then wait until it may have changed.

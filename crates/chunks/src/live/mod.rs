@@ -1,5 +1,6 @@
 //! Chunks that are read while they are written. `docs/design/live.md` has the whole path.
 
+mod check;
 mod read;
 mod write;
 

@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{AwaitGrowth, Chunk, Growth, Read};
+use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority};
 use keelhaul_mux::{Account, Block, Credit, Lease, Open};
@@ -42,20 +43,33 @@ impl Tail {
 
     /// Waits until a replica of `chunk` has the byte at `offset`, and says where its bytes end.
     pub async fn grown(&mut self, chunk: &Chunk, offset: u64) -> Result<u64, Error> {
-        let scope = &self.storage.scope.clone().with_priority(Priority::Small);
+        let storage = &self.storage.clone();
         let size = u32::try_from(offset - chunk.origin).unwrap_or(u32::MAX);
-        let wait = AwaitGrowth { id: chunk.id, column: chunk.column_id(), size };
         let ask = |node: Arc<Node>| async move {
+            let mut resting = None;
             loop {
-                let _permit = node.wait_queue.acquire(&scope.context, 1).await;
-                let answer = node.call(scope, Operation::AwaitGrowth(wait), Vec::new()).await?;
-                let grown = Growth::decode(answer).unwrap_or_default().size;
+                let grown = await_growth(storage, &node, chunk, size).await?;
                 if grown > size {
                     return Ok(Some(chunk.origin + u64::from(grown)));
                 }
+                drop(resting.take());
+                resting = Some(node.rest_queue.acquire(&storage.scope.context, 1).await);
             }
         };
-        Ok(self.ask_in_turn(chunk, ask).await?.expect("each replica is asked until it has it"))
+        let mut maps = storage.shared.maps.clone();
+        let epoch_in = |map: &ClusterMap| map.groups.get(chunk.group.index()).map(|it| it.epoch);
+        loop {
+            // The chunk may yet be opened, on other nodes than are asked now.
+            let epoch = epoch_in(&maps.borrow());
+            let moved = async { maps.wait_for(|map| epoch_in(map) != epoch).await.map(drop) };
+            tokio::select! {
+                biased;
+                grown = self.ask_in_turn(chunk, ask) => {
+                    return Ok(grown?.expect("each replica is asked until it has it"));
+                }
+                Ok(()) = moved => {}
+            }
+        }
     }
 
     /// Up to `most` verified blocks of `chunk`, of which the first has the byte at `offset`. Only the
@@ -117,6 +131,21 @@ impl Tail {
             }
         }
     }
+}
+
+/// How much of `chunk` can be read at `node`, once that is more than `size`, or after a second.
+pub(super) async fn await_growth(
+    storage: &StorageClient,
+    node: &Node,
+    chunk: &Chunk,
+    size: u32,
+) -> Result<u32, Error> {
+    let scope = storage.scope.clone().with_priority(Priority::Small);
+    let wait = AwaitGrowth { id: chunk.id, column: chunk.column_id(), size };
+    let _permit = node.wait_queue.acquire(&scope.context, 1).await;
+    let answer = node.call(&scope, Operation::AwaitGrowth(wait), Vec::new()).await?;
+    let garbled = |_| Error::new(ErrorKind::Internal, format!("{} sent a bad answer", node.name));
+    Ok(Growth::decode(answer).map_err(garbled)?.size)
 }
 
 async fn read_from(

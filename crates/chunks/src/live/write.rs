@@ -17,6 +17,7 @@ use keelhaul_model::{BLOCK_SIZE, Error, Priority};
 use keelhaul_mux::Account;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
+use super::check::ReplicaCheck;
 use crate::chunk::{Destination, OpenChunk};
 use crate::client::StorageClient;
 use crate::node::Node;
@@ -30,8 +31,8 @@ pub(crate) struct LiveChunks {
     account: Account,
     /// Never empty. The next block goes to the last.
     unsaved: Vec<Chunk>,
-    /// The last has been opened.
-    is_open: bool,
+    /// There is one if the last has been opened.
+    check: Option<ReplicaCheck>,
     /// The start of the next block, and where that belongs.
     preview: Option<(BlockPosition, Bytes)>,
     /// The last chunk's nodes have been sent it.
@@ -48,10 +49,10 @@ impl LiveChunks {
         account: Account,
         next: BlockPosition,
     ) -> Result<Self, Error> {
-        let (unsaved, is_open, preview, is_sent, sending) = Default::default();
+        let (unsaved, check, preview, is_sent, sending) = Default::default();
         let send_again = Box::pin(sleep(STALL));
         let mut live =
-            Self { destination, account, unsaved, is_open, preview, is_sent, sending, send_again };
+            Self { destination, account, unsaved, check, preview, is_sent, sending, send_again };
         live.plan(next)?;
         Ok(live)
     }
@@ -64,15 +65,24 @@ impl LiveChunks {
     pub(crate) fn plan(&mut self, origin: BlockPosition) -> Result<(), Error> {
         let group = self.destination.storage.topology().choose_group(false)?;
         self.unsaved.push(self.destination.new_chunk(group, Scheme::Copies, origin));
-        (self.is_open, self.is_sent) = (false, false);
+        (self.check, self.is_sent) = (None, false);
         Ok(())
     }
 
     /// Opens the chunk that was planned last.
     pub(crate) fn open(&mut self) -> Result<OpenChunk, Error> {
         let planned = *self.unsaved.last().expect("a chunk is planned from the start");
-        self.is_open = true;
+        self.check = Some(ReplicaCheck::new());
         OpenChunk::live(self.destination.clone(), planned)
+    }
+
+    /// Has the `open` chunk sealed if a replica has lost it. If too few have it for that, the attempt fails,
+    /// and the client sends its bytes again.
+    pub(crate) fn check(&mut self, open: &mut OpenChunk, context: &mut Context<'_>) {
+        let storage = &self.destination.storage;
+        if self.check.as_mut().is_some_and(|it| it.poll_loss(storage, open, context).is_ready()) {
+            open.cut_short();
+        }
     }
 
     /// Forgets the chunks that a checkpoint of `size` bytes covers. None can end within a block.
@@ -114,7 +124,7 @@ impl LiveChunks {
 impl Drop for LiveChunks {
     /// Frees the previews of a chunk that never had a block.
     fn drop(&mut self) {
-        if let Some(chunk) = self.unsaved.last().filter(|_| !self.is_open) {
+        if let Some(chunk) = self.unsaved.last().filter(|_| self.check.is_none()) {
             self.destination.abandon(chunk, nodes_of(&self.destination.storage, chunk).into());
         }
     }

@@ -85,7 +85,9 @@ impl Task {
             }
             if source.interruption != interruption {
                 interruption = source.interruption;
+                // One that may resume can still be saved, until its checkpoint expires.
                 give_up_at = interruption
+                    .filter(|it| !it.may_resume)
                     .map(|it| Instant::now() + Duration::from_millis(it.patience_ms.into()));
             } else if give_up_at.is_some_and(|it| it <= Instant::now()) {
                 return Err(Error::new(ErrorKind::UploadAborted, "its writer has stopped"));

@@ -1,5 +1,7 @@
 //! Live uploads and follows, as they are on the wire.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::checksum::BlockPosition;
@@ -9,6 +11,7 @@ use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{ClientStream, Credit};
 use keelhaul_node::token::{Claims, Verb};
 use prost::Message;
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, HOUR, Plan, TENANT};
 use crate::peer::{BUCKET, MIB, Peer, Upload, kind, put, random_bytes};
@@ -119,4 +122,16 @@ async fn l_d_followers_share_each_read_and_those_that_stall_hold_no_page() {
     upload.end().await.unwrap();
     stalled[0].expect(&body).await;
     stalled[0].stream.answer().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_c_an_attempt_learns_at_once_that_a_stale_one_has_taken_its_checkpoint() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let put = live("a");
+    let current = peer.begin(put.clone()).await;
+    Follower::start(&peer, request("a")).await.unwrap();
+    let _stale = peer.begin(Put { resume: true, ..put }).await;
+    // Its next checkpoint would be due after a minute.
+    let answer = timeout(Duration::from_secs(45), current.stream.answer()).await.unwrap();
+    assert_eq!(answer.map_err(kind), Err(ErrorKind::Superseded));
 }

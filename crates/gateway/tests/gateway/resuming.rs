@@ -9,7 +9,7 @@ use keelhaul_model::chunk::{Chunk, Extent, Layout, UploadId};
 use keelhaul_model::object::range::{Bounded, Kind};
 use keelhaul_model::object::{CheckpointWanted, IdempotencyKey, Progress, Put, PutStart};
 use keelhaul_model::units::Time;
-use keelhaul_model::{BLOCK_SIZE, ErrorKind, now_ms};
+use keelhaul_model::{BLOCK_SIZE, ErrorKind, GroupId, now_ms};
 use prost::Message;
 
 use crate::cluster::{Cluster, Plan, TENANT};
@@ -117,7 +117,7 @@ async fn p1_g_an_object_of_many_chunks_is_read_through_its_manifests() {
     }
 }
 
-/// The first 4 GiB are a checkpoint that no storage node has heard of, so that only the bytes
+/// The first 4 GiB are a checkpoint in a group that the map lacks, so that only the bytes
 /// around the boundary need to be moved.
 #[tokio::test(flavor = "multi_thread")]
 async fn p1_g_offsets_past_4_gib_are_written_resumed_and_read() {
@@ -136,7 +136,8 @@ async fn p1_g_offsets_past_4_gib_are_written_resumed_and_read() {
         retention: None,
         upload: UploadId { started_ms: 1, random: 1 },
     });
-    let extents = vec![Extent { chunk: Some(Chunk::default()), depth: 1, span: start }];
+    let chunk = Some(Chunk { group: GroupId(9999), ..Chunk::default() });
+    let extents = vec![Extent { chunk, depth: 1, span: start }];
     let layout = Layout { extents, ..Layout::default() };
     let prefix = Checkpoint { sum: BodySum { size: start, checksum: 7 }, salt: 9, layout };
     assert!(earlier.await.unwrap().checkpoint(prefix).await.unwrap());

@@ -85,7 +85,7 @@ pub enum Space {
     Receipt = b'r',
     /// Suffix: the digest of the idempotency key.
     Checkpoint = b'c',
-    /// Which of a name's checkpoints new followers are to read.
+    /// Which of a name's checkpoints are of live uploads.
     Live = b'l',
     /// Suffix: the multipart upload's id.
     Multipart = b'm',

@@ -46,9 +46,17 @@ pub struct Interruption {
     pub may_resume: bool,
 }
 
-/// The live upload that a name's new followers get. It exists only while that one's checkpoint does.
+/// The live uploads of one name, in the order in which they began. There is no such record while there are none.
 #[derive(Clone, PartialEq, Message)]
-pub struct LivePointer {
+pub struct Roster {
+    #[prost(message, repeated, tag = "5")]
+    pub uploads: Vec<Listed>,
+}
+
+/// A live upload in its name's roster. It is there only while it has a checkpoint.
+#[derive(Clone, PartialEq, Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub struct Listed {
     /// The digest of its idempotency key.
     #[prost(bytes = "bytes", tag = "1")]
     pub key: Bytes,
@@ -59,4 +67,15 @@ pub struct LivePointer {
     pub generation: u64,
     #[prost(message, optional, tag = "4")]
     pub interruption: Option<Interruption>,
+    /// Since its last checkpoint, a rival has begun or ended, or the name has been written.
+    #[prost(bool, tag = "5")]
+    pub is_challenged: bool,
+    /// The name has been written since it began.
+    #[prost(bool, tag = "6")]
+    pub is_overtaken: bool,
+    /// These two are as in its checkpoint too.
+    #[prost(fixed64, tag = "7")]
+    pub writer: u64,
+    #[prost(message, required, tag = "8")]
+    pub attempt: UploadId,
 }

@@ -75,7 +75,13 @@ pub(super) fn save(
 pub(super) fn expire(view: &mut View<'_>, seen: &ExpireCheckpoint) -> Result<Reply> {
     match view.get::<Progress>(&seen.position.checkpoint(&seen.digest))? {
         Some(now) if (now.holder, now.stamp_ms) == (seen.holder, seen.stamp_ms) => {
+            let writer = now.live.as_ref().map(|live| live.writer);
             give_up(view, &seen.position, &seen.digest, now)?;
+            // Its followers are about to hear that it will not be saved, so that call may not begin again.
+            if let Some(live_id) = writer {
+                let reservation = Receipt { live_id, ..Receipt::reservation(view.stamp_ms()) };
+                view.put(seen.position.receipt(&seen.digest), &reservation);
+            }
             Ok(Reply::DONE)
         }
         _ => Ok(Reply::DECLINED),

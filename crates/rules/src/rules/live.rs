@@ -3,15 +3,22 @@
 //! Calls that share an idempotency key share a checkpoint, and may have different bytes. So a
 //! follower keeps to one [`Live::id`](crate::format::live::Live::id), which lasts only as long as the
 //! checkpoint stays with one writer.
+//!
+//! Calls with different keys are rivals. A rival is often the replacement of a writer that has died with
+//! its gateway, which nobody has recorded. So it *challenges* the others, as does any write of the name,
+//! and those that are alive answer with a checkpoint (O-163).
 
 use bytes::Bytes;
 
 use super::view::View;
-use crate::Result;
 use crate::format::commands::Intent;
 use crate::format::keys::NamePosition;
-use crate::format::live::LivePointer;
-use crate::format::records::Progress;
+use crate::format::live::{Listed, Roster};
+use crate::format::records::{Progress, Receipt};
+use crate::{Error, Result};
+
+/// More lets more rivals be found, and makes each one's start and end cost more checkpoints.
+const MAX_LISTED: usize = 16;
 
 /// Whether `next` has been overtaken by `old`, which the same attempt holds.
 pub(super) fn is_later(old: &Progress, next: &Progress) -> bool {
@@ -31,22 +38,37 @@ pub(super) fn publish(
         return old.map_or(Ok(()), |old| withdraw(view, at, &digest, old));
     };
     let earlier = old.and_then(|old| old.live.as_ref()).filter(|old| old.writer == live.writer);
+    let has_expired = |reservation: Receipt| reservation.live_id == live.writer;
+    if earlier.is_none() && view.get(&at.receipt(&digest))?.is_some_and(has_expired) {
+        return Err(Error::UploadNotFound);
+    }
     live.id = earlier.map_or(next.holder.random.max(1), |earlier| earlier.id);
     live.attempt = next.holder;
-    let pointer = LivePointer {
+    let own = Listed {
         key: Bytes::copy_from_slice(&digest),
         id: live.id,
         generation: next.generation,
         interruption: live.interruption,
+        writer: live.writer,
+        attempt: live.attempt,
+        ..Listed::default()
     };
-    let gives_way = |other: LivePointer| match other.key == pointer.key {
-        true => other != pointer,
-        false => earlier.is_none() || other.interruption.is_some() && live.interruption.is_none(),
-    };
-    if view.get(&at.live())?.is_none_or(gives_way) {
-        view.put(at.live(), &pointer);
-    }
-    Ok(())
+    edit_roster(view, at, |uploads| {
+        if earlier.is_none() {
+            uploads.retain(|it| it.key != own.key);
+            if uploads.len() >= MAX_LISTED {
+                let stopped = uploads.iter().position(|it| it.interruption.is_some());
+                let silent = uploads.iter().position(|it| it.is_challenged);
+                uploads.remove(stopped.or(silent).unwrap_or(0));
+            }
+            challenge(uploads);
+            uploads.push(own);
+        } else if let Some(listed) = uploads.iter_mut().find(|it| it.key == own.key) {
+            *listed = Listed { is_overtaken: listed.is_overtaken, ..own };
+        } else if uploads.len() < MAX_LISTED {
+            uploads.insert(0, own);
+        }
+    })
 }
 
 /// Must go with removing `progress`, or replacing it by a checkpoint that is not live.
@@ -56,10 +78,42 @@ pub(super) fn withdraw(
     digest: &[u8],
     progress: &Progress,
 ) -> Result<()> {
-    if progress.live.is_some()
-        && view.get::<LivePointer>(&at.live())?.is_some_and(|pointer| pointer.key == digest)
-    {
-        view.remove(at.live());
+    if progress.live.is_none() {
+        return Ok(());
+    }
+    edit_roster(view, at, |uploads| {
+        uploads.retain(|it| it.key != digest);
+        challenge(uploads);
+    })
+}
+
+/// Must go with any change of the name's current version. A rule does not read its own changes, so this
+/// comes after a withdrawal, and repeats it.
+pub(super) fn overtake(view: &mut View<'_>, intent: &Intent) -> Result<()> {
+    edit_roster(view, &intent.position, |uploads| {
+        uploads.retain(|it| *it.key != intent.key.digest());
+        uploads.iter_mut().for_each(|upload| upload.is_overtaken = true);
+        challenge(uploads);
+    })
+}
+
+fn challenge(uploads: &mut [Listed]) {
+    uploads.iter_mut().for_each(|upload| upload.is_challenged = true);
+}
+
+/// It writes only a change, since each write wakes those who watch the roster.
+fn edit_roster(
+    view: &mut View<'_>,
+    at: &NamePosition,
+    edit: impl FnOnce(&mut Vec<Listed>),
+) -> Result<()> {
+    let old = view.get::<Roster>(&at.live())?;
+    let mut roster = old.clone().unwrap_or_default();
+    edit(&mut roster.uploads);
+    match Some(roster).filter(|it| !it.uploads.is_empty()) {
+        new if new == old => {}
+        Some(roster) => view.put(at.live(), &roster),
+        None => view.remove(at.live()),
     }
     Ok(())
 }

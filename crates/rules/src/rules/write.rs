@@ -148,6 +148,9 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
             checkpoints::evict(view, &intent.position, progress);
         }
     }
+    if view.has_put_in(Space::Object) || had_record && state.record.is_none() {
+        live::overtake(view, &intent)?;
+    }
     Ok(Reply::Decided(receipt))
 }
 

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_catalog::Catalog;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{LinkHello, Request};
+use keelhaul_model::chunk::{Found, LinkHello, Request};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::{MAX_LINK_STREAMS, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority, time_left};
@@ -181,6 +181,10 @@ impl StorageService {
             Operation::Abandon(abandon) => {
                 self.store.abandon_for_good(Draft::by_writer(abandon.id.try_into()?));
                 Ok(())
+            }
+            Operation::Find(find) if caller.role == Role::Gateway => {
+                let held = self.store.upkeep().find(&find.chunks);
+                return Ok(Found { held }.encode_to_vec().into());
             }
             // Boxed, so that appends and reads do not carry these larger futures.
             operation if caller.role == Role::Keeper => {

@@ -22,6 +22,8 @@ use super::heap::{Heap, HeapSlot};
 const BUDGET_PARTS: u64 = 6;
 /// It is charged in steps of this part of its share. It keeps the first, so few appends touch the budget.
 const STEPS: u64 = 16;
+/// Previews may take so many of them, and one more.
+const PREVIEW_STEPS: u64 = 6;
 /// For a chunk's entry, in a hash table that may be under half full.
 const ENTRY_BYTES: u64 = 256;
 /// An abandon is remembered until at least this many more have come, or fewer with a small budget.
@@ -121,6 +123,7 @@ impl Table {
     fn remove(&mut self, draft: Draft) -> Option<OpenChunk> {
         let chunk = self.chunks.remove(&draft)?;
         self.memory.give_back(chunk.tenant, chunk_bytes(chunk.places) + chunk.preview_bytes());
+        self.memory.preview_bytes -= chunk.preview_bytes();
         Some(chunk)
     }
 }
@@ -133,6 +136,8 @@ struct Memory {
     _fixed: Charge,
     further_steps: Vec<Charge>,
     bytes: u64,
+    /// Those of them that are in previews.
+    preview_bytes: u64,
     by_tenant: FxHashMap<Tenant, u64>,
 }
 
@@ -151,6 +156,22 @@ impl Memory {
         }
         self.bytes = all;
         *self.by_tenant.entry(tenant).or_default() += bytes;
+        Ok(())
+    }
+
+    /// No seal frees a preview that has no block before it. So previews alone may never crowd the table, and the
+    /// last of their share goes only to a tenant that holds little.
+    fn resize_preview(&mut self, tenant: Tenant, old: u64, new: u64) -> Result<(), Error> {
+        let all = self.preview_bytes + new - old;
+        let holds_little = self.by_tenant.get(&tenant).is_none_or(|own| *own < self.step_bytes);
+        if new <= old {
+            self.give_back(tenant, old - new);
+        } else if all > (PREVIEW_STEPS + u64::from(holds_little)) * self.step_bytes {
+            return Err(Error::Busy("there is no memory for previews"));
+        } else {
+            self.take(tenant, new - old, false)?;
+        }
+        self.preview_bytes = all;
         Ok(())
     }
 
@@ -203,6 +224,7 @@ impl OpenChunks {
             _fixed: fixed.ok_or(io::ErrorKind::OutOfMemory)?,
             further_steps: Vec::new(),
             bytes: 0,
+            preview_bytes: 0,
             by_tenant: FxHashMap::default(),
         };
         let (chunks, abandoned) = Default::default();
@@ -262,11 +284,11 @@ impl OpenChunks {
     ) -> Result<(), Error> {
         let table = &mut *self.table.lock();
         let chunk = table.reserve(draft, tenant, position, 0)?;
-        match (&chunk.preview, chunk.tenant) {
-            (Some(old), _) if old.end() >= preview.end() => return Ok(()),
-            (Some(_), _) => {}
-            (None, tenant) => table.memory.take(tenant, BLOCK_SIZE as u64, true)?,
+        if chunk.preview.as_ref().is_some_and(|old| old.end() >= preview.end()) {
+            return Ok(());
         }
+        let (tenant, old) = (chunk.tenant, chunk.preview_bytes());
+        table.memory.resize_preview(tenant, old, preview.bytes.len() as u64)?;
         table.chunks.entry(draft).and_modify(|chunk| chunk.preview = Some(Arc::new(preview)));
         Ok(())
     }
@@ -348,7 +370,7 @@ impl OpenChunk {
     }
 
     fn preview_bytes(&self) -> u64 {
-        self.preview.as_ref().map_or(0, |_| BLOCK_SIZE as u64)
+        self.preview.as_ref().map_or(0, |it| it.bytes.len() as u64)
     }
 
     fn slots(&self) -> impl Iterator<Item = HeapSlot> {

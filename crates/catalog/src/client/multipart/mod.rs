@@ -196,6 +196,16 @@ impl Multiparts<'_> {
         after: u32,
         limit: u32,
     ) -> Result<PartPage> {
+        Ok(self.list_parts_and_layouts(upload, after, limit).await?.0)
+    }
+
+    /// The same, with where each part's bytes are.
+    pub async fn list_parts_and_layouts(
+        self,
+        upload: MultipartName<'_>,
+        after: u32,
+        limit: u32,
+    ) -> Result<(PartPage, Vec<Layout>)> {
         let (position, record) = self.open(upload).await?;
         let limit = limit.min(MAX_LIST_PARTS);
         let mut parts = Vec::new();
@@ -204,11 +214,11 @@ impl Multiparts<'_> {
             // Parts are cleared only after their upload has ended, so none was missed.
             self.open(upload).await?;
         }
-        Ok(PartPage {
-            upload: Some(list::describe(upload.name.to_owned(), record)),
-            more: parts.len() > limit as usize,
-            parts: parts.into_iter().take(limit as usize).map(|part| part.info).collect(),
-        })
+        let more = parts.len() > limit as usize;
+        let (parts, layouts) =
+            parts.into_iter().take(limit as usize).map(|it| (it.info, it.layout)).unzip();
+        let upload = Some(list::describe(upload.name.to_owned(), record));
+        Ok((PartPage { upload, more, parts }, layouts))
     }
 
     /// One page of a bucket's uploads that have not ended.

@@ -337,3 +337,30 @@ async fn p1_e_a_disk_with_no_free_block_keeps_its_first_notes() {
     }
     assert_eq!(cut_power(&disk, store).upkeep().status().notes.len(), 1000);
 }
+
+#[tokio::test]
+async fn deleting_one_chunk_in_eight_frees_memory_of_the_index() {
+    let (_disk, store) = fresh();
+    let samples = Vec::from_iter((0..2000).map(|number| Sample::new(number, 1)));
+    for sample in &samples {
+        sample.put(&store, Epoch(1)).await.unwrap();
+    }
+    let before = store.core.index.read().bytes();
+    for sample in samples.iter().step_by(8) {
+        sample.remove(&store).await.unwrap();
+    }
+    assert!(store.core.index.read().bytes() < before - before / 16);
+}
+
+#[test]
+fn p5_g_previews_leave_room_for_the_chunks_of_other_uploads() {
+    let table = OpenChunks::new(&Budget::new(32 << 20)).unwrap();
+    let tenant = RequestContext::default().tenant;
+    for sample in (1..1000).map(|number| Sample::new(number, 0)) {
+        let preview = open::Preview { number: 0, checksum: 0, bytes: [0; 16_000].into() };
+        _ = table.set_preview(sample.draft(), tenant, sample.label.position, preview);
+    }
+    let other = Sample::new(0, 0);
+    table.reserve(other.draft(), tenant, other.label.position, 16).unwrap();
+    assert!(!table.is_crowded());
+}

@@ -1,0 +1,68 @@
+//! Finding out that a replica has lost a live upload's open chunk.
+//!
+//! A node that restarts between two appends refuses neither. Other uploads learn of it at the seal, but
+//! followers need the bytes before then.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use futures::StreamExt;
+use futures::future::{self, BoxFuture};
+use futures::stream::FuturesUnordered;
+use keelhaul_model::chunk::Chunk;
+use keelhaul_model::cluster::Group;
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::read::await_growth;
+use crate::chunk::OpenChunk;
+use crate::client::StorageClient;
+use crate::node::Node;
+use crate::timers::STALL;
+
+pub(super) struct ReplicaCheck {
+    due: Pin<Box<Sleep>>,
+    asking: Option<BoxFuture<'static, bool>>,
+}
+
+impl ReplicaCheck {
+    pub(super) fn new() -> Self {
+        Self { due: Box::pin(sleep(STALL)), asking: None }
+    }
+
+    /// Ready when a replica cannot show all that it has taken, or has left the group.
+    pub(super) fn poll_loss(
+        &mut self,
+        storage: &StorageClient,
+        open: &OpenChunk,
+        context: &mut Context<'_>,
+    ) -> Poll<()> {
+        loop {
+            if let Some(asking) = &mut self.asking {
+                let all_have_it = ready!(asking.as_mut().poll(context));
+                self.asking = None;
+                if !all_have_it {
+                    return Poll::Ready(());
+                }
+            }
+            ready!(self.due.as_mut().poll(context));
+            // Otherwise the end of an append wakes the writer.
+            let Some((nodes, chunk)) = open.taken() else { return Poll::Pending };
+            self.due.as_mut().reset(Instant::now() + STALL);
+            self.asking = Some(Box::pin(all_have(storage.clone(), nodes.into(), chunk)));
+        }
+    }
+}
+
+async fn all_have(storage: StorageClient, nodes: Vec<Arc<Node>>, chunk: Chunk) -> bool {
+    // Followers ask only the group's present nodes, and a move copies no open chunk.
+    let are_members = |group: &Group| nodes.iter().all(|node| group.members.contains(&node.id));
+    if !storage.topology().group(chunk.group).is_ok_and(are_members) {
+        return false;
+    }
+    let sizes = FuturesUnordered::new();
+    for node in &nodes {
+        sizes.push(await_growth(&storage, node, &chunk, 0));
+    }
+    sizes.all(|growth| future::ready(growth.is_ok_and(|size| size >= chunk.size))).await
+}
