@@ -46,10 +46,15 @@ fn find_dropped(command: &Command, found: &mut Vec<String>, tried: &mut usize) {
             if lacked_anyway.as_ref().is_some_and(|it| it.contains(&lacked)) {
                 continue;
             }
-            for &second in flags.iter().filter(|it| !lacked.contains(&it.to_string())) {
+            // The flag that frees it may itself require a third.
+            let others = flags.iter().copied().filter(|it| !lacked.contains(&it.to_string()));
+            for (second, third) in others.clone().flat_map(|a| others.clone().map(move |b| (a, b)))
+            {
+                let mut line = [&base[..], &[first, second, third]].concat();
+                line.dedup();
                 *tried += 1;
-                if parse(&mut command, &[&base[..], &[first, second]].concat()).is_ok() {
-                    found.push(format!("{command} {first} {second} lacks {lacked}"));
+                if parse(&mut command, &line).is_ok() {
+                    found.push(format!("{command} {first} {second} {third} lacks {lacked}"));
                 }
             }
         }
@@ -60,5 +65,5 @@ fn find_dropped(command: &Command, found: &mut Vec<String>, tried: &mut usize) {
 fn no_flag_frees_another_of_what_it_requires() {
     let (mut found, mut tried) = (Vec::new(), 0);
     find_dropped(&crate::Cli::command(), &mut found, &mut tried);
-    assert!(tried > 100 && found.is_empty(), "of {tried} pairs: {found:#?}");
+    assert!(tried > 100 && found.is_empty(), "of {tried} lines: {found:#?}");
 }

@@ -50,7 +50,7 @@ pub(crate) struct Args {
 
 // What a URL for a prefix can ask of the front.
 #[derive(clap::Args)]
-#[group(requires = "prefix")]
+#[group(requires = "prefix", conflicts_with_all = ["upload", "part"])]
 struct Stream {
     /// Make each PUT a live upload, which can be followed. Playlists (.mpd, .m3u8) are put whole
     #[arg(long)]
