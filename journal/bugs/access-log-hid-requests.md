@@ -12,6 +12,9 @@ two minutes, and took a gap's times for those of requests' beginnings.
 **Fix.** No quota refuses a batch. A chain ends with its setting, and later records go in batches that cover no time. A search
 expects batches from the log's very first on, and shows every later gap.
 
+The first fix marked the chain as cleanly ended at once. A test of it showed that a crash then lost an open download with no gap, so
+that mark now waits for the last request.
+
 **Cost.** A log can pass a quota without bound. A search takes one more list, and with `--until` shows more gaps. The test of full
 buffers stopped the log with a quota, and now stops storage nodes.
 

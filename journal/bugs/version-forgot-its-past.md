@@ -20,6 +20,7 @@ that loses minutes a day. Going by the shard's wall clock alone would only move 
 
 The first fix kept one absence, from the first replacement to the last return. A test of that fix showed an undo passing over a name
 that had been undeleted twice, so a version now keeps up to 32.
+A commit that stalls for over 2 s looks like a gateway's slow clock, so an undo to a time within that stall is refused too.
 
 **Cost.** A few bytes in such records. A repeated undo takes two heads for each name. A version keeps 32 runs of numbers, and its
 id for ever. `--since 10m` is still counted back from one gateway's clock, and the second run of an interrupted undo still reverts

@@ -132,7 +132,7 @@ func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 		latest, info := u.latest, entry.Object
 		if ms, then := info.GetPast().GetCommittedMs(), u.Time.UnixMilli(); u.Version == 0 && ms != 0 &&
 			(int64(ms) <= then) != (int64(info.ModifiedMs) <= then) {
-			return fmt.Sprintf("version %d of %q may be from before that time or after it, since two servers' clocks were apart", info.Version, entry.Name)
+			return fmt.Sprintf("version %d of %q may be from before that time or after it, since two servers' clocks were apart, or its commit was slow", info.Version, entry.Name)
 		}
 		if latest == nil || !u.wants(entry) {
 			continue

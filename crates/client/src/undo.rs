@@ -201,7 +201,8 @@ impl Planner {
             let seconds = committed_ms.abs_diff(info.modified_ms).div_ceil(1000);
             let reason = format!(
                 "version {} of {name:?} may be from before that time or after it, since two servers' \
-                 clocks were {seconds} s apart: choose a time that is further from it, or a version",
+                 clocks were {seconds} s apart, or its commit took as long: choose a time that is \
+                 further from it, or a version",
                 info.version
             );
             return Err(Error::new(ErrorKind::Invalid, reason));

@@ -295,7 +295,10 @@ async fn o_184_an_open_download_does_not_hide_that_the_log_was_off() {
     let download = farm.client.with_read_ahead(0).get(BUCKET, "film", GetOptions::default()).await;
     cluster.run(&["bucket", "set", &url, "--log-to", "off"]);
     let unlogged = timestamp(now_ms()).to_string();
+    let batches = || cluster.run(&["ls", "-r", "kh://audit"]);
+    assert!(!batches().contains("-last"), "a crash would now lose the download, with no gap");
     drop(download.unwrap());
+    wait_until("the chain has ended", || batches().contains("-last"));
     cluster.run(&["bucket", "set", &url, "--log-to", "kh://audit/logs"]);
     let records = await_log(cluster, "film", |it| it.len() >= 2);
     let gap = records.iter().find(|it| it["result"] == "stopped").unwrap();

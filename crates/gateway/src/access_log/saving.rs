@@ -26,19 +26,24 @@ const INTERVAL: Duration = Duration::from_secs(1);
 
 /// Saves the records of the time from `from_ms` on, until nothing else holds `log`.
 ///
-/// The chain ends with the setting. Requests that outlast it are saved in batches that cover no time.
+/// The chain ends with the setting. Requests that outlast it are saved in batches that cover no time. Only
+/// after them does the chain get its last batch, so that a crash meanwhile leaves it broken.
 pub(super) async fn run(gateway: &Gateway, log: Arc<Log>, mut from_ms: u64) {
     let (mut saved_at, bucket) = (None::<Instant>, &log.rule.bucket);
-    let mut has_ended = false;
+    // Where the chain had got to when the setting ended.
+    let mut chain_end_ms = None;
     loop {
-        let (is_unused, ended_ms) = (Arc::strong_count(&log) == 1, log.ended_ms.get().copied());
-        let (is_last, records) = (is_unused || ended_ms.is_some(), log.take());
-        let is_due = is_last || saved_at.is_none_or(|it| it.elapsed() >= HEARTBEAT);
-        if !records.is_empty() || is_due && !has_ended {
+        let (is_last, ended_ms) = (Arc::strong_count(&log) == 1, log.ended_ms.get().copied());
+        let records = log.take();
+        let is_due = ended_ms.is_some() || saved_at.is_none_or(|it| it.elapsed() >= HEARTBEAT);
+        if !records.is_empty() || is_last || is_due && chain_end_ms.is_none() {
             // Names stay distinct, and in order, though the clock steps back.
-            let until_ms = ended_ms.filter(|_| !has_ended).unwrap_or_else(now_ms).max(from_ms + 1);
-            if has_ended {
-                from_ms = until_ms;
+            let mut until_ms =
+                ended_ms.filter(|_| chain_end_ms.is_none()).unwrap_or_else(now_ms).max(from_ms + 1);
+            let is_last = is_last && (chain_end_ms.is_none() || records.is_empty());
+            if let Some(end_ms) = chain_end_ms {
+                (from_ms, until_ms) =
+                    if is_last { (end_ms, end_ms + 1) } else { (until_ms, until_ms) };
             }
             let batch =
                 LogBatch { gateway: gateway.node.name().into(), from_ms, until_ms, is_last };
@@ -56,10 +61,11 @@ pub(super) async fn run(gateway: &Gateway, log: Arc<Log>, mut from_ms: u64) {
                 }
                 sleep(INTERVAL).await;
             }
-            (from_ms, saved_at, has_ended) = (until_ms, Some(Instant::now()), is_last);
-        }
-        if is_unused {
-            return;
+            if is_last {
+                return;
+            }
+            (from_ms, saved_at) = (until_ms, Some(Instant::now()));
+            chain_end_ms = chain_end_ms.or(ended_ms.map(|_| until_ms));
         }
         _ = timeout(INTERVAL, log.due.notified()).await;
     }
