@@ -4,6 +4,8 @@ A regression of 7bab25b5 (`stricter` in restrictions.rs). runbooks.md#restore sa
 Right: the bucket keeps its versions for ever, as before the restore. With --control, the deleted bucket had no lock.
 """
 
+# Takes about 50 s.
+
 import re
 
 from scene import *
