@@ -1,6 +1,6 @@
 # A recovery never ended if a new shard was given other members
 
-**Status:** fixed.
+**Status:** partly fixed. The first test passed in only one run of three afterwards, on a busy machine, and the cause has not been traced.
 
 **How it showed.** An independent test of the operator's tools changed a shard's members while `recover` waited, as the runbook
 says, after those had already met. `--create` was refused, and the member did not start.
