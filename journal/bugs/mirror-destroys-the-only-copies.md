@@ -1,6 +1,6 @@
 # A mirror followed a source that had gone back, and overwrote what others had written
 
-**Status:** fixed.
+**Status:** fixed, but for objects that others make from copies.
 
 **How it showed.** An independent test of the mirror put a `serve` back from a copy of its folder, and ran a mirror with `--part`
 after a restore. Both times the destination lost the only copies of later writes. After a failover, a mirror that returned
@@ -13,6 +13,10 @@ exactly the same route was looked at. Nothing told a copy from any other object.
 overlapping routes count too. Each copy has a mark, and a look destroys only what it can [account
 for](../../docs/design/mirror.md#whose-object-it-is). An attribute would not do as the mark, since users see those and an object
 may have no room for one. Nor would dates alone, since two mirrors may run.
+
+A test of that fix found that an older place adopted everything up to the upgrade, so it now adopts only up to its `complete_ms`. To inherit
+the time of adoption from overlapping places made `--forget` useless, and was taken out. Still open: a mark outlasts an undo and a move
+between buckets, and does not name its source, so such objects are replaced as copies.
 
 **Cost.** Four more bytes in a cursor for each range, one more key in each read of a feed, and 18 bytes in each copy's record. The
 protocol gains `Tag.copy_of` and `Failure.went_back`, which older clients ignore.

@@ -13,6 +13,8 @@ private and the token key is replaced. A lost tail counts only if it changes the
 has one whenever it is retired. A backup publishes only what was public both before and after it read the objects. Locks and
 retentions that no surviving copy has cannot be known.
 
+A lock was at first taken from any bucket of the same name. A deleted one's short lock then replaced `forever`, so the dates of creation must agree.
+
 **Cost.** After the loss of the root, every client needs a new token. A restore reads its salvage once more, and takes about 50
 bytes of memory for each version with a retention.
 

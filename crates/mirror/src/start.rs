@@ -12,6 +12,9 @@ use crate::names;
 use crate::place::{self, Saved};
 use crate::route::Route;
 
+/// For so long a mirror goes on copying between two saves of its place.
+const LAST_COPIES_MS: u64 = 2500;
+
 pub(crate) struct Start<'a> {
     pub(crate) source: &'a Client,
     pub(crate) dest: &'a Client,
@@ -33,10 +36,10 @@ impl Start<'_> {
     /// if the saved one has been replaced meanwhile.
     pub(crate) async fn from(&self, Saved { own, overlapping }: Saved) -> Result<Option<Place>> {
         let Route { source, dest, deletes, .. } = self.route;
-        let adopted_ms = match &own {
-            Some(own) => own.adopted_ms,
-            None => overlapping.iter().filter_map(|it| it.1.adopted_ms).min(),
-        };
+        // A mirror from before there were marks has made its last copies about when it last vouched.
+        let adopted_ms = own
+            .as_ref()
+            .and_then(|it| it.adopted_ms.or(it.complete_ms.map(|it| it + LAST_COPIES_MS)));
         let mut place = Place {
             cursor: self.cursor_after(WatchFrom::Now).await.map_err(Error::of_feed)?,
             compared_to: Some(String::new()),

@@ -212,3 +212,21 @@ async fn a_place_is_saved_in_one_round_though_anothers_is_saved_meanwhile() {
         assert_eq!(rounds.load(Relaxed), 1 + u8::from(rival == "own"));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_place_from_before_marks_adopts_no_later_write_until_it_is_forgotten() {
+    let [east, west] = Site::pair();
+    east.put("film", 1).await;
+    east.mirror_once(&west, "");
+    let documents = west.client.bucket_settings(BUCKET).await.unwrap().documents;
+    let (name, content) = documents.into_iter().next().unwrap();
+    let mut place = Place::decode(&content[..]).unwrap();
+    (place.adopted_ms, place.complete_ms) = (None, Some(place.complete_ms() - 60_000));
+    west.client.set_document(BUCKET, &name, place.encode_to_vec()).await.unwrap();
+    east.mirror_once(&west, "--part 1/2");
+    west.put("film", 2).await;
+    east.mirror_fails(&west, "--once", 1, "someone else has written");
+    assert!(mirror(&east.config(), &west.config(), BUCKET, "--forget").status().unwrap().success());
+    east.mirror_once(&west, "");
+    assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+}

@@ -62,6 +62,21 @@ async fn parts_share_the_names_and_each_keeps_its_place() {
 
     west.delete(&first[0]).await;
     east.put(&first[1], 100).await;
+    // Only a comparison would notice that delete, so this one has gone on from its place.
+    let (began_ms, options) = (keelhaul_model::now_ms(), "--part 1/2 --delete");
+    let running = Running::start(mirror(&east.config(), &west.config(), BUCKET, options));
+    eventually("it has caught up", async || {
+        let settings = west.client.bucket_settings(BUCKET).await.unwrap();
+        keelhaul_model::mirror::Report::all_in(&settings)
+            .iter()
+            .any(|it| it.complete_ms > Some(began_ms))
+    })
+    .await;
+    drop(running);
+    let mut expected = east.contents(BUCKET).await;
+    expected.remove(&first[0]);
+    assert_eq!(west.contents(BUCKET).await, expected);
+
     east.mirror_once(&west, "--part 1/2 --delete");
     assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
     assert_eq!(west.run("bucket show kh://masters").matches(", part ").count(), 2);

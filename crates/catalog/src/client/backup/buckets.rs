@@ -77,7 +77,8 @@ impl Buckets {
             urls.extend(new);
         }
         for (name, bucket) in &self.current {
-            let versioning = later.current.get(name).and_then(|it| later.states[&it.id].versioning);
+            let same = later.current.get(name).filter(|it| it.created_ms == bucket.created_ms);
+            let versioning = same.and_then(|it| later.states[&it.id].versioning);
             let state = self.states.entry(bucket.id).or_default();
             let versioning = stricter(state.versioning, versioning);
             state.revision += u64::from(versioning != state.versioning);
@@ -118,5 +119,29 @@ impl Buckets {
         keelhaul_model::mirror::withdraw_claims(&mut settings);
         let BucketState { revision, versioning, .. } = self.states[&bucket.id];
         BucketSettings { revision, versioning, pending_versioning: None, ..settings }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_is_taken_over_from_the_same_bucket_and_not_from_a_namesake() {
+        let with = |created_ms, keep_ms, locked| {
+            let versioning = Some(Versioning { keep_ms, locked, ..Versioning::default() });
+            let settings = BucketSettings { revision: 1, versioning, ..BucketSettings::default() };
+            let (mut all, bucket) =
+                (Buckets::default(), Bucket { created_ms, ..Bucket::default() });
+            all.observe(&Space::Bucket.key(b"a"), &encode(&bucket)).unwrap();
+            all.observe(&Space::Settings.key(b"a"), &encode(&settings)).unwrap();
+            all
+        };
+        for (created_ms, expected) in [(1, (5, true)), (2, (9, false))] {
+            let mut restored = with(1, 9, false);
+            restored.heed(&with(created_ms, 5, true));
+            let versioning = restored.states[&BucketId(0)].versioning.unwrap();
+            assert_eq!((versioning.keep_ms, versioning.locked), expected);
+        }
     }
 }

@@ -91,14 +91,15 @@ async fn copy_space(
     each_row(router, space, |_, key, value| Ok(writer.add(Row { key, value, age_ms: 0 })?)).await
 }
 
-/// Those of the keys that applications have chosen. A restored catalog refuses every earlier dated one.
+/// Those of the keys that applications have chosen. A restored catalog refuses every earlier dated one, and
+/// has none of the uploads that a key began.
 async fn copy_receipts(
     router: &Router,
     writer: &mut Writer<impl Write>,
 ) -> Result<(), BackupError> {
     each_row(router, Space::Receipt, |scan, key, value| {
         let receipt: Receipt = format::decode(&value)?;
-        if receipt.key_date().is_none() {
+        if receipt.key_date().is_none() && receipt.multipart.is_none() {
             writer.add(Row {
                 key,
                 value,

@@ -37,9 +37,9 @@ pub(super) fn stricter(
     Some(Versioning {
         // A lock was agreed to for its own time, and must not be put on a longer one.
         keep_ms: match (earlier.locked, later.locked) {
-            (true, true) => earlier.keep_ms.max(later.keep_ms),
+            (true, true) | (false, false) => earlier.keep_ms.max(later.keep_ms),
             (true, false) => earlier.keep_ms,
-            (false, _) => later.keep_ms,
+            (false, true) => later.keep_ms,
         },
         locked: earlier.locked || later.locked,
         retention_ms: earlier.retention_ms.max(later.retention_ms),
