@@ -45,10 +45,12 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
     if !server::enter(&*folder, config.node.generation).map_err(DiskError::from)? {
         return Err(Error::NotEmpty);
     }
-    if is_unused_and_of_other_members(config, &folder)? {
+    let mut log = DiskLog::open(&folder)?;
+    if is_unused_and_of_other_members(config, &log)? {
+        drop(log);
         folder.set_aside_for_good().map_err(DiskError::from)?;
+        log = DiskLog::open(&folder)?;
     }
-    let log = DiskLog::open(&folder)?;
     // A member that was started too early has a log, but it has taken no part in the shard.
     if log.owner().is_some()
         && (log.stored()?.last_index > 0 || log.stored()?.state.term > Term::NONE)
@@ -74,11 +76,7 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
 
 /// Whether the folder is of this shard as it was with other members, and has never been given a key. That
 /// is how a recovery leaves it, if the operator replaces a machine while it waits.
-fn is_unused_and_of_other_members(
-    config: &Config,
-    folder: &Arc<disk::Folder>,
-) -> Result<bool, Error> {
-    let log = DiskLog::open(folder)?;
+fn is_unused_and_of_other_members(config: &Config, log: &DiskLog) -> Result<bool, Error> {
     if !log.owner().is_some_and(|it| config.differs_only_in_members(&it)) {
         return Ok(false);
     }

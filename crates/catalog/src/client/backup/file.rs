@@ -4,6 +4,8 @@
 //! "KEELHAUL CATALOG" | format u32 | row | row | ... | a row with no key
 //! row     length u32 | protobuf | CRC-32C of the protobuf, XOR the row's number
 //! ```
+//!
+//! From format 3, rows are numbered on from the format's number, so that the checksums cover that too.
 
 use std::io::{self, Read, Write};
 
@@ -40,7 +42,7 @@ pub(crate) struct Writer<W> {
 impl<W: Write> Writer<W> {
     pub(crate) fn start(mut out: W) -> io::Result<Self> {
         out.write_all(&[&MAGIC[..], &FORMAT.to_be_bytes()].concat())?;
-        Ok(Self { out, rows: 0 })
+        Ok(Self { out, rows: FORMAT })
     }
 
     pub(crate) fn add(&mut self, row: Row) -> io::Result<()> {
@@ -67,7 +69,8 @@ impl<R: Read> Reader<R> {
         reader.fill(&mut magic)?;
         match reader.number()? {
             _ if magic != *MAGIC => Err(BackupError::Damaged),
-            1..=FORMAT => Ok(reader),
+            1 | 2 => Ok(reader),
+            FORMAT => Ok(Self { rows: FORMAT, ..reader }),
             format => Err(BackupError::NewerFormat(format)),
         }
     }
