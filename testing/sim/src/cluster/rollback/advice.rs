@@ -30,11 +30,14 @@ pub(super) struct Causes {
     pub(super) new_shard: Option<(u32, Vec<&'static str>)>,
     /// The storage nodes that have lost their disks.
     pub(super) emptied: Vec<&'static str>,
+    /// Those that are on copies from when this rollback began, which is before a new shard's first note.
+    pub(super) gone_back: Vec<&'static str>,
 }
 
 impl Rollbacks<'_> {
     pub(super) async fn follow_advice(&self, status: &Report) {
-        let Causes { forked, newcomer, new_shard, emptied } = self.causes.borrow().clone();
+        let Causes { forked, newcomer, new_shard, emptied, gone_back } =
+            self.causes.borrow().clone();
         if let Some(time) = forked.filter(|_| !self.is_beyond_repair.get()) {
             for lost in &status.lost_objects {
                 self.facts.delete_lost(&self.operator.client(), lost, &time).await;
@@ -46,6 +49,10 @@ impl Rollbacks<'_> {
             let without_notes = BTreeSet::from_iter(emptied.iter().chain(&unmet).copied());
             if !emptied.is_empty() && !unmet.is_empty() && awaited == without_notes {
                 self.open_without(shard, &emptied).await;
+            } else if new_shard.as_ref().is_some_and(|it| it.0 == shard)
+                && awaited.iter().all(|it| gone_back.contains(it))
+            {
+                self.open_without(shard, &gone_back).await;
             }
         }
     }

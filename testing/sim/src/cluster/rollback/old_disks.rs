@@ -171,6 +171,7 @@ impl Rollbacks<'_> {
         };
         let (old_storage, wiped_storage) = self.draw_storage_faults();
         self.causes.borrow_mut().emptied = names(&wiped_storage);
+        self.causes.borrow_mut().gone_back = names(&old_storage);
         let (old, wiped, absent) = match blow {
             Blow::AllOld => (members.clone(), Vec::new(), Vec::new()),
             Blow::MostEmpty => (some_of(members, 0.3), ahead.clone(), Vec::new()),
