@@ -605,6 +605,7 @@
 
 - [The checker passed a put that was wrongly told that its condition failed](bugs/checker-passes-wrong-conditions.md).
 - [The test of a parked upload's memory failed in one run of six](bugs/parked-upload-test-fails-now-and-then.md).
+- [The simulated operator left a new shard waiting for notes that were gone](bugs/simulated-operator-leaves-a-new-shard-waiting.md).
 - [The simulator took a shard that was added again for the one that had been removed](bugs/simulator-confuses-two-creations-of-a-shard.md).
 - [The simulator passed although saved objects had vanished](bugs/simulator-misses-lost-records.md).
 - [The simulator crashed in a history with very many restarts](bugs/simulator-runs-out-of-mappings.md).
