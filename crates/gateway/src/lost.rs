@@ -32,23 +32,20 @@ pub(crate) async fn resume_unless_lost(
     })
 }
 
-/// A page of the parts that a client need not send again.
-pub(crate) async fn whole_parts(
+/// A page of parts, in which one that is lost has no checksum, so that a client which resumes sends it again.
+/// To leave it out would have those who join whatever is listed save an object without it.
+pub(crate) async fn list_parts(
     call: Call<'_>,
     upload: MultipartName<'_>,
-    mut after: u32,
+    after: u32,
     limit: u32,
 ) -> Result<PartPage, Error> {
-    loop {
-        let (mut page, layouts) =
-            call.catalog().multiparts().list_parts_and_layouts(upload, after, limit).await?;
-        for (part, layout) in std::mem::take(&mut page.parts).into_iter().zip(layouts) {
-            after = part.number;
-            page.parts.extend((!has_known_holes(call, &layout).await).then_some(part));
-        }
-        // The client goes on from the last part that it is given.
-        if !(page.more && page.parts.is_empty()) {
-            return Ok(page);
+    let (mut page, layouts) =
+        call.catalog().multiparts().list_parts_and_layouts(upload, after, limit).await?;
+    for (part, layout) in page.parts.iter_mut().zip(layouts) {
+        if has_known_holes(call, &layout).await {
+            part.checksum = 0;
         }
     }
+    Ok(page)
 }

@@ -56,7 +56,7 @@ pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
     let working_memory = || async { call.charge(u64::from(limit + 1) * PART_BYTES) };
     body::send_list(call, working_memory, limit as usize * PART_INFO_BYTES, |bytes| async move {
         let limit = limit.min((bytes / PART_INFO_BYTES) as u32);
-        Ok(lost::whole_parts(call, upload, list.after, limit).await?.encode_to_vec())
+        Ok(lost::list_parts(call, upload, list.after, limit).await?.encode_to_vec())
     })
     .await
 }

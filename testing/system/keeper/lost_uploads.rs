@@ -35,13 +35,16 @@ fn p1_a_a_resumed_upload_sends_again_what_its_checkpoint_has_lost() {
 }
 
 #[test]
-fn p1_a_a_part_that_is_lost_is_neither_listed_nor_joined() {
+fn p1_a_a_part_that_is_lost_is_neither_joined_nor_left_out() {
     let (cluster, body) = (start(), random_bytes(1, MIB));
     let create = cluster.client.create_multipart(BUCKET, "a", Default::default());
     let upload = cluster.runtime.block_on(create).unwrap();
     let parts = [cluster.runtime.block_on(upload.put_part(1, body.clone(), None)).unwrap()];
     lose(&cluster, &body);
-    wait_until("it is not listed", || cluster.runtime.block_on(upload.parts()).unwrap().is_empty());
+    wait_until("it is listed as lost", || {
+        let listed = cluster.runtime.block_on(upload.parts()).unwrap();
+        listed.first().expect("it is listed").checksum == 0
+    });
     cluster.runtime.block_on(async {
         let refusal = upload.complete(&parts, Default::default()).await.unwrap_err();
         assert_eq!(refusal.kind(), ErrorKind::PartMismatch);
