@@ -35,7 +35,7 @@ use crate::{Keeper, gateways, mirrors, quorums, roster};
 
 /// How long reports wait for an audit. In a small cluster that is enough for a keeper to take the
 /// lead, and for two passes. Longer only delays the news that a large cluster's audit is under way.
-const AUDIT_PATIENCE: Duration = Duration::from_secs(4);
+const AUDIT_PATIENCE: Duration = Duration::from_secs(8);
 
 /// For each gateway. Hundreds of them may lack the same rack, and a report's size is limited.
 const MAX_UNREACHED_NAMED: usize = 16;
