@@ -206,8 +206,8 @@ impl<'a> Checkpoints<'a> {
             Ok(None) => return Err(held_by_another()),
             Err(error) => {
                 let error = Error::from(error);
-                // Another gateway may reach the shard, so those who wait for this must not wait here.
-                let is_awaited = covered.is_some() && (self.listing.is_some() || self.wanted > 0);
+                // Another gateway may reach the shard, so followers must not wait for this one.
+                let is_awaited = covered.is_some() && self.listing.is_some();
                 if is_awaited
                     || error.outcome() == Outcome::Failed
                     || error.kind == ErrorKind::Superseded
