@@ -8,14 +8,14 @@ use std::future::{pending, poll_fn};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::BoxFuture;
 use keelhaul_catalog::{Checkpoint, Error as CatalogError, Interruption, Live, Write};
 use keelhaul_chunks::{FEWEST_EXTENTS, MAX_EXTENTS, Saved, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Extent;
 use keelhaul_model::object::{Progress, Put};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::call::{Call, encode};
 use crate::live::Listing;
@@ -168,11 +168,9 @@ impl<'a> Checkpoints<'a> {
             let due = self.latest.as_deref().map(|(_, due, _)| *due).or(self.reserve_at);
             let Some(due) = due else { return pending().await };
             if due > Instant::now() {
-                let challenged = self.listing.as_ref().map(|it| Box::pin(it.challenged.notified()));
-                tokio::select! {
-                    biased;
-                    Some(()) = OptionFuture::from(challenged) => {}
-                    () = sleep_until(due) => {}
+                match &self.listing {
+                    Some(it) => _ = Box::pin(timeout_at(due, it.challenged.notified())).await,
+                    None => sleep_until(due).await,
                 }
                 // The wait for memory may be cancelled.
                 self.latest.iter_mut().for_each(|latest| latest.1 = Instant::now());
