@@ -220,7 +220,20 @@ fn p1_b_parity_that_was_not_zeroed_is_caught() {
         trial.run(WRITE_STRIPES);
         assert!(coded() > before, "the second writes were all copies");
         cluster.stop_repair();
-        cluster.wipe("storage-0");
+        // A node that was slow just then may have been given no data, and its loss would need no parity.
+        let decoded = || cluster.metric("gateway-0", "keelhaul_decoded_reads_total");
+        let has_data = |node: &String| {
+            let (before, mut read) = (decoded(), cluster.command());
+            cluster.kill(node);
+            read.args(["cp", "-r", &format!("kh://{BUCKET}/")]).arg(cluster.dir().join("read"));
+            let is_missed = !read.output().unwrap().status.success() || decoded() > before;
+            if !is_missed {
+                cluster.start_node(node);
+            }
+            is_missed
+        };
+        cluster
+            .wipe(&cluster.names("storage").into_iter().find(has_data).expect("a piece of data"));
     });
 }
 
