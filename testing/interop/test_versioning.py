@@ -151,16 +151,17 @@ class Versioning(VersionedCase):
         self.tool(*undo)
         self.assertEqual([self.read("a"), self.read("a", VersionId="null")], [b"old", b"only"])
 
-    def test_a_version_that_came_back_and_was_tagged_leaves_no_number_behind(self):
+    def test_a_version_that_came_back_and_was_tagged_is_still_selected_by_that_number(self):
         self.set_versioning()
         first = self.put("a")["VersionId"]
         self.delete("a", VersionId=self.delete("a")[0])
         back = json.loads(self.tool("keelhaul", "stat", f"kh://{self.bucket}/a", "--json"))
-        self.s3.delete_object_tagging(**self.at("a"))
-        with self.refused(404, "NoSuchVersion"):
-            self.s3.get_object_tagging(**self.at("a"), VersionId=str(back["version"]))
+        tags = [{"Key": "take", "Value": "2"}]
+        self.s3.put_object_tagging(**self.at("a"), Tagging={"TagSet": tags})
+        found = self.s3.get_object_tagging(**self.at("a"), VersionId=str(back["version"]))
+        self.assertEqual((found["TagSet"], self.ids()), (tags, [(first, True)]))
         self.delete("a", VersionId=str(back["version"]))
-        self.assertEqual(self.ids(), [(first, True)])
+        self.assertEqual(self.ids(), [])
 
     def test_tags_belong_to_a_version_and_make_no_new_one(self):
         self.set_versioning()
