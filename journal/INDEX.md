@@ -628,6 +628,10 @@
 - [The farm on hundreds of machines](runs/scale.md).
 - [Benchmarks of small operations](runs/small-operations.md).
 
+### Testing and measuring
+
+- [The first fixes of 195dfb0a: what is not yet shown](runs/first-fixes-of-195dfb0a.md).
+
 ## Replaced
 
 - [Gateways spoke a batch protocol to etcd, and commits were batched at both ends](replaced/etcd-batch-protocol.md).
