@@ -37,6 +37,11 @@ fn install(cluster: &Cluster, owners: &Path, name: &str) {
     let home = cluster.dir().join("nodes").join(name);
     copy(&owners.join("nodes").join(name), &home);
     if name.starts_with("catalog") {
+        // The last thread of a killed process may still be closing its files.
+        if let Ok(folder) = fs::File::open(cluster.node(name).data_dir) {
+            wait_until("the folder is free", || folder.try_lock().is_ok());
+            folder.unlock().unwrap();
+        }
         cluster.run(&[
             "catalog",
             "--create",

@@ -20,6 +20,13 @@ async fn p4_h_a_popular_object_is_served_from_memory_until_it_is_replaced() {
         for _ in 0..3 {
             peer.expect("a", &body).await;
         }
+        // A read that a hedge has overtaken may be answered after its get has ended.
+        eventually("the earlier reads have ended", async || {
+            let before = cluster.storage_metric("sent_bytes_total").await;
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            cluster.storage_metric("sent_bytes_total").await == before
+        })
+        .await;
         let sent = cluster.storage_metric("sent_bytes_total").await;
         peer.expect("a", &body).await;
         let range = Bounded { start: size as u64 / 3, end: size as u64 / 2 };
