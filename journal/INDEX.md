@@ -630,7 +630,7 @@
 
 ### Testing and measuring
 
-- [The first fixes of 195dfb0a: what is not yet shown](runs/first-fixes-of-195dfb0a.md).
+- [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
 
 ## Replaced
 

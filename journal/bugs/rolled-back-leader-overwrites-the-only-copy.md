@@ -12,6 +12,10 @@ Otherwise it says that the shard has gone back in time, or which witnesses it wa
 power cut the store is behind the log, and a sound leader would seem to lack writes. Keeping each cut log in `kept/` was the other way, but
 ordinary power cuts cut logs too, and no tool reads those files.
 
+The old timeout had hidden another fault. An empty member that had copied a suspect leader's store then ignored its next offer, and so never
+acknowledged it. With the timeout gone, such members never became ready, and `p1_h_the_keys_of_a_shard_that_has_left_outlive_an_override_of_the_root`
+failed when the log happened to have been trimmed. A member now ignores only an offer that would replace its log. No test forces that case yet.
+
 **Cost.** Such an opening reads the log once more, and asks the witnesses twice.
 
 **Test.** `p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes`, in its cases `..._though_they_need_it`, and

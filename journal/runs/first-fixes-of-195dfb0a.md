@@ -1,4 +1,21 @@
-# The first fixes of 195dfb0a: what is not yet shown
+# The first fixes of 195dfb0a: what they cost, and what is not yet shown
+
+## Cost
+
+Release builds ran in turn, three times each, on 32 cores with the data in memory. No call failed. Every pair of ranges overlaps, though
+bulk gets' median is 8% lower. Real disks and S3 were not timed: a note now writes twice the bytes, and an AWS SDK's write takes one more round trip.
+
+| | `195dfb0a` | `c8c2123a` |
+|---|---|---|
+| `farm-mix`, get p99, ms | 3.66; 3.36; 3.71 | 3.63; 4.05; 3.63 |
+| `farm-mix`, put p99, ms | 5.79; 5.15; 5.89 | 5.54; 5.89; 5.50 |
+| A lone put's p99, ms | 2.96; 2.33; 3.31 | 2.86; 3.68; 2.33 |
+| `small-get`, a second | 74,752; 91,944; 81,497 | 78,426; 74,635; 84,096 |
+| `small-put`, a second | 26,866; 28,982; 25,798 | 26,679; 25,066; 26,434 |
+| `bulk-get`, MB/s | 3,559; 3,896; 3,904 | 3,696; 3,485; 3,602 |
+| `bulk-put`, MB/s | 1,468; 2,253; 2,477 | 1,921; 2,368; 2,446 |
+
+The formats are now catalog 3, shard 3, storage 5 and backup 3. Each bug's entry has its cost in availability.
 
 ## Failures that were not traced
 

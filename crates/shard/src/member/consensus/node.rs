@@ -264,7 +264,10 @@ impl<L: LogReader> Raft<L> {
         let log = &self.node.raft.raft_log;
         let differs =
             |it: &Entry| it.index <= log.last_index() && !log.match_term(it.index, it.term);
-        let is_copy = message.msg_type == MessageType::MsgSnapshot && log.last_index() > 0;
+        // One that has already copied the store must get to say so.
+        let is_copy = message.msg_type == MessageType::MsgSnapshot
+            && log.last_index() > 0
+            && self.lacks(LogPosition::of_snapshot(message.get_snapshot()));
         message.context == SUSPECT && (is_copy || message.entries.iter().any(differs))
     }
 
