@@ -27,13 +27,14 @@ These are from one run of the tests, at a load of 90 to 180 on 32 cores.
 | `p5_l_a_parked_watch_costs_at_most_8_kib_and_is_charged_for_it` | 9,932 requests were open, of 11,264. | It passed alone. |
 | `p1_b_parity_that_was_not_zeroed_is_caught` | The defect was not caught. | It now loses a node that is known to have data. That cause was only read. |
 
-Two more failed once on a machine that ran only the tests. Each now waits before it measures or acts, and checks the same. Their causes were only read,
-and neither change has had a second reader.
+Three more failed once on a machine that ran only the tests. Each now waits before it measures or acts, and checks the same. Their causes were only read,
+and none of the changes has had a second reader.
 
 | Test | Seen | Probable cause |
 |---|---|---|
 | `p4_h_a_popular_object_is_served_from_memory_until_it_is_replaced` | Storage sent 48 KiB more. It then passed 80 of 80. | A late answer to an earlier read. |
 | `storage_nodes_that_are_abandoned_are_not_waited_for` | A killed member's folder was still locked. | Its last thread was closing its files. |
+| `no_request_goes_to_an_older_node_and_the_status_says_why` | A killed node's port was still in use. | The same. The lab now waits up to a second for that thread. |
 
 A parked upload takes 3,991 to 4,069 of its 4,096 bytes, where `195dfb0a` took 3,994 to 4,045. That test is near to failing by chance.
 

@@ -229,6 +229,13 @@ impl Cluster {
         let status = || fs::read_to_string(format!("/proc/{pid}/status"));
         let has_ended = || status().ok().is_none_or(|it| it.contains("\nThreads:\t1\n"));
         wait_until("the node has ended", || has_ended() && self.node(name).pid != Some(pid));
+        // That thread may still hold its ports and locks. On a disk that hangs, it does so for long.
+        for _ in 0..200 {
+            if status().ok().is_none_or(|it| it.contains("\nState:\tZ")) {
+                break;
+            }
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
     }
 
     pub(crate) fn send(&self, pid: i32, signal: Signal) {
