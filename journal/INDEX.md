@@ -281,9 +281,11 @@
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
+- [A hung live upload hid its saved replacement](bugs/hung-live-upload-hides-its-saved-replacement.md).
 - [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
 - [An `Idempotency-Key` was unknown at another front](bugs/idempotency-key-unknown-at-another-front.md).
 - [An island served on after the network had mended](bugs/island-serves-after-the-network-mends.md).
+- [A large flush was read once for each follower](bugs/large-flush-is-read-once-for-each-follower.md).
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
 - [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
@@ -299,6 +301,7 @@
 - [A gateway that was removed while it was cut off missed revocations](bugs/removed-gateway-misses-a-revocation.md).
 - [The repeat of an S3 part could lack its checksum](bugs/repeated-part-lacks-its-checksum.md).
 - [One forged S3 request allocated over a gigabyte](bugs/repeated-signed-header-takes-a-gigabyte.md).
+- [A resting live upload failed in an outage of storage](bugs/resting-live-upload-dies-in-a-storage-outage.md).
 - [After a large put was damaged, its retry with the same key was refused](bugs/retry-after-bad-digest-refused.md).
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).

@@ -125,6 +125,11 @@ impl<'a> Checkpoints<'a> {
         }
     }
 
+    /// The client has sent bytes.
+    pub(crate) fn note_growth(&mut self) {
+        self.listing.iter_mut().for_each(|listing| listing.note_growth());
+    }
+
     pub(crate) fn want(&mut self, size: u64) {
         self.wanted = size;
     }
@@ -185,7 +190,7 @@ impl<'a> Checkpoints<'a> {
                 // First, so that whoever settles the recording does not wait for memory.
                 let charge = self.call.charge_work().await;
                 *due = Instant::now() + REFRESH_EVERY;
-                let live = self.listing.as_ref().map(|it| Box::new(it.live.clone()));
+                let live = self.listing.as_deref_mut().map(Listing::for_checkpoint);
                 let recording = record(self.write, latest.clone(), live, !self.looked_up);
                 let naming = naming.take();
                 idle.insert(Box::pin(recording.inspect(|_| drop(charge)).map(|it| (it, naming))))

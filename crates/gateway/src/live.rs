@@ -1,6 +1,8 @@
 //! What a live upload has that other uploads do not (O-160 to O-162).
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,6 +48,8 @@ pub(crate) struct Listing {
     pub(crate) live: Live,
     /// Says that one is wanted at once, since the upload has been challenged (O-163).
     pub(crate) challenged: Arc<Notify>,
+    /// One is wanted when the client next sends bytes.
+    is_stale: Arc<AtomicBool>,
     _watching: Task<()>,
 }
 
@@ -54,23 +58,39 @@ impl Listing {
         let bucket = call.session.object(Verb::Write, &put.bucket, &put.name)?;
         let [tenant, bucket, name] = [bucket.tenant, bucket.name, &put.name].map(String::from);
         let (catalog, own) = (call.catalog(), (live.writer, live.attempt));
-        let challenged = Arc::<Notify>::default();
-        let signal = challenged.clone();
+        let (challenged, is_stale) = <(Arc<Notify>, Arc<AtomicBool>)>::default();
+        let (signal, staleness) = (challenged.clone(), is_stale.clone());
         let watch = async move {
             let object = (BucketName { tenant: &tenant, name: &bucket }, &name[..]);
             let mut waiter = Waiter::default();
             loop {
-                let read =
-                    Box::pin(catalog.objects().is_challenged(object, own, &mut waiter)).await;
-                if matches!(read, Ok(true)) {
-                    signal.notify_one();
+                let read = Box::pin(catalog.objects().challenge(object, own, &mut waiter)).await;
+                if let Ok(challenge) = &read {
+                    staleness.store(challenge.at_next_bytes, Relaxed);
+                    if challenge.at_once {
+                        signal.notify_one();
+                    }
                 }
                 if read.is_err() || waiter.changed().await.is_err() {
                     sleep(CHECK_EVERY).await;
                 }
             }
         };
-        Ok(Self { live, challenged, _watching: spawn_on(Handle::current(), watch) })
+        Ok(Self { live, challenged, is_stale, _watching: spawn_on(Handle::current(), watch) })
+    }
+
+    /// What the checkpoint that is now being recorded tells. Growth is told once.
+    pub(crate) fn for_checkpoint(&mut self) -> Box<Live> {
+        let has_grown = std::mem::take(&mut self.live.has_grown);
+        Box::new(Live { has_grown, ..self.live.clone() })
+    }
+
+    /// The client has sent bytes.
+    pub(crate) fn note_growth(&mut self) {
+        if self.is_stale.load(Relaxed) {
+            self.live.has_grown = true;
+            self.challenged.notify_one();
+        }
     }
 }
 

@@ -308,6 +308,7 @@ impl Intake<'_> {
             if has_received {
                 pay_for_blocks(self.call, self.blocks.len(), writer).await?;
                 self.verify(0)?;
+                checkpoints.note_growth();
                 if self.has_ended().await? {
                     return Ok(());
                 }

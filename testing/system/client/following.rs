@@ -158,21 +158,22 @@ async fn o_163_a_rival_that_has_ended_does_not_hide_a_live_upload() {
     let farm = Farm::single().await;
     let client = &farm.client;
     farm.put("a", &Bytes::from("old")).await;
-    let _first = begin(client, b"first").await;
+    let (mut first, mut early) = (begin(client, b"first").await, follow(client, "a", 0).await);
     let second = begin(client, b"second").await;
 
     let if_absent = PutOptions { condition: Some(Condition::Absent), ..live() };
     client.put(BUCKET, "a", Bytes::from("refused"), if_absent).await.unwrap_err();
     assert_eq!(first_followed(client).await, b"second");
     second.finish().await.unwrap();
-    assert_eq!(first_followed(client).await, b"first");
+    pass(&mut first, &mut early, &Bytes::from("first!"), 5, 6).await;
+    assert_eq!(first_followed(client).await, b"first!");
 
     // They are more than a roster holds.
     for _ in 0..20 {
         drop(begin(client, b"dropped").await);
         let is_back = async || {
             let first = timeout(Duration::from_millis(200), first_followed(client)).await;
-            first.is_ok_and(|it| it == b"first")
+            first.is_ok_and(|it| it == b"first!")
         };
         timeout(LONG, eventually("the first is followed", is_back)).await.unwrap();
     }
@@ -225,6 +226,58 @@ async fn o_163_a_dead_writer_does_not_hide_an_object_that_was_saved_after_it_beg
     };
     // Any upload is passed over 30 s after its writer was lost.
     timeout(Duration::from_secs(25), eventually("it is followed", is_followed)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_163_a_writer_that_rests_does_not_hide_what_was_saved_since_its_last_bytes() {
+    let farm = Farm::single().await;
+    let (client, body) = (&farm.client, Bytes::from("live!"));
+    let (mut upload, mut early) = (begin(client, b"live").await, follow(client, "a", 0).await);
+    farm.put("a", &Bytes::from("saved")).await;
+    assert_eq!(first_followed(client).await, b"saved");
+    client.delete(BUCKET, "a", Default::default()).await.unwrap();
+    assert_eq!(first_followed(client).await, b"live");
+
+    client.put(BUCKET, "a", Bytes::from("again"), live()).await.unwrap();
+    assert_eq!(first_followed(client).await, b"again");
+    pass(&mut upload, &mut early, &body, 4, 5).await;
+    assert_eq!(first_followed(client).await, body);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_a_a_resting_writer_outlasts_an_outage_of_storage_that_is_longer_than_its_timeout() {
+    let farm = Farm::replicated(|_| {}).await;
+    let config = Config::load(farm.cluster.client_config()).unwrap();
+    let outage = config.timeout + Duration::from_secs(10);
+    let writer = Client::builder(config).release_stalled_after(10 * LONG).build().unwrap();
+    let (body, mut upload) = (random_bytes(1, 40_000), writer.upload(BUCKET, "a", None, live()));
+    pass(&mut upload, &mut follow(&farm.client, "a", 0).await, &body, 0, body.len()).await;
+    let nodes = farm.cluster.names("storage");
+    nodes.iter().for_each(|node| farm.cluster.pause(node));
+    nodes.iter().for_each(|node| farm.cluster.kill(node));
+    // This one answers that it has lost the chunk, which nobody could yet take.
+    farm.cluster.launch(&nodes[..1]);
+    sleep(outage).await;
+    farm.cluster.start_down_nodes();
+
+    read_to(&mut follow(&farm.client, "a", 0).await, &body, body.len()).await;
+    assert_eq!(upload.finish().await.unwrap().size, body.len() as u64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_d_a_gateway_reads_a_large_flush_once_for_all_its_followers() {
+    let farm = Farm::replicated(|_| {}).await;
+    let (client, body) = (client_at(&farm.cluster, "gateway-0"), random_bytes(1, 8 * MIB));
+    let mut upload = client.upload(BUCKET, "a", None, live());
+    let mut follows = join_all((0..20).map(|_| follow(&client, "a", 0))).await;
+    for end in (MIB..=body.len()).step_by(MIB) {
+        let read = join_all(follows.iter_mut().map(|it| read_to(it, &body, end)));
+        tokio::join!(upload.write(body.slice(end - MIB..end)), read).0.unwrap();
+    }
+    let sent_by = |node: &String| farm.cluster.metric(node, "keelhaul_storage_sent_bytes_total");
+    let times = farm.cluster.names("storage").iter().map(sent_by).sum::<f64>() / body.len() as f64;
+    // A follower that is held up for some tenths of a second reads for itself.
+    assert!(times < 8.0, "each byte was read {times} times");
 }
 
 /// A process that has begun a live upload of "a", and waits for more.

@@ -39,6 +39,15 @@ pub enum NotFollowable {
     Challenged,
 }
 
+/// The checkpoints that a live upload owes (O-163).
+#[derive(Debug, PartialEq)]
+pub struct Challenge {
+    /// To show that its gateway is alive, or to learn that another attempt of its own call has taken over.
+    pub at_once: bool,
+    /// To show that its client still writes.
+    pub at_next_bytes: bool,
+}
+
 /// How far a live upload has come.
 #[derive(Debug, PartialEq)]
 pub enum LiveState {
@@ -60,7 +69,7 @@ pub enum LiveState {
 impl Objects<'_> {
     /// The name's live upload or else its object, in one linearizable read (O-163). Otherwise, `waiter` can
     /// wait until there may be one. An upload that nobody is expected to resume by `date_ms` is passed over.
-    /// So is one that has been challenged, unless the caller `awaits_answers`.
+    /// So is one that has been challenged, or is older than the object, unless the caller `awaits_answers`.
     pub async fn followable(
         self,
         (bucket, name): (BucketName<'_>, &str),
@@ -74,18 +83,19 @@ impl Objects<'_> {
             it.may_resume && date_ms.abs_diff(it.date_ms) < it.patience_ms.into()
         };
         let roster = decode_value::<Roster>(&values[0])?.unwrap_or_default();
+        let is_doubted = |it: &Listed| it.is_challenged || it.is_stale && values[1].is_some();
         let chosen = (roster.uploads.iter())
             .filter(|it| it.generation == generation)
             .filter(|it| match it.interruption {
                 Some(interruption) => is_awaited(interruption) && !it.is_overtaken,
-                None => awaits_answers || !it.is_challenged,
+                None => awaits_answers || !is_doubted(it),
             })
             // Of equals, it takes the last.
             .max_by_key(|it| it.interruption.is_none());
         if let Some(upload) = chosen
             && let Ok(key) = upload.key[..].try_into()
         {
-            return Ok(match upload.is_challenged && upload.interruption.is_none() {
+            return Ok(match is_doubted(upload) && upload.interruption.is_none() {
                 false => Ok(Followable::Upload(LiveUpload { key, id: upload.id })),
                 true => Err(NotFollowable::Challenged),
             });
@@ -94,19 +104,19 @@ impl Objects<'_> {
         Ok(object.map(|it| Followable::Object(Box::new(it))).ok_or(NotFollowable::Absent))
     }
 
-    /// Whether this attempt of a live upload must record a checkpoint: to show new followers that it is alive, or
-    /// to learn that another attempt of its own call has taken over. `waiter` can then wait until that may have changed.
-    pub async fn is_challenged(
+    /// When this attempt of a live upload must record a checkpoint. `waiter` can then wait until that may have changed.
+    pub async fn challenge(
         self,
         (bucket, name): (BucketName<'_>, &str),
         (writer, attempt): (u64, UploadId),
         waiter: &mut Waiter,
-    ) -> Result<bool> {
+    ) -> Result<Challenge> {
         let (_, values) =
             self.read_and_watch((bucket, name), |at| vec![at.live()], 1, waiter).await?;
         let roster = decode_value::<Roster>(&values[0])?.unwrap_or_default();
         let is_due = |it: &Listed| it.is_challenged || it.attempt != attempt;
-        Ok(roster.uploads.iter().any(|it| it.writer == writer && is_due(it)))
+        let own = || roster.uploads.iter().filter(|it| it.writer == writer);
+        Ok(Challenge { at_once: own().any(is_due), at_next_bytes: own().any(|it| it.is_stale) })
     }
 
     /// The state of `upload`, in one linearizable read. `waiter` can then wait until it may have changed.

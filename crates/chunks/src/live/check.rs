@@ -30,7 +30,8 @@ impl ReplicaCheck {
         Self { due: Box::pin(sleep(STALL)), asking: None }
     }
 
-    /// Ready when a replica cannot show all that it has taken, or has left the group.
+    /// Ready when a replica cannot show all that it has taken, or has left the group, and enough nodes answer
+    /// to take the bytes again. Sooner would only start the client's timeout.
     pub(super) fn poll_loss(
         &mut self,
         storage: &StorageClient,
@@ -39,9 +40,9 @@ impl ReplicaCheck {
     ) -> Poll<()> {
         loop {
             if let Some(asking) = &mut self.asking {
-                let all_have_it = ready!(asking.as_mut().poll(context));
+                let is_due = ready!(asking.as_mut().poll(context));
                 self.asking = None;
-                if !all_have_it {
+                if is_due {
                     return Poll::Ready(());
                 }
             }
@@ -49,20 +50,43 @@ impl ReplicaCheck {
             // Otherwise the end of an append wakes the writer.
             let Some((nodes, chunk)) = open.taken() else { return Poll::Pending };
             self.due.as_mut().reset(Instant::now() + STALL);
-            self.asking = Some(Box::pin(all_have(storage.clone(), nodes.into(), chunk)));
+            let (storage, nodes) = (storage.clone(), nodes.to_vec());
+            self.asking = Some(Box::pin(async move {
+                !all_have(&storage, &nodes, &chunk).await && can_write(&storage, &chunk).await
+            }));
         }
     }
 }
 
-async fn all_have(storage: StorageClient, nodes: Vec<Arc<Node>>, chunk: Chunk) -> bool {
+async fn all_have(storage: &StorageClient, nodes: &[Arc<Node>], chunk: &Chunk) -> bool {
     // Followers ask only the group's present nodes, and a move copies no open chunk.
     let are_members = |group: &Group| nodes.iter().all(|node| group.members.contains(&node.id));
     if !storage.topology().group(chunk.group).is_ok_and(are_members) {
         return false;
     }
+    let has_all = |size: Option<u32>| future::ready(size >= Some(chunk.size));
+    sizes(storage, nodes, chunk).all(has_all).await
+}
+
+/// Whether a quorum answers, of a group that a new chunk could go to.
+async fn can_write(storage: &StorageClient, chunk: &Chunk) -> bool {
+    let topology = storage.topology();
+    let Ok(group) = topology.choose_group(false).and_then(|it| topology.group(it)) else {
+        return false;
+    };
+    let (nodes, quorum) = (topology.writers(group), topology.quorum());
+    sizes(storage, &nodes, chunk).filter_map(future::ready).take(quorum).count().await == quorum
+}
+
+/// How much of `chunk` each node has, if it answers.
+fn sizes(
+    storage: &StorageClient,
+    nodes: &[Arc<Node>],
+    chunk: &Chunk,
+) -> FuturesUnordered<impl Future<Output = Option<u32>>> {
     let sizes = FuturesUnordered::new();
-    for node in &nodes {
-        sizes.push(await_growth(&storage, node, &chunk, 0));
+    for node in nodes {
+        sizes.push(async move { await_growth(storage, node, chunk, 0).await.ok() });
     }
-    sizes.all(|growth| future::ready(growth.is_ok_and(|size| size >= chunk.size))).await
+    sizes
 }

@@ -7,8 +7,11 @@ use keelhaul_model::Error;
 
 use super::source::{Placed, Source, end_of};
 
-/// The most that a relay reads at once, and keeps: as much as a small operation moves.
-pub(super) const RECENT_BLOCKS: usize = 16;
+/// The most that a relay keeps. More lets followers share a larger flush, and holds more pages for a moment.
+pub(super) const RECENT_BLOCKS: usize = 512;
+
+/// The most that it reads at once, and that a follower copies: as much as a small operation moves.
+pub(super) const STEP_BLOCKS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct News {
@@ -21,10 +24,12 @@ pub(crate) struct News {
 }
 
 impl News {
-    /// The recent blocks, from the one that has the byte at `offset`. None, if no recent block has it.
+    /// Some recent blocks, from the one that has the byte at `offset`. None, if no recent block has it.
     pub(crate) fn recent_from(&self, offset: u64) -> impl ExactSizeIterator<Item = &Placed> {
         let has_it = |placed: &Placed| (placed.0.offset..end_of(placed)).contains(&offset);
-        self.recent.range(self.recent.iter().rposition(has_it).unwrap_or(self.recent.len())..)
+        self.recent
+            .range(self.recent.iter().rposition(has_it).unwrap_or(self.recent.len())..)
+            .take(STEP_BLOCKS)
     }
 
     pub(super) fn set_source(&mut self, source: Arc<Source>) {
@@ -32,18 +37,18 @@ impl News {
         self.source = Some(Ok(source));
     }
 
-    /// A block takes the place of its preview.
-    pub(super) fn add(&mut self, blocks: Vec<Placed>) {
+    /// A block takes the place of its preview. No more is kept than so many `followers` would hold for themselves.
+    pub(super) fn add(&mut self, blocks: Vec<Placed>, followers: usize) {
         for placed in blocks {
             self.recent.pop_back_if(|last| last.0.offset == placed.0.offset);
             if self.recent.back().is_some_and(|last| end_of(last) != placed.0.offset) {
                 self.recent.clear();
-            } else if self.recent.len() == RECENT_BLOCKS {
-                self.recent.pop_front();
             }
             self.size = self.size.max(end_of(&placed));
             self.recent.push_back(placed);
         }
+        let most = (followers * STEP_BLOCKS).min(RECENT_BLOCKS);
+        self.recent.drain(..self.recent.len().saturating_sub(most));
     }
 
     /// Frees the blocks that have nothing after the first `size` bytes.

@@ -14,7 +14,7 @@ use keelhaul_node::Shutdown;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::news::{News, RECENT_BLOCKS};
+use super::news::{News, RECENT_BLOCKS, STEP_BLOCKS};
 use super::source::{Placed, Source};
 
 /// A block is kept for between one and two of these. Longer lets slower followers share it, and
@@ -76,11 +76,12 @@ impl Task {
             let source = Arc::new(Source::new(state, &self.means.account)?);
             if source.object.is_some() {
                 // Or every follower would read the last bytes for itself, as it does if this fails.
-                let last = self.read_up_to(source.saved, &source, &mut tail).await;
-                self.news.send_modify(|news| {
-                    news.add(last.ok().flatten().unwrap_or_default());
-                    news.set_source(source);
-                });
+                while let Ok(Some(last)) = self.read_up_to(source.saved, &source, &mut tail).await
+                    && !last.is_empty()
+                {
+                    self.share(last);
+                }
+                self.news.send_modify(|news| news.set_source(source));
                 return Ok(());
             }
             if source.interruption != interruption {
@@ -115,12 +116,18 @@ impl Task {
                     sleep(RETRY_AFTER).await;
                     self.wanted.notify_one();
                 }
-                Some(blocks) => self.news.send_modify(|news| news.add(blocks)),
+                Some(blocks) => self.share(blocks),
             }
         }
     }
 
-    /// The blocks that have grown, now that the upload has `size` bytes. `None` if they are too many to
+    fn share(&self, blocks: Vec<Placed>) {
+        // The relay has a receiver of its own.
+        let followers = self.news.receiver_count().saturating_sub(1);
+        self.news.send_modify(|news| news.add(blocks, followers));
+    }
+
+    /// The first blocks that have grown, now that the upload has `size` bytes. `None` if they are too many to
     /// keep: followers read those for themselves, as bulk.
     async fn read_up_to(
         &self,
@@ -135,6 +142,7 @@ impl Task {
         }
         // A flush's preview comes just after its whole blocks.
         let count = count as u32 + u32::from(size.is_multiple_of(BLOCK_BYTES));
+        let count = count.min(STEP_BLOCKS as u32);
         Box::pin(source.read((storage, tail), known, count, &account.child())).await.map(Some)
     }
 

@@ -30,6 +30,9 @@ pub struct Live {
     pub unsaved: Vec<Chunk>,
     #[prost(message, optional, tag = "7")]
     pub interruption: Option<Interruption>,
+    /// The client has sent bytes since its gateway saw [`Listed::is_stale`].
+    #[prost(bool, tag = "8")]
+    pub has_grown: bool,
 }
 
 /// An attempt has ended with no commit. Another may yet resume the upload.
@@ -78,4 +81,7 @@ pub struct Listed {
     pub writer: u64,
     #[prost(message, required, tag = "8")]
     pub attempt: UploadId,
+    /// The name has been written since its client last sent bytes.
+    #[prost(bool, tag = "9")]
+    pub is_stale: bool,
 }

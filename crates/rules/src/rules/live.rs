@@ -64,9 +64,11 @@ pub(super) fn publish(
             challenge(uploads);
             uploads.push(own);
         } else if let Some(listed) = uploads.iter_mut().find(|it| it.key == own.key) {
-            *listed = Listed { is_overtaken: listed.is_overtaken, ..own };
+            let is_stale = listed.is_stale && !live.has_grown;
+            *listed = Listed { is_overtaken: listed.is_overtaken, is_stale, ..own };
         } else if uploads.len() < MAX_LISTED {
-            uploads.insert(0, own);
+            // The name may have been written while it was not listed.
+            uploads.insert(0, Listed { is_stale: true, ..own });
         }
     })
 }
@@ -92,7 +94,7 @@ pub(super) fn withdraw(
 pub(super) fn overtake(view: &mut View<'_>, intent: &Intent) -> Result<()> {
     edit_roster(view, &intent.position, |uploads| {
         uploads.retain(|it| *it.key != intent.key.digest());
-        uploads.iter_mut().for_each(|upload| upload.is_overtaken = true);
+        uploads.iter_mut().for_each(|it| (it.is_overtaken, it.is_stale) = (true, true));
         challenge(uploads);
     })
 }

@@ -105,9 +105,9 @@ struct Round {
 
 impl<'a> Suite<'a> {
     /// Runs `faults` under load. Then reads every key back, as it is and again after a power cut
-    /// of the whole cluster. Gives `None` if there can be no [`Lab`] here.
+    /// of the whole cluster, which empties the gateways' caches. Gives `None` if there can be no [`Lab`] here.
     pub fn run(plan: &Plan, faults: impl FnOnce(&mut Suite) + Send) -> Option<Summary> {
-        Lab::run(plan.cluster.clone().busy(), |lab| {
+        Lab::run(plan.cluster.clone().busy().caching(), |lab| {
             let mut suite = Suite::new(lab, plan);
             faults(&mut suite);
             suite.finish()
