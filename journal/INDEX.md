@@ -265,6 +265,7 @@
 
 - [A stranger at a metrics port could take all of a node's memory](bugs/abandoned-scrapes-fill-memory.md).
 - [The access log hid requests, and showed no gap](bugs/access-log-hid-requests.md).
+- [Transfers outlasted their URL, and strangers displaced signed clients](bugs/access-outlasts-a-url.md).
 - [A change of a bucket's settings stayed half made, or undid a later one](bugs/change-of-settings-was-left-half-made.md).
 - [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
@@ -284,6 +285,7 @@
 - [A hung live upload hid its saved replacement](bugs/hung-live-upload-hides-its-saved-replacement.md).
 - [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
 - [An `Idempotency-Key` was unknown at another front](bugs/idempotency-key-unknown-at-another-front.md).
+- [Access keys that nobody used took all of a front's memory](bugs/idle-access-keys-fill-a-front.md).
 - [An island served on after the network had mended](bugs/island-serves-after-the-network-mends.md).
 - [A large flush was read once for each follower](bugs/large-flush-is-read-once-for-each-follower.md).
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
@@ -296,7 +298,9 @@
 - [Overtaken uploads froze a gateway for all tenants](bugs/overtaken-uploads-freeze-a-gateway.md).
 - [A body that failed its digest was saved](bugs/payload-hash-not-checked.md).
 - [A policy with CR LF came back as text that was not JSON](bugs/policy-with-crlf-comes-back-corrupt.md).
+- [A PUT whose outcome was unknown replaced the next one through its URL](bugs/put-in-doubt-replaces-a-later-one.md).
 - [A queue of status calls took over a minute](bugs/queued-status-calls-take-minutes.md).
+- [AWS's SDKs for Java, JavaScript and Go were answered wrongly](bugs/real-s3-clients-misread-the-front.md).
 - [An S3 request that was refused had taken effect](bugs/refused-request-takes-effect.md).
 - [A gateway that was removed while it was cut off missed revocations](bugs/removed-gateway-misses-a-revocation.md).
 - [The repeat of an S3 part could lack its checksum](bugs/repeated-part-lacks-its-checksum.md).
@@ -306,6 +310,7 @@
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 - [A revoked URL went on feeding followers, and following](bugs/revoked-url-stays-live.md).
+- [An S3 write ignored a parameter, and a list was returned as a part's bytes](bugs/s3-parameter-is-passed-over.md).
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
 - [The front saved a version, and then its retention](bugs/s3-retention-is-a-second-commit.md).
 - [An SDK's own retry undid a newer write](bugs/sdk-retry-is-applied-twice.md).

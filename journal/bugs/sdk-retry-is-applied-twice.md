@@ -12,8 +12,17 @@ scopes keys was the name of the access key, which for the default pair comes fro
 `amz-sdk-request` tells a first attempt, whose errors stay definite. Every want of rights in a possible repeat is an
 unknown outcome. Derived pairs have one label, and an `Idempotency-Key` is first looked for under the old one.
 
-**What is left.** Changes of a bucket's settings have no receipts, so their retries are still applied again. Clients
-that mark no retry send the very bytes of a new call.
+**What is left.** Changes of a bucket's settings have no receipts, so their retries are still applied again. A listener that dropped three attempts
+at one put saw these marks:
+
+| Client | `amz-sdk-invocation-id` | `amz-sdk-request` |
+|---|---|---|
+| aws CLI 1.46.3 | The same | `attempt=1`, then 2 and 3 |
+| rclone 1.75.2 | A new one each time | Always `attempt=1` |
+| s3cmd 2.4.0 | None | None |
+
+The source of minio-go has no such header. The other headers of rclone and s3cmd describe only the file and the time,
+so a retry is just what a second run would send, and that must replace a newer object.
 
 **Cost.** Each write from an AWS SDK takes one more round trip to its shard, to bind its key (O-72), and its receipt is
 kept for a day, not 15 minutes. An `Idempotency-Key` with a derived pair takes another. Neither was timed.

@@ -44,16 +44,10 @@ A parked upload takes 3,991 to 4,069 of its 4,096 bytes, where `195dfb0a` took 3
 |---|---|
 | The simulated operator's `catalog open` for [a new shard](../bugs/simulated-operator-leaves-a-new-shard-waiting.md) | Waive only the awaited nodes whose copies really lack that shard's note. |
 | `maintenance_ends_on_time_though_a_wrong_clock_has_dated_it` | One leader keeps its timer through repeated looks. |
-| S3's `test_p5_stalled_requests...` | Bound the peak of memory, and read the object back. |
 | The revocation of a subject that ends with `\r` | Show that its token is refused. |
 | Dirty parity | The read with a node down must succeed when no defect is planted. |
 
 Many new tests of the keeper, the operator's tools and Go were not seen to fail without their fixes. The scrub of the device, repair beside a
 dead shard, a recovery's grown loss and a long copy through restarts have only their first scripts, or no test.
-
-## Fixes that are written and not applied
-
-[A patch](../patches/s3-transfers-end-with-their-url.patch) for the S3 front ends transfers with their URL, keeps strangers from displacing signed clients,
-orders puts that are in doubt, and mends the answers that AWS's SDKs for Java misread. Its new tests ran once, and no Rust suite ran on it.
 
 **Topic:** Testing and measuring.

@@ -28,6 +28,7 @@ from botocore.exceptions import ClientError
 MIB = 1 << 20
 ROOT = Path(__file__).parents[2]
 TIMEOUT_S = 180
+FORM_HEADERS = {"Content-Type": "multipart/form-data; boundary=edge"}
 
 # In CI such a test runs all the same, and fails.
 needs_ffmpeg = unittest.skipUnless(
@@ -171,6 +172,23 @@ def fetch(method: str, url: str, body=None, headers=None) -> tuple[int, bytes]:
     return answer.status, answer.body
 
 
+def answer_on(connection: socket.socket) -> http.client.HTTPResponse:
+    """The next answer, whose body is yet to be read."""
+    answer = http.client.HTTPResponse(connection)
+    answer.begin()
+    return answer
+
+
+def header_lines(headers: dict[str, str]) -> str:
+    return "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+
+
+def form_body(form: dict, file: bytes) -> bytes:
+    part = '--edge\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
+    fields = "".join(f"{part.format(name)}{it}\r\n" for name, it in form["fields"].items())
+    return (fields + part.format("file")).encode() + file + b"\r\n--edge--\r\n"
+
+
 def key_entry(name: str, *token_options: str) -> str:
     """An entry for a file of keys, with a new token. Its secret is `secret`."""
     token = run("keelhaul", "token", cluster(), *token_options).strip()
@@ -283,12 +301,15 @@ class RawCase(Case):
         return request.url
 
     def post(self, form: dict, file: bytes) -> tuple[int, bytes]:
-        part = '--edge\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
-        fields = "".join(f"{part.format(name)}{it}\r\n" for name, it in form["fields"].items())
-        sent = (fields + part.format("file")).encode() + file + b"\r\n--edge--\r\n"
-        return fetch(
-            "POST", form["url"], sent, {"Content-Type": "multipart/form-data; boundary=edge"}
-        )
+        return fetch("POST", form["url"], form_body(form, file), FORM_HEADERS)
+
+    def start_post(self, form: dict, body: bytes) -> socket.socket:
+        headers = FORM_HEADERS | {"Content-Length": str(len(body))}
+        return self.start(form["url"], "POST", header_lines(headers))
+
+    def start_signed(self, method: str, target: str, headers: dict | None = None) -> socket.socket:
+        request = self.sign(method, target, headers)
+        return self.start(request.url, method, header_lines(dict(request.headers)))
 
     def assert_error(self, answer, status, code):
         self.assertEqual(answer[0], status, answer[1])

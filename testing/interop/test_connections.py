@@ -1,11 +1,14 @@
 """When the front ends a connection, and when it must not."""
 
 import socket
+import threading
 import time
 import urllib.parse
 
 from .harness import TIMEOUT_S, Front, fetch
+from .relay import Relay
 from .test_prefix_urls import PrefixCase
+from .test_service import eventually
 
 
 def as_ffmpeg(url: str, body: bytes = b"x") -> bytes:
@@ -74,6 +77,22 @@ class Connections(PrefixCase):
             it.sendall(body)
             self.assertEqual(it.recv(12), b"HTTP/1.1 200")
         self.assert_holds("index", b"new")
+
+    def test_a_put_in_doubt_cannot_replace_the_next(self):
+        direct, relay = self.s3, self.enterContext(Relay())
+        self.use_front("--config", relay.config('timeout = "5s"'))
+        url, body = self.prefix_url("", "PUT") + "index", bytes(8000)
+        eventually(lambda: fetch("PUT", url, b"first")[0] == 200, "the first is saved")
+        relay.cut_after, old_links = len(body), relay.flowing
+        old_links.clear()
+        self.assertGreaterEqual(fetch("PUT", url, body)[0], 500)
+        new_links = threading.Event()
+        new_links.set()
+        relay.flowing = new_links
+        eventually(lambda: fetch("PUT", url, b"last")[0] == 200, "the last is saved")
+        old_links.set()
+        time.sleep(2)
+        self.assertEqual(direct.head_object(**self.at("index"))["ContentLength"], len(b"last"))
 
     def test_p5_viewers_that_have_left_give_up_their_places(self):
         self.use_front("--max-clients=4")

@@ -46,7 +46,9 @@ class PassingTime(RawCase):
             ]
             refused = pool.submit(s3.copy_object, **self.at("tagged"), **source, IfNoneMatch="*")
             missing = pool.submit(self.signed, "DELETE", "/missing?tagging")
+            java = self.start_signed("DELETE", "/a?tagging", {"User-Agent": "http/NettyNio"})
             time.sleep(15)
+        self.assertEqual(java.recv(12), b"HTTP/1.1 204")
         self.assertIn("ETag", copied.result()["CopyObjectResult"])
         self.assert_holds("b", b"film")
         copied_part, *_ = [it.result() for it in others]
@@ -83,3 +85,13 @@ class PassingTime(RawCase):
         self.assertTrue(shows(old))
         install("gateway-1", "node.key")
         becomes_true(lambda: shows(new))
+
+    def test_a_chain_that_would_lose_a_certificate_is_refused(self):
+        node = next(cluster().rglob("gateway-0/node.pem"))
+        (self.folder / "chain.pem").write_text(node.read_text().strip() * 2)
+        options = [
+            f"--tls-certificate={self.folder}/chain.pem",
+            f"--tls-key={node.with_suffix('.key')}",
+        ]
+        with self.assertRaisesRegex(AssertionError, "line of its own"):
+            run("keelhaul", "s3", "--listen=127.0.0.1:0", *options)

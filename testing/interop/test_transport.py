@@ -218,6 +218,12 @@ class Transport(RawCase):
         }
         crc = base64.b64encode(zlib.crc32(body).to_bytes(4))
         framed = b"%x\r\n%s\r\n0\r\nx-amz-checksum-crc32:%s\r\n\r\n" % (len(body), body, crc)
+        # This makes the kernel forget the earlier peak.
+        Path(f"/proc/{self.front.process.pid}/clear_refs").write_text("5")
+        before, anonymous = self.front.memory("VmHWM"), self.front.memory()
         answer = self.signed("PUT", "/a", framed, headers, "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
         self.assertEqual(answer, (200, b""))
-        self.assertLess(self.front.memory(), 96 * MIB)
+        growth = self.front.memory("VmHWM") - before
+        self.assertLess(growth, 32 * MIB)
+        self.assertLess(anonymous + growth, 96 * MIB)
+        self.assert_holds("a", body)

@@ -9,7 +9,6 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use http::header::{AUTHORIZATION, HOST};
 use http::{Extensions, Method, Request, StatusCode, Uri, Version};
-use keelhaul_mux::Permit;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::{ListObjectsInput, ListObjectsV2Input, PostObjectInput};
@@ -34,7 +33,7 @@ use crate::{body, signed, unsupported, xml_body};
 /// All that a URL for a prefix can do. Its methods narrow that.
 const BY_PREFIX_URL: &[&str] = &["GetObject", "HeadObject", "PutObject", "DeleteObject"];
 
-/// How often the URL of a live upload or a follow is checked again. Longer lets a revoked one last longer.
+/// How often the URL of a live upload or a download is checked again. Longer lets a revoked one last longer.
 const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Marks a request whose URL for a prefix has been verified.
@@ -52,8 +51,9 @@ impl ByPrefixUrl {
         self.url.delivery()
     }
 
-    /// Fails if the URL has been revoked, or its key removed.
+    /// Fails if the URL has expired or been revoked, or its key removed.
     pub(crate) async fn check_in_force(&self) -> S3Result<()> {
+        self.url.check_unexpired()?;
         let account = self.accounts.get(self.url.access_key())?;
         if !self.url.is_for(account.tenant) {
             return Err(s3_error!(
@@ -69,8 +69,7 @@ impl ByPrefixUrl {
         Ok(())
     }
 
-    /// Makes a live body fail once the URL is revoked. It could otherwise go on for ever, with bytes
-    /// that are newer than the revocation.
+    /// Makes a body fail once the URL has expired or is revoked. It could otherwise go on for ever.
     pub(crate) fn until_revoked<E: 'static>(
         &self,
         pieces: BoxStream<'static, Result<Bytes, E>>,
@@ -179,10 +178,7 @@ impl Access {
         } else {
             return self.check_public(request).await.map(|()| self.accounts.anonymous());
         };
-        // Only such a connection is sure to keep its place when the front has too many.
-        if let Some(permit) = request.extensions_mut().get::<Arc<Permit>>() {
-            permit.confirm();
-        }
+        Intake::of(request.extensions_mut())?.keep_place_for(&account);
         Ok(account)
     }
 
@@ -301,12 +297,12 @@ async fn read_document(
 }
 
 /// A stranger is not told which buckets exist, or what the front's token grants.
-fn conceal(error: S3Error) -> S3Error {
+pub(crate) fn conceal(error: S3Error) -> S3Error {
     let is_revealing =
         matches!(error.code(), S3ErrorCode::NoSuchBucket | S3ErrorCode::AccessDenied);
     if is_revealing { not_public() } else { error }
 }
 
-fn not_public() -> S3Error {
+pub(crate) fn not_public() -> S3Error {
     s3_error!(AccessDenied, "The request is not signed, and what it asks for is not public.")
 }

@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::fs;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use keelhaul_client::{Budget, Client, Proxied};
+use keelhaul_client::{Budget, Client, ErrorKind, Proxied};
 use keelhaul_model::limits::is_bucket_name;
 use keelhaul_node::token::{Claims, Verb};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use s3s::{S3Result, s3_error};
 use tokio::sync::Semaphore;
 
@@ -21,6 +21,12 @@ use crate::retries::Attempt;
 use crate::settings::{Settings, SettingsCache};
 use crate::setup_error::Error;
 use crate::{intake, prefix_url};
+
+/// A check takes connections, and so memory. With more tokens than this, they are checked in turn.
+const CHECKED_AT_ONCE: usize = 16;
+
+/// Whether a gateway has accepted a token.
+type Acceptance = keelhaul_client::Result<()>;
 
 /// The keys that a front accepts. They can be replaced while it serves.
 pub(crate) struct Accounts {
@@ -44,6 +50,7 @@ pub(crate) struct Account {
     settings: SettingsCache,
     /// Of a derived pair: the same under the label of its own name, which its keys had up to `195dfb0a`.
     by_name: Option<Arc<Self>>,
+    checked: Mutex<Option<(Instant, Acceptance)>>,
 }
 
 impl Accounts {
@@ -82,12 +89,26 @@ impl Accounts {
         Ok(())
     }
 
-    /// Says of each key whether a gateway accepts its token within `time`.
-    pub(crate) async fn check(&self, time: Duration) -> Vec<(String, keelhaul_client::Result<()>)> {
-        let accounts: Vec<_> = self.by_key.read().values().cloned().collect();
-        let check =
-            |it: Arc<Account>| async move { (it.key.access_key.clone(), it.check(time).await) };
-        join_all(accounts.into_iter().map(check)).await
+    /// Asks whether a gateway accepts, within `time`, the tokens whose turn it is, and closes the
+    /// connections of the other keys that are idle. Gives each key its answer, or its last failure.
+    pub(crate) async fn check(&self, time: Duration) -> Vec<(String, Option<Acceptance>)> {
+        let accounts = Vec::from_iter(self.by_key.read().values().cloned());
+        let mut by_token = HashMap::<_, Vec<&Account>>::new();
+        for account in &accounts {
+            by_token.entry(&account.key.token).or_default().push(account);
+        }
+        let mut groups = Vec::from_iter(by_token.into_values());
+        groups.sort_by_cached_key(|group| group.iter().map(|it| it.last_checked()).min());
+        let (due, others) = groups.split_at(groups.len().min(CHECKED_AT_ONCE));
+        let unneeded = due.iter().flat_map(|group| &group[1..]).chain(others.iter().flatten());
+        unneeded.for_each(|it| it.clients.close_if_idle());
+        let began = Instant::now();
+        join_all(due.iter().map(|group| Account::check_all(group, time))).await;
+        let latest = |it: &Account| {
+            let (time, answer) = it.checked.lock().clone()?;
+            (time >= began || answer.is_err()).then_some(answer)
+        };
+        accounts.iter().map(|it| (it.key.access_key.clone(), latest(it))).collect()
     }
 
     /// Whether a gateway accepts the front's own token within `time`.
@@ -140,7 +161,12 @@ impl Account {
         if let Some(token) = &key.token {
             (config.token, config.token_file) = (token.clone(), None);
         }
-        let allowance = Arc::new(Semaphore::new(intake::allowance_of_a_key(config.memory)));
+        let share = if key.access_key.is_empty() {
+            intake::allowance_of_strangers
+        } else {
+            intake::allowance_of_a_key
+        };
+        let allowance = Arc::new(Semaphore::new(share(config.memory)));
         let tenant = prefix_url::tenant_of(&config.token);
         let clients = Clients::new(config, budget.clone());
         Self {
@@ -151,6 +177,7 @@ impl Account {
             clients,
             settings: SettingsCache::default(),
             by_name: None,
+            checked: Mutex::default(),
         }
     }
 
@@ -169,9 +196,31 @@ impl Account {
         self
     }
 
+    pub(crate) fn is_anonymous(&self) -> bool {
+        self.key.access_key.is_empty()
+    }
+
+    /// Whether its token had expired or been revoked when it was last checked.
+    pub(crate) fn is_refused(&self) -> bool {
+        let checked = self.checked.lock();
+        matches!(&*checked, Some((_, Err(error))) if error.kind() == ErrorKind::Unauthenticated)
+    }
+
+    fn last_checked(&self) -> Option<Instant> {
+        self.checked.lock().as_ref().map(|(time, _)| *time)
+    }
+
+    /// The first of the accounts that share a token asks for them all.
+    async fn check_all(accounts: &[&Self], time: Duration) {
+        let answer = accounts[0].check(time).await;
+        for account in accounts {
+            *account.checked.lock() = Some((Instant::now(), answer.clone()));
+        }
+    }
+
     /// This waits for one connection, so a gateway that is down delays nothing.
     async fn check(&self, time: Duration) -> keelhaul_client::Result<()> {
-        let client = self.clients.lease()?.with_timeout(time);
+        let client = self.clients.lease_in_passing()?.with_timeout(time);
         client.new_key().await.map(drop)
     }
 

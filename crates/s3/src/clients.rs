@@ -6,7 +6,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelhaul_client::{Budget, Client, Config, Proxied, Result};
 use parking_lot::Mutex;
@@ -19,11 +19,16 @@ const REQUESTS_PER_CONNECTION: usize = 96;
 /// stripes are cut short. With more, clients that have stalled keep memory from the others.
 const STALL_TIME: Duration = Duration::from_secs(2);
 
+/// How long a key keeps its connections after a request has begun. It trades a handshake against
+/// the memory of keys that nobody uses.
+const IDLE_TIME: Duration = Duration::from_secs(5);
+
 pub(crate) struct Clients {
     pub(crate) config: Config,
     budget: Budget,
     /// Every reference to one, but this, is a request that uses it.
     clients: Mutex<Vec<Arc<Client>>>,
+    last_used: Mutex<Option<Instant>>,
 }
 
 /// A client, which counts one more request for as long as this is kept.
@@ -34,11 +39,23 @@ pub(crate) struct ClientLease {
 
 impl Clients {
     pub(crate) fn new(config: Config, budget: Budget) -> Self {
-        Self { config, budget, clients: Mutex::default() }
+        Self { config, budget, clients: Mutex::default(), last_used: Mutex::default() }
     }
 
-    /// Takes the first client with room, so that the last ones fall idle when they are not needed.
     pub(crate) fn lease(&self) -> Result<ClientLease> {
+        *self.last_used.lock() = Some(Instant::now());
+        self.lease_in_passing()
+    }
+
+    pub(crate) fn close_if_idle(&self) {
+        if self.last_used.lock().is_none_or(|it| it.elapsed() > IDLE_TIME) {
+            self.clients.lock().retain(|client| Arc::strong_count(client) > 1);
+        }
+    }
+
+    /// A lease that does not keep the key from counting as idle. It is of the first client with room,
+    /// so that the last ones fall idle when they are not needed.
+    pub(crate) fn lease_in_passing(&self) -> Result<ClientLease> {
         let capacity = self.config.connections * REQUESTS_PER_CONNECTION;
         let requests = |client: &Arc<Client>| Arc::strong_count(client) - 1;
         let mut clients = self.clients.lock();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use http::header::{CONNECTION, CONTENT_LENGTH};
-use http::{HeaderValue, Method, Request, Version};
+use http::{HeaderValue, Method, Request};
 
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -121,7 +121,7 @@ where
         });
         request.extensions_mut().insert(permit.clone());
         request.extensions_mut().insert(address);
-        if request.version() == Version::HTTP_11 {
+        if Interim::suits(&request) {
             request.extensions_mut().insert(interim.clone());
         }
         let is_ignored = ffmpeg::ignores_answer(&request);

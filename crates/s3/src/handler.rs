@@ -82,17 +82,16 @@ impl Handler {
         let wants_encryption = uses_body && encryption::is_asked(request.headers(), &uri);
         let is_empty = request.body().is_end_stream();
         let (head, body) = request.into_parts();
-        let intake = Intake::new(body, self.memory.clone());
+        let intake = Intake::new(body, self.memory.clone(), head.extensions.get().cloned());
         let mut request = Request::from_parts(head, ());
 
-        let has_capability =
-            uri.path().starts_with(prefix_url::START) && self.domain.bucket_of(&request).is_none();
-        let url = has_capability.then(|| PrefixUrl::parse(uri.path()));
+        let url = PrefixUrl::of(uri.path(), self.domain.bucket_of(&request).is_some());
         let parsed_url = url.as_ref().and_then(|url| url.as_ref().ok());
         // A capability is a secret, so no log may have it.
-        let path = match has_capability {
-            true => parsed_url.map(PrefixUrl::ordinary_path).unwrap_or_default(),
-            false => uri.path().to_owned(),
+        let path = match &url {
+            Some(Ok(url)) => url.ordinary_path(),
+            Some(Err(_)) => prefix_url::without_capability(uri.path()).to_owned(),
+            None => uri.path().to_owned(),
         };
         let account = self.access.claimed(&request, parsed_url);
         let host_bucket = self.domain.bucket_of(&request);
@@ -100,6 +99,8 @@ impl Handler {
         let cors = cors_headers(CrossOrigin::of(&request), &account, bucket).await;
         let is_read = [Method::GET, Method::HEAD].contains(request.method());
         let read_by = parsed_url.filter(|_| is_read).cloned();
+        // Or a connection that was opened before a revocation would keep its place.
+        let is_revoked = account.is_refused();
         let sender = Sender::of(&request, account, parsed_url);
         request.extensions_mut().insert(sender.clone());
         let (id, keep_alive) = (rand::random(), KeepAlive::default());
@@ -138,7 +139,7 @@ impl Handler {
         }
         // A client that sends no body, or not all of it, may lose track of where answers begin.
         let is_out_of_step = if is_empty { waits_to_send } else { !intake.has_ended() };
-        if is_out_of_step {
+        if is_out_of_step || is_revoked {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(answer)

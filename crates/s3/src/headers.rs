@@ -51,6 +51,14 @@ pub(crate) fn check(method: &Method, headers: &HeaderMap) -> S3Result<()> {
             Ok(text) if name.as_str().starts_with(USER_PREFIX) && is_partly_encoded(text) => {
                 "has plain text between its encoded words"
             }
+            // `s3s` panics at it.
+            Ok(text)
+                if name.as_str().starts_with(USER_PREFIX)
+                    && text.trim().starts_with("=?")
+                    && text.split_whitespace().any(|it| it == "=?=") =>
+            {
+                "has a malformed encoded word"
+            }
             Ok(_) => continue,
         };
         return Err(s3_error!(InvalidArgument, "{name} {problem}."));

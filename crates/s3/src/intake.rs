@@ -21,6 +21,7 @@ use futures::{StreamExt, TryStreamExt};
 use http::{Extensions, Method};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
+use keelhaul_mux::Permit;
 use parking_lot::Mutex;
 use s3s::{Body, S3Error, S3Result, s3_error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -67,9 +68,16 @@ pub(crate) fn allowance_of_a_key(memory: u64) -> usize {
     allowance(memory) - KEPT_FOR_OTHER_KEYS
 }
 
+/// And all strangers together, who leave room for the largest form.
+pub(crate) fn allowance_of_strangers(memory: u64) -> usize {
+    (allowance(memory) - MAX_FORM_BYTES) / 2
+}
+
 /// One request's body, and what has become of it.
 pub(crate) struct Intake {
     allowance: Arc<Semaphore>,
+    /// Its connection's.
+    place: Option<Arc<Permit>>,
     /// As its `Content-Length` says.
     length: Option<usize>,
     unread: Mutex<Option<Incoming>>,
@@ -85,9 +93,14 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub(crate) fn new(body: Incoming, allowance: Arc<Semaphore>) -> Arc<Self> {
+    pub(crate) fn new(
+        body: Incoming,
+        allowance: Arc<Semaphore>,
+        place: Option<Arc<Permit>>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             allowance,
+            place,
             length: body.size_hint().exact().map(|it| it.try_into().unwrap_or(usize::MAX)),
             has_ended: body.is_end_stream().into(),
             unread: Mutex::new(Some(body)),
@@ -105,6 +118,11 @@ impl Intake {
 
     pub(crate) fn note_signer(&self, account: Arc<Account>) {
         _ = self.signer.set(account);
+    }
+
+    /// Keeps the connection from making room for a newer one, now that it has shown the rights of `account`.
+    pub(crate) fn keep_place_for(&self, account: &Account) {
+        self.place.iter().filter(|_| !account.is_refused()).for_each(|it| it.confirm());
     }
 
     pub(crate) fn has_signer(&self) -> bool {
@@ -207,6 +225,7 @@ impl Intake {
 
     async fn form_piece(&self, copier: &mut Copier) -> S3Result<Bytes> {
         let (copied, signer) = (copier.copied, self.signer.get());
+        signer.inspect(|account| self.keep_place_for(account));
         let too_large = || s3_error!(EntityTooLarge, "A form may not exceed 32 MiB.");
         match signer {
             None if copied >= MAX_UNSIGNED_BYTES => {

@@ -9,7 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
+use http::header::USER_AGENT;
+use http::{Request, Version};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::headers;
 
 const ANSWER: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -18,6 +22,13 @@ const ANSWER: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 pub(crate) struct Interim(Arc<AtomicBool>);
 
 impl Interim {
+    /// The Netty client of AWS's SDK for Java takes one for the final answer, and the final answer
+    /// for that of its next request.
+    pub(crate) fn suits<B>(request: &Request<B>) -> bool {
+        let agent = headers::text(request.headers(), USER_AGENT).unwrap_or_default();
+        request.version() == Version::HTTP_11 && !agent.contains("Netty")
+    }
+
     /// For the request's own future to call. hyper flushes its socket after each poll of that.
     pub(crate) fn send(&self) {
         self.0.store(true, Ordering::Relaxed);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE, ETAG, EXPIRES, LAST_MODIFIED};
-use http::{HeaderMap, HeaderName, HeaderValue, Uri};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
 use keelhaul_client::{Metadata, ObjectInfo};
 use s3s::dto::{self, GetObjectOutput, Timestamp};
 use s3s::{S3Request, S3Result, s3_error};
@@ -37,13 +37,26 @@ pub(crate) fn metadata_in<T>(
     {
         return Err(s3_error!(MetadataTooLarge, "User metadata may not exceed 2 KB."));
     }
+    let content = |name: &HeaderName| {
+        content_in_query(request, name).or_else(|| headers::text(&request.headers, name))
+    };
     for name in CONTENT.iter().filter(|it| **it != CONTENT_TYPE) {
-        let text = headers::text(&request.headers, name).map(|text| stored(name, text));
+        let text = content(name).map(|text| stored(name, text));
         let text = text.filter(|text| !text.is_empty());
         attributes.extend(text.map(|text| (format!("{HEADER_PREFIX}{name}"), text)));
     }
-    let content_type = headers::text(&request.headers, CONTENT_TYPE).unwrap_or_default();
+    let content_type = content(&CONTENT_TYPE).unwrap_or_default();
     Ok(tags.stored_in(Metadata { content_type, attributes: attributes.into_iter().collect() }))
+}
+
+/// A content header that the maker of a URL has put in its query. It outranks the sender's own, which
+/// may be only a default.
+fn content_in_query<T>(request: &S3Request<T>, name: &HeaderName) -> Option<String> {
+    let find = |name: &str| parameters(&request.uri).find(|it| it.0 == name).map(|it| it.1);
+    // No other signature covers these, and to version 2 `Expires` is the end of the URL itself.
+    find("x-amz-signature")
+        .filter(|_| request.method == Method::PUT || find("uploads").is_some())?;
+    find(name.as_str())
 }
 
 /// What is kept of a content header.

@@ -8,11 +8,17 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use bytes::Bytes;
+use keelhaul_client::{Client, Condition, ErrorKind, Key, PutOptions};
 use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+/// The default retry window, after which the cluster itself refuses a put that is still on its way.
+const SETTLING_TIME: Duration = Duration::from_mins(15);
 
 /// When a request arrived.
 #[derive(Clone, Copy)]
@@ -89,12 +95,34 @@ impl CommitPermit {
     pub(crate) fn committed(mut self) {
         *self.0 = Some(self.1);
     }
+
+    /// Holds later puts back until one whose outcome is unknown can no longer commit after them. A
+    /// put whose condition is false gives its `key` a result, unless that has one (O-17).
+    pub(crate) async fn settle(self, client: Client, (bucket, name): (String, String), key: Key) {
+        use ErrorKind::{BucketNotFound, Forbidden, KeyExpired, StorageFull, Unauthenticated};
+        let options = PutOptions {
+            key: Some(key),
+            condition: Some(Condition::Version(u64::MAX)),
+            ..PutOptions::default()
+        };
+        let began = Instant::now();
+        while let Err(error) = client.put(&bucket, &name, Bytes::new(), options.clone()).await {
+            let is_refused = matches!(
+                error.cause_kind(),
+                BucketNotFound | Forbidden | KeyExpired | StorageFull | Unauthenticated
+            );
+            if error.kind() == ErrorKind::KeyReused {
+                return self.committed();
+            } else if !error.is_outcome_unknown() || is_refused || began.elapsed() > SETTLING_TIME {
+                return;
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[tokio::test]

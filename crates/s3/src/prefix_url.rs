@@ -130,7 +130,18 @@ pub(crate) struct PrefixUrl {
 }
 
 impl PrefixUrl {
-    pub(crate) fn parse(path: &str) -> S3Result<Self> {
+    /// The one in a request's path, if it has any. Where the host names a bucket, the path is a name,
+    /// unless it has a capability, which as a name would reach that bucket's log.
+    pub(crate) fn of(path: &str, host_is_bucket: bool) -> Option<S3Result<Self>> {
+        let url = path.starts_with(START).then(|| Self::parse(path))?;
+        if !host_is_bucket {
+            return Some(url);
+        }
+        url.ok().filter(|it| !it.access_key().is_empty() && it.grant.expires > 0)?;
+        Some(Err(s3_error!(AccessDenied, "A URL for a prefix has no bucket in its host.")))
+    }
+
+    fn parse(path: &str) -> S3Result<Self> {
         let parse = || {
             let (capability, target) = path.strip_prefix(START)?.split_once('/')?;
             let capability = BASE64.decode_to_vec(capability).ok()?;
@@ -182,14 +193,17 @@ impl PrefixUrl {
         })
     }
 
+    pub(crate) fn check_unexpired(&self) -> S3Result<()> {
+        let lasts = keelhaul_model::now_ms() / 1000 < self.grant.expires;
+        lasts.then_some(()).ok_or_else(|| s3_error!(AccessDenied, "Request has expired"))
+    }
+
     /// Checks all but whether it has been revoked.
     pub(crate) fn verify(&self, key: &AccessKey, method: &Method) -> S3Result<()> {
         if !self.is_signed_by(key) {
             return Err(not_signed());
         }
-        if keelhaul_model::now_ms() / 1000 >= self.grant.expires {
-            return Err(s3_error!(AccessDenied, "Request has expired"));
-        }
+        self.check_unexpired()?;
         if self.grant.methods & bit(method) == 0 {
             return Err(s3_error!(AccessDenied, "The URL does not allow {method}."));
         }
@@ -198,6 +212,10 @@ impl PrefixUrl {
         }
         Ok(())
     }
+}
+
+pub(crate) fn without_capability(path: &str) -> &str {
+    path.strip_prefix(START).map_or(path, |rest| rest.trim_start_matches(|it| it != '/'))
 }
 
 /// To the cluster, `a/../b` is a name under `a/` like any other. But a proxy, or a program that

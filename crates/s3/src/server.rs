@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
+use keelhaul_client::ErrorKind;
 use keelhaul_env::net::TcpListener;
 use keelhaul_mux::{LocalAddress, accept_until};
 use keelhaul_node::{Monitor, Node, Role};
@@ -73,9 +74,14 @@ impl Server {
 
     /// Succeeds if the cluster accepts any of the keys. One that it refuses stops no other.
     pub async fn await_cluster(&self) -> Result<(), Error> {
-        let results = self.accounts.check(self.config.client.timeout).await.into_iter();
-        let best = results.map(|(_, result)| result).reduce(Result::or);
-        Ok(best.unwrap_or(Ok(()))?)
+        loop {
+            let checked = self.accounts.check(self.config.client.timeout).await;
+            let has_more = checked.iter().any(|(_, result)| result.is_none());
+            match checked.into_iter().filter_map(|(_, result)| result).reduce(Result::or) {
+                Some(Err(error)) if has_more && error.kind() == ErrorKind::Unauthenticated => {}
+                best => return Ok(best.unwrap_or(Ok(()))?),
+            }
+        }
     }
 
     /// The URL at which a program on this machine reaches the front.

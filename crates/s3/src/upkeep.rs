@@ -32,7 +32,7 @@ pub(crate) async fn watch_health(accounts: &Accounts, monitor: &Monitor, metrics
         let next = Instant::now() + CHECK_PERIOD;
         let (checked, known) = (accounts.check(CHECK_PERIOD).await, std::mem::take(&mut failing));
         for (key, result) in &checked {
-            let Err(error) = result else { continue };
+            let Some(Err(error)) = result else { continue };
             if !known.contains(key) {
                 tracing::warn!(key, %error, "an access key does not work");
             }
@@ -40,8 +40,8 @@ pub(crate) async fn watch_health(accounts: &Accounts, monitor: &Monitor, metrics
         }
         metrics.keys.set(checked.len() as i64);
         metrics.failing_keys.set(failing.len() as i64);
-        monitor
-            .set_ready(failing.len() < checked.len() || accounts.serves_public(CHECK_PERIOD).await);
+        let accepts_any = checked.iter().any(|(_, result)| matches!(result, Some(Ok(()))));
+        monitor.set_ready(accepts_any || accounts.serves_public(CHECK_PERIOD).await);
         sleep_until(next).await;
     }
 }

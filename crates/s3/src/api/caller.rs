@@ -5,11 +5,13 @@ use std::sync::Arc;
 use s3s::dto::{Initiator, Owner};
 use s3s::{S3Request, S3Result, s3_error};
 
+use crate::access::{conceal, not_public};
 use crate::access_log::Sender;
 use crate::accounts::Account;
 use crate::clients::ClientLease;
 use crate::head::Head;
 use crate::retries::Attempt;
+use crate::settings::Settings;
 
 /// Who has sent a request.
 pub(super) struct Caller {
@@ -31,6 +33,17 @@ impl Caller {
             request.extensions.get::<Arc<Sender>>().ok_or_else(|| s3_error!(InternalError))?;
         let client = Arc::new(account.lease(sender.proxied(&account))?);
         Ok(Self { client, account, attempt, is_signed })
+    }
+
+    /// For after a read, which may have been delayed until its bucket had become private.
+    pub(super) async fn check_still_public(
+        &self,
+        bucket: &str,
+        allows: impl FnOnce(&Settings) -> bool,
+    ) -> S3Result<()> {
+        let is_allowed = !self.account.is_anonymous()
+            || allows(&*self.account.settings(bucket).await.map_err(conceal)?);
+        is_allowed.then_some(()).ok_or_else(not_public)
     }
 
     /// Buckets belong to tenants, which S3 has no word for. To each caller, all it sees is its own.

@@ -74,9 +74,8 @@ impl Followed {
 
     pub(super) fn into_body(self, caller: &Caller, url: &ByPrefixUrl) -> StreamingBlob {
         let lease = Arc::clone(&caller.client);
-        let is_live = self.saved().is_none();
         let pieces = self.into_pieces().map_err(io::Error::from).boxed();
-        let pieces = if is_live { url.until_revoked(pieces, io::Error::other) } else { pieces };
+        let pieces = url.until_revoked(pieces, io::Error::other);
         StreamingBlob::wrap(SyncStream::new(pieces.inspect_ok(move |_| _ = &lease)))
     }
 

@@ -25,7 +25,7 @@ use crate::error::to_s3;
 use crate::keys::hex;
 use crate::metadata::timestamp;
 use crate::presign::IN_PATH;
-use crate::{etag, upload_id};
+use crate::{etag, headers, upload_id};
 
 /// What all the lists ask for.
 struct Query {
@@ -98,6 +98,7 @@ pub(super) async fn list_objects(
     let input = request.input;
     let (query, marker) = (query!(input, max_keys)?, input.marker.unwrap_or_default());
     let page = page(caller, &query, &marker, true).await?;
+    let agent = headers::text(&request.headers, "user-agent").unwrap_or_default();
     Ok(ListObjectsOutput {
         marker: Some(query.show(&marker)),
         max_keys: Some(query.limit as i32),
@@ -106,8 +107,12 @@ pub(super) async fn list_objects(
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         delimiter: query.show_delimiter(),
-        // In this one list, boto3 does not decode it.
-        prefix: Some(query.prefix),
+        // In this one list, boto3 does not decode it. Others do, and ask for the next page by it.
+        prefix: Some(if agent.to_lowercase().contains("botocore") {
+            query.prefix.clone()
+        } else {
+            query.show(&query.prefix)
+        }),
         name: Some(query.bucket),
         encoding_type: query.encoding,
         ..ListObjectsOutput::default()
@@ -286,6 +291,7 @@ async fn page(caller: &Caller, query: &Query, after: &str, with_owner: bool) -> 
             break;
         }
     }
+    caller.check_still_public(&query.bucket, |it| it.policy.allows_list(&query.prefix)).await?;
     let more = entries.len() > query.limit;
     entries.truncate(query.limit);
     let next = entries.last().filter(|_| more).map(|entry| entry.name.clone());

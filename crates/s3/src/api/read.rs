@@ -1,13 +1,14 @@
 //! Reading an object, or what is known about it.
 
-use std::ops;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, ops};
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use http::header::{CACHE_CONTROL, CONTENT_RANGE, ETAG, EXPIRES, IF_RANGE, LAST_MODIFIED, RANGE};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use keelhaul_client::{ErrorKind, GetOptions, ObjectInfo, Range};
+use keelhaul_model::limits::SMALL_BYTES;
 use s3s::dto::{
     self, ETag, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectAttributesParts,
     GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, ObjectLockMode, ObjectPart,
@@ -64,7 +65,7 @@ pub(super) async fn get_object(
     let wait = url.map(|it| it.delivery().wait()).unwrap_or_default();
     let mut options = GetOptions { range, version_id, wait, ..GetOptions::default() };
     if reading.part.is_some() || reading.if_range.is_some() {
-        let object = target.head(caller).await?;
+        let object = look(caller, target).await?;
         options.range = reading.select(&object)?.map(Range::Bounded);
         options.version = version_id.is_none().then_some(object.version);
         options.wait = Duration::ZERO;
@@ -72,7 +73,7 @@ pub(super) async fn get_object(
     let download = match caller.client.get(bucket, name, options).await {
         Err(error) if error.kind() == ErrorKind::BadRange => {
             // A condition outranks a range, and a bad range's answer gives the size.
-            reading.select(&target.head(caller).await?)?;
+            reading.select(&look(caller, target).await?)?;
             return Err(to_s3(error));
         }
         Err(error) => return target.explain(caller, Err(error)).await,
@@ -82,12 +83,27 @@ pub(super) async fn get_object(
         // The object may be newer than the URL's revocation.
         url.check_in_force().await?;
     }
+    caller.check_still_public(bucket, |it| it.is_public(name)).await?;
     let answer = reading.answer(target, download.info())?;
     // An error in mid-body closes the connection short of its Content-Length (P4.g).
     let lease = Arc::clone(&caller.client);
-    let pieces = download.into_pieces(PIECE_BYTES).inspect(move |_| _ = &lease);
+    let is_long = download.info().size > SMALL_BYTES;
+    let mut pieces = download
+        .into_pieces(PIECE_BYTES)
+        .map_err(io::Error::from)
+        .inspect(move |_| _ = &lease)
+        .boxed();
+    if let Some(url) = url.filter(|_| is_long) {
+        pieces = url.until_revoked(pieces, io::Error::other);
+    }
     let body = StreamingBlob::wrap(SyncStream::new(pieces));
     Ok(answer.map_output(|output| GetObjectOutput { body: Some(body), ..output }))
+}
+
+async fn look(caller: &Caller, target: Target<'_>) -> S3Result<ObjectInfo> {
+    let object = target.head(caller).await?;
+    caller.check_still_public(target.bucket, |it| it.is_public(target.name)).await?;
+    Ok(object)
 }
 
 pub(super) async fn head_object(
@@ -97,7 +113,7 @@ pub(super) async fn head_object(
     let HeadObjectInput { bucket, key, part_number, version_id, .. } = &request.input;
     let target = Target::find(caller, (bucket, key), version_id.as_deref()).await?;
     let answer =
-        Reading::of(&request, *part_number)?.answer(target, &target.head(caller).await?)?;
+        Reading::of(&request, *part_number)?.answer(target, &look(caller, target).await?)?;
     Ok(answer.map_output(|get| HeadObjectOutput {
         accept_ranges: get.accept_ranges,
         checksum_crc32: get.checksum_crc32,

@@ -1,8 +1,10 @@
 //! Putting objects.
 
+use std::mem;
+
 use http::Method;
 use http::header::ETAG;
-use keelhaul_client::PutOptions;
+use keelhaul_client::{Client, PutOptions};
 use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
@@ -14,6 +16,7 @@ use crate::body::{Body, Claims, Order};
 use crate::checksum::{Checksum, checksum_in, with_checksum};
 use crate::content_type::content_type_of;
 use crate::detail::checksum_of;
+use crate::error::to_s3;
 use crate::headers::{self, TAGGING};
 use crate::metadata::metadata_in;
 use crate::{conditions, etag};
@@ -47,12 +50,22 @@ pub(super) async fn put_object(
         body.order = Order::Waiting(overwrite);
     }
     let live = body.url.as_ref().is_some_and(|url| url.delivery().is_live(&name));
+    // Only such a key can be settled. A client's must stay free for its own retry (P3.d).
+    let own_key = match (&key, &body.order) {
+        (None, Order::Waiting(_)) => Some(caller.client.new_key().await.map_err(to_s3)?),
+        _ => None,
+    };
+    let key = key.or_else(|| own_key.clone());
     let options = PutOptions { key, condition, metadata, live, retention, ..Default::default() };
     let result = caller.client.put_and_describe((&bucket, &name), &mut body, options).await;
-    let written = result.map_err(|error| body.blame(error))?;
-    if let Order::Next(permit) = body.order {
-        permit.committed();
+    match (mem::replace(&mut body.order, Order::Any), &result, own_key) {
+        (Order::Next(permit), Ok(_), _) => permit.committed(),
+        (Order::Next(permit), Err(error), Some(key)) if error.is_outcome_unknown() => {
+            tokio::spawn(permit.settle(Client::clone(&caller.client), (bucket, name), key));
+        }
+        _ => {}
     }
+    let written = result.map_err(|error| body.blame(error))?;
 
     // A repeat may have named another checksum than the one that the object was given.
     let (e_tag, checksum) = (etag::of(&written), Some(checksum_of(&written)));

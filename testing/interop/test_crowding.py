@@ -1,0 +1,63 @@
+"""Strangers, and keys that are revoked or idle, take nothing that signed clients need."""
+
+import json
+import socket
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+
+from .harness import MIB, TIMEOUT_S, RawCase, answer_on, form_body, key_entry, noise
+
+
+class Crowding(RawCase):
+    def test_a_key_whose_token_has_ended_keeps_no_connection(self):
+        keys = self.folder / "keys.toml"
+        ended = key_entry("ended", "--grant=all:*", "--lifetime=0s")
+        keys.write_text(ended + key_entry("good", "--grant=all:*"))
+        self.use_front("--keys", keys, "--max-clients=4")
+        for _ in range(4):
+            self.assertEqual(self.start_signed("GET", "/a").recv(12), b"HTTP/1.1 403")
+        # Less than the time after which idle connections are closed.
+        good = self.front.client(("good", "secret"), read_timeout=45)
+        self.assertEqual(good.list_objects_v2(Bucket=self.bucket)["KeyCount"], 0)
+
+    def test_a_signed_form_makes_no_room_for_strangers(self):
+        self.use_front("--max-clients=4")
+        form, file = self.s3.generate_presigned_post(self.bucket, "a"), noise(24 * MIB)
+        body = form_body(form, file)
+        upload = self.start_post(form, body)
+        upload.sendall(body[:-MIB])
+        for _ in range(6):
+            self.assertEqual(self.start(form["url"], "GET").recv(12), b"HTTP/1.1 403")
+        upload.sendall(body[-MIB:])
+        self.assertEqual(answer_on(upload).status, 204)
+        self.assert_holds("a", file)
+
+    def test_lists_that_strangers_do_not_read_leave_room_for_the_largest_form(self):
+        allowed = {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket"}
+        policy = {"Statement": [allowed | {"Resource": f"arn:aws:s3:::{self.bucket}"}]}
+        self.s3.put_bucket_policy(Bucket=self.bucket, Policy=json.dumps(policy))
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda number: self.put(f"{number:+>1000}"), range(300)))
+        self.use_front("--memory=16MiB")
+        url, statuses = urllib.parse.urlsplit(self.front.endpoint), set()
+        for _ in range(45):
+            stranger = self.enterContext(socket.socket())
+            stranger.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+            stranger.settimeout(TIMEOUT_S)
+            stranger.connect((url.hostname, url.port))
+            stranger.sendall(f"GET /{self.bucket}?encoding-type=url HTTP/1.1\r\n\r\n".encode())
+            statuses.add(stranger.recv(12))
+        self.assertEqual(statuses, {b"HTTP/1.1 200", b"HTTP/1.1 503"})
+        form = self.s3.generate_presigned_post(self.bucket, "a")
+        self.assertEqual(self.post(form, bytes(31 * MIB))[0], 204)
+
+    def test_keys_that_nobody_uses_take_no_memory(self):
+        with ThreadPoolExecutor(4) as pool:
+            own = list(pool.map(lambda n: key_entry(f"own-{n}", "--grant=all:*"), range(200)))
+        shared = [f'[[key]]\naccess_key = "key-{n}"\nsecret_key = "secret"\n' for n in range(200)]
+        (self.folder / "keys.toml").write_text("".join(own + shared))
+        self.use_front("--keys", self.folder / "keys.toml", "--memory=64MiB")
+        for name in "own-0", "own-199", "key-0", "key-199":
+            self.s3 = self.front.client((name, "secret"))
+            self.put(name, noise(MIB))
+            self.assert_holds(name, noise(MIB))

@@ -1,0 +1,78 @@
+"""Access that ends while it is being used."""
+
+import time
+
+from .harness import MIB, Front, answer_on, exchange, fetch
+from .relay import Relay
+from .test_prefix_urls import PrefixCase
+from .test_service import eventually
+
+
+class Withdrawals(PrefixCase):
+    def test_a_download_ends_once_its_url_is_revoked(self):
+        self.put("a", bytes(64 * MIB))
+        for options in [], ["--follow"]:
+            url = self.prefix_url("", "GET", *options)
+            answer = self.enterContext(answer_on(self.start(url + "a", "GET")))
+            self.tool("keelhaul", "presign", "--revoke", url)
+            while answer.read(MIB):
+                time.sleep(0.5)
+            self.assertGreater(answer.length, 0)
+
+    def test_a_live_upload_ends_with_its_url(self):
+        url = self.prefix_url("", "PUT", "--live", "--expires=3s")
+        live = self.start(url + "a", "PUT", "Transfer-Encoding: chunked\r\n")
+        live.sendall(b"2\r\nab\r\n")
+        live.settimeout(60)
+        self.assertEqual(live.recv(12), b"HTTP/1.1 403")
+
+    def test_a_delayed_public_read_gets_nothing_that_was_never_public(self):
+        owner, relay = self.s3, self.enterContext(Relay())
+        self.put("a", b"public")
+        owner.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.use_front("--config", relay.config())
+        url = f"{self.front.endpoint}/{self.bucket}/a"
+        self.assertEqual(fetch("GET", url), (200, b"public"))
+        relay.flowing.clear()
+        asked = [("GET", ""), ("HEAD", ""), ("GET", "Range: bytes=99-\r\n")]
+        strangers = [self.start(url, *it) for it in asked]
+        owner.put_bucket_acl(Bucket=self.bucket, ACL="private")
+        owner.put_object(**self.at("a"), Body=b"private")
+        relay.flowing.set()
+        self.assertEqual({it.recv(12) for it in strangers}, {b"HTTP/1.1 403"})
+
+    def test_a_key_can_be_removed_while_its_front_drains(self):
+        keys, entry = self.folder / "keys.toml", '[[key]]\naccess_key = "{}"\nsecret_key = "s"\n'
+        keys.write_text(entry.format("leaked"))
+        self.use_front("--keys", keys, "--drain-delay=5m")
+        Front.running.remove(self.front)
+        url = self.s3.generate_presigned_url("get_object", self.at("a"))
+        self.front.process.terminate()
+        eventually(lambda: exchange("GET", url).headers["Connection"] == "close", "it drains")
+        self.assertEqual(fetch("GET", url)[0], 404)
+        keys.write_text(entry.format("other"))
+        eventually(lambda: fetch("GET", url)[0] == 403, "the key is refused")
+
+    def test_a_put_that_ends_after_its_url_has_expired_saves_nothing(self):
+        held = self.start(
+            self.prefix_url("", "PUT", "--expires=3s") + "a", "PUT", "Content-Length: 1\r\n"
+        )
+        time.sleep(4.5)
+        held.sendall(b"x")
+        self.assertEqual((held.recv(12), self.names()), (b"HTTP/1.1 403", []))
+
+    def test_only_a_signed_request_is_told_of_a_delete_marker(self):
+        self.s3.put_bucket_versioning(
+            Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"}
+        )
+        self.s3.delete_object(**self.at("a"))
+        answer = exchange("GET", self.prefix_url("") + "a")
+        self.assertEqual((answer.status, answer.headers["x-amz-delete-marker"]), (404, None))
+
+    def test_a_capability_is_never_taken_for_a_name(self):
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.put("_/a/b", b"x")
+        url, host = self.prefix_url(""), {"Host": f"{self.bucket}.localhost"}
+        status, xml = fetch("GET", url + "a", None, host)
+        self.assertEqual((status, url.split("/")[4].encode() in xml), (403, False))
+        self.assertEqual(fetch("GET", f"{self.front.endpoint}/_/a/b", None, host), (200, b"x"))
