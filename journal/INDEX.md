@@ -470,6 +470,7 @@
 - [The Go CDK's `Upload` replaced a good object with a partial one](bugs/go-cdk-upload-saves-a-partial-object.md).
 - [A Go client closed its connections without cancelling their streams](bugs/go-client-closes-without-cancelling.md).
 - [Running Go clients never used a gateway that had been added](bugs/go-clients-never-use-a-new-gateway.md).
+- [Go gave up on a gateway that it was not dialling](bugs/go-gives-up-on-a-gateway-that-it-does-not-dial.md).
 - [Go's `Put` saved a prefix of a file that shrank](bugs/go-put-saves-a-file-that-shrinks.md).
 - [Go saved part of an upload whose context had ended](bugs/go-saves-part-of-a-cancelled-upload.md).
 - [A slow upload from a file was refused as too old](bugs/go-slow-file-outlives-its-key.md).

@@ -1,5 +1,11 @@
 package keelhaul
 
+import (
+	"context"
+	"net"
+	"time"
+)
+
 // PartUnit lets a small body have several parts.
 const PartUnit = 1 << 20
 
@@ -15,4 +21,22 @@ func (c *Client) Addresses() (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// ConnectBy takes the place of TCP, in a client that has not been used yet.
+func (c *Client) ConnectBy(socket func(context.Context, string) (net.Conn, error)) {
+	c.pool.socket = socket
+}
+
+// SeemPausedFor leaves a gap in the pulse of a client that has no connection yet.
+func (c *Client) SeemPausedFor(gap time.Duration) {
+	c.pool.pulse.Beat()
+	time.Sleep(gap)
+}
+
+// KnownGateways is how many the client could dial.
+func (c *Client) KnownGateways() int {
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	return len(c.pool.gateways)
 }

@@ -64,25 +64,6 @@ func TestP4dAGatewayFailsInMidDownload(t *testing.T) {
 	}
 }
 
-func TestP4dADownloadIsNotResumedInOtherBytesWithTheSameVersion(t *testing.T) {
-	data := random(10 * block)
-	var heads atomic.Int32
-	s := newStore(t, func(c *keelhaul.Config) { c.Timeout = 3 * time.Second }, through(t, func(fromClient bool, f *frame.Frame) bool {
-		// From the second attempt on, the gateway describes what a restored catalog might hold.
-		if !fromClient && f.Type == frame.Head && heads.Add(1) > 1 {
-			var start pb.GetStart
-			must(0, proto.Unmarshal(f.Bytes, &start))
-			start.Object.Checksum++
-			f.Bytes = must(proto.Marshal(&start))
-		}
-		return f.Type != frame.Data || heads.Load() > 1 || !bytes.HasPrefix(f.Bytes, data[4*block:][:32])
-	}))
-	s.with().put("a", data)
-	// A range, since the whole object has its checksum to give it away.
-	_, _, err := s.GetBytes(t.Context(), s.bucket, "a", &keelhaul.GetOptions{Range: keelhaul.From(1)})
-	expectFailure(t, err, keelhaul.ErrCorrupt)
-}
-
 func TestO30AnUploadGoesOnFromItsCheckpoint(t *testing.T) {
 	data := random(40 * mib)
 	for name, second := range map[string][]byte{"the same bytes": data, "other bytes": data[1:]} {

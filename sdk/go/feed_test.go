@@ -46,15 +46,14 @@ func TestO103AWatchGivesEachChangeAndGoesOnFromACursor(t *testing.T) {
 	}
 }
 
-func TestO100AGetWaitsBeyondItsClientsTimeout(t *testing.T) {
-	const timeout = 2 * time.Second
-	s := newStore(t, func(config *keelhaul.Config) { config.Timeout = timeout })
+func TestO100AGetWaitsForItsObjectForAsLongAsItAsked(t *testing.T) {
+	s := newStore(t)
 	late := make(chan error)
 	go func() {
 		_, _, err := s.GetBytes(t.Context(), s.bucket, "late", &keelhaul.GetOptions{Wait: time.Minute})
 		late <- err
 	}()
-	began, wait := time.Now(), timeout+timeout/4
+	began, wait := time.Now(), 2500*time.Millisecond
 	expectFailure(t, errorOf(s.Get(t.Context(), s.bucket, "never", &keelhaul.GetOptions{Wait: wait})), keelhaul.ErrNotFound)
 	if took := time.Since(began); took < wait {
 		t.Errorf("it gave up after %v", took)

@@ -68,9 +68,9 @@ func TestP2cAFollowFailsIfItsUploadIsAborted(t *testing.T) {
 	expectFailure(t, errorOf(io.ReadAll(f)), keelhaul.ErrUploadAborted)
 }
 
-func TestAFollowOutlastsASilentWriterAndTheGatewayOfEachSide(t *testing.T) {
+func TestAFollowOutlastsTheGatewayOfEachSide(t *testing.T) {
 	writing := newStore(t, oneConnection)
-	reading := writing.with(oneConnection, func(c *keelhaul.Config) { c.Timeout = 5 * time.Second })
+	reading := writing.with(oneConnection)
 	w, f := writing.goLive("a"), reading.follow("a", 0)
 	for side, s := range map[string]store{"writer": writing, "follower": reading} {
 		t.Run(side, func(t *testing.T) {
@@ -79,24 +79,10 @@ func TestAFollowOutlastsASilentWriterAndTheGatewayOfEachSide(t *testing.T) {
 			passOn(t, w, f, 10, block)
 		})
 	}
-	time.AfterFunc(5500*time.Millisecond, func() { w.Close() })
+	must(0, w.Close())
 	if rest, err := io.ReadAll(f); err != nil || len(rest) > 0 {
 		t.Fatalf("%d more bytes: %v", len(rest), err)
 	}
-}
-
-func TestConnectionsThatAFollowerLosesWhileItsWriterRestsDoNotAddUp(t *testing.T) {
-	writing := newStore(t)
-	reading := writing.with(oneConnection, func(c *keelhaul.Config) { c.Timeout = 6 * time.Second })
-	w, f := writing.goLive("a"), reading.follow("a", 0)
-	ended := make(chan error)
-	go func() { ended <- errorOf(io.ReadAll(f)) }()
-	for _, rest := range []time.Duration{7 * time.Second, 0} {
-		t.Run("kill", func(t *testing.T) { cluster.Kill(t, reading.gateway()) })
-		time.Sleep(rest)
-	}
-	must(0, w.Close())
-	must(0, <-ended)
 }
 
 func TestP4AFollowerTakesNoDamagedBlockAndNoOtherObject(t *testing.T) {

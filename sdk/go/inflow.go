@@ -2,7 +2,6 @@ package keelhaul
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +15,7 @@ type inflow struct {
 	closed atomic.Bool
 	stream atomic.Pointer[mux.Stream] // op.stream, for use without mu
 
-	mu       sync.Mutex // held throughout a Read
+	mu       lock // held throughout a Read
 	op       *operation
 	verified []byte // what the caller has not had of the last block
 	lastRead time.Time
@@ -27,8 +26,24 @@ type inflow struct {
 	stopKeeping context.CancelFunc
 }
 
+// lock is a mutex that is held while timers run. A wait for a sync.Mutex would stop synctest's clock.
+type lock chan struct{}
+
+func (l lock) Lock()   { l <- struct{}{} }
+func (l lock) Unlock() { <-l }
+
+func (l lock) TryLock() bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 // attach returns the context for the operation, which Close cancels.
 func (r *inflow) attach(ctx context.Context, c *Client) context.Context {
+	r.mu = make(lock, 1)
 	ctx, r.cancel = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { c.memory.Leave((*inflowMemory)(r)) })
 	return ctx

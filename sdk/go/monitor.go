@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // The pool judges its gateways by their pings. Small operations leave an ejected gateway at once, and
@@ -143,7 +141,7 @@ func (p *pool) compare(now time.Time) {
 }
 
 func (p *pool) time(g *gateway) {
-	conn, welcome, err := p.connect(g.address, encode(&pb.Hello{Token: p.config.latestToken(), Label: p.config.Label}))
+	conn, welcome, err := p.visit(g)
 	if err != nil {
 		return
 	}

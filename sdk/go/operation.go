@@ -111,7 +111,7 @@ func (o *operation) open(opening mux.Opening) error {
 // enqueue makes the attempt's stream, in the best connection.
 func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, error) {
 	opening.Clock = o.clock
-	conn, err := o.client.pool.get(o.ctx, avoid, opening.Small, o.clock.Limit())
+	conn, err := o.client.pool.get(o.ctx, avoid, opening.Small, o.clock)
 	if err != nil {
 		return nil, err
 	}

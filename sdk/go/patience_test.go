@@ -63,34 +63,6 @@ func TestWritersThatWaitForSlotsLeaveMemoryToThoseThatHaveThem(t *testing.T) {
 	}
 }
 
-func TestATransferWaitsForASlotWhileThoseThatHaveThemMove(t *testing.T) {
-	var opens atomic.Int32
-	s := newStore(t, oneConnection, func(c *keelhaul.Config) { c.Timeout = 6 * time.Second }, through(t, func(_ bool, f *frame.Frame) bool {
-		if f.Type == frame.Open {
-			opens.Add(1)
-		}
-		return true
-	}))
-	ctx, writers := soon(t), make([]*keelhaul.Writer, 128)
-	for n := range writers {
-		writers[n] = s.Create(ctx, s.bucket, fmt.Sprint(n), &keelhaul.PutOptions{Live: true})
-		defer writers[n].Abort()
-	}
-	for opens.Load() < 128 && ctx.Err() == nil {
-		time.Sleep(10 * time.Millisecond)
-	}
-	var waiting errgroup.Group
-	waiting.Go(func() error { return errorOf(s.PutBytes(ctx, s.bucket, "waiting", random(mib), nil)) })
-	for range 80 {
-		must(writers[0].Write(random(block)))
-		time.Sleep(100 * time.Millisecond)
-	}
-	writers[0].Abort()
-	if err := waiting.Wait(); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestP4dAPausedDownloadThatHasLostItsStreamOpensOneForItsVersion(t *testing.T) {
 	var isDown atomic.Bool
 	standIns := make(chan uint64, 100)

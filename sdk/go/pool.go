@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,7 +31,7 @@ const (
 	// doubles. So an outage of the catalog costs each client a handshake every few seconds.
 	firstSearchPause = answerTime / 4
 	maxSearchPause   = 2 * settleTime
-	// A connection is replaced after one to two of these, since only a welcome tells of new gateways.
+	// A connection is replaced after one to two of these.
 	connectionLife = 5 * time.Minute
 	maxGateways    = 1024
 	// assigners is how many gateways are asked for assignments, as in crates/client/src/pool/gateways.rs.
@@ -50,7 +51,8 @@ type gateway struct {
 	dialSince time.Time // zero unless a dial is under way
 	failures  int
 	notBefore time.Time
-	err       error // why the last dial failed, if it did
+	cutOffAt  time.Time // when it was last dialled in search of a better connection, and was cut off
+	err       error     // why the last dial failed, if it did
 	health    health.Health
 }
 
@@ -78,6 +80,7 @@ type connection struct {
 type pool struct {
 	config      Config
 	roots       *x509.CertPool
+	socket      func(ctx context.Context, address string) (net.Conn, error)
 	memory      *budget.Budget
 	life        context.Context // ends when the client is closed
 	close       context.CancelFunc
@@ -101,7 +104,7 @@ type pool struct {
 }
 
 func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
-	p := &pool{config: config, roots: roots, memory: memory, unassigned: !config.NoDiscovery, dialled: make(chan struct{}), smallBegan: make(chan struct{}, 1)}
+	p := &pool{config: config, roots: roots, socket: mux.Connect, memory: memory, unassigned: !config.NoDiscovery, dialled: make(chan struct{}), smallBegan: make(chan struct{}, 1)}
 	p.life, p.close = context.WithCancel(context.Background())
 	p.turns = make(turns, turnBurst)
 	p.learn(config.Gateways)
@@ -119,11 +122,12 @@ func (a avoidance) most() *gateway { return cmp.Or(a.lacking, a.last) }
 
 // get returns the best connection for a new stream, on a gateway that is not to be avoided if it can.
 // It adds one to the connection's opening, which the caller takes off again.
-func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline time.Time) (*connection, error) {
+func (p *pool) get(ctx context.Context, avoid avoidance, small bool, clock *mux.Clock) (*connection, error) {
 	for began, waited := time.Now(), false; ; waited = true {
 		if p.life.Err() != nil {
 			return nil, ErrClosed
 		}
+		isLate := time.Now().After(clock.Limit())
 		p.mu.Lock()
 		best, ideal := p.choose(avoid, small)
 		if !ideal {
@@ -133,7 +137,7 @@ func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline ti
 			p.returnAt = nextReturn(now)
 		}
 		usable := best != nil && (waited || best.status < silent)
-		if usable && best.gateway == avoid.lacking && time.Since(began) < patience && time.Now().Before(deadline) {
+		if usable && best.gateway == avoid.lacking && time.Since(began) < patience && !isLate {
 			usable = !p.expectsOtherThan(avoid.lacking)
 		}
 		if usable && time.Now().Before(p.earlyUntil) && len(p.open) < p.config.Connections {
@@ -155,7 +159,7 @@ func (p *pool) get(ctx context.Context, avoid avoidance, small bool, deadline ti
 			return best, nil
 		case best == nil && permanent && waited:
 			return nil, cause
-		case waited && best == nil && time.Now().After(deadline):
+		case waited && best == nil && isLate:
 			return nil, fmt.Errorf("%w: no gateway can be reached: %w", ErrTimeout, cause)
 		}
 		select {
@@ -305,7 +309,8 @@ func (p *pool) grow(avoid *gateway) {
 		if g.health.Ejected(now) {
 			excess[g] += 2 * p.config.Connections
 		}
-		if g.dialSince.IsZero() && !now.Before(g.notBefore) {
+		isNoBetter := len(connections) > 0 && now.Sub(g.cutOffAt) < maxSearchPause
+		if g.dialSince.IsZero() && !now.Before(g.notBefore) && !isNoBetter {
 			candidates = append(candidates, g)
 		} else if !g.dialSince.IsZero() && now.Sub(g.dialSince) < slowDial {
 			count(g)
@@ -403,7 +408,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 			return cmp.Or(int(max(a.status, ejected)-max(b.status, ejected)), excess[a.gateway]-excess[b.gateway])
 		})
 		if welcome.CutOff && worst.status != silent { // O-79
-			g.notBefore = now.Add(maxSearchPause)
+			g.cutOffAt = now
 			conn.Close()
 			return
 		}
@@ -420,6 +425,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		p.pulse.Beat()
 		go p.monitor()
 		go p.watchForStalls()
+		go p.askForGateways()
 		go p.turns.giveOut(p.life, p.delay)
 	})
 	go p.supervise(added)
@@ -432,7 +438,12 @@ func (p *pool) dial(g *gateway, hello []byte) {
 func (p *pool) connect(address string, hello []byte) (*mux.Conn, *pb.Welcome, error) {
 	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
 	defer cancel()
-	conn, payload, err := mux.Dial(ctx, address, p.config.latestRoots(p.roots), hello, p.memory)
+	var conn *mux.Conn
+	var payload []byte
+	socket, err := p.socket(ctx, address)
+	if err == nil {
+		conn, payload, err = mux.Greet(ctx, socket, p.config.latestRoots(p.roots), hello, p.memory)
+	}
 	if (err != nil && ctx.Err() != nil) || errors.Is(err, io.EOF) {
 		err = errNoAnswer // not to be mistaken for the end of the caller's context, or of a body
 	}
@@ -445,6 +456,11 @@ func (p *pool) connect(address string, hello []byte) (*mux.Conn, *pb.Welcome, er
 		return nil, nil, err
 	}
 	return conn, &welcome, nil
+}
+
+// visit makes a connection that is not to join the pool.
+func (p *pool) visit(g *gateway) (*mux.Conn, *pb.Welcome, error) {
+	return p.connect(g.address, encode(&pb.Hello{Token: p.config.latestToken(), Label: p.config.Label}))
 }
 
 // supervise retires a connection when it is old, and closes it with the client.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
@@ -45,7 +44,7 @@ func TestP2cTheUploadsOfTheSharedTable(t *testing.T) {
 func TestP4dTheReadsOfTheSharedTable(t *testing.T) {
 	var isDown atomic.Bool
 	s := newStore(t)
-	far := s.with(through(t, func(bool, *frame.Frame) bool { return !isDown.Load() }), func(c *keelhaul.Config) { c.Timeout = 10 * time.Second })
+	far := s.with(through(t, func(bool, *frame.Frame) bool { return !isDown.Load() }))
 	open := func(name string) io.ReadCloser { return must(far.Get(t.Context(), s.bucket, name, nil)) }
 	testcluster.TryReads(t, s.objects(), open, func(name string) { must(s.Delete(t.Context(), s.bucket, name, nil)) }, isDown.Store)
 }

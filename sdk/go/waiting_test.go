@@ -91,29 +91,6 @@ func TestP5jManyParallelPutsDoNotTakeTheSlotsFromEachOther(t *testing.T) {
 	s.put("a", random(mib))
 }
 
-func TestAnUploadThatWaitsForItsWriterDoesNotAddUpItsLostConnections(t *testing.T) {
-	var cutAt atomic.Pointer[time.Time]
-	var cuts atomic.Int32
-	const losses = 16
-	s := newStore(t, oneConnection, func(c *keelhaul.Config) { c.Timeout = 5 * time.Second }, through(t, func(_ bool, f *frame.Frame) bool {
-		if requestIn(f) != nil && cuts.Load() < losses {
-			cutAt.Store(new(time.Now().Add(time.Second)))
-		} else if at := cutAt.Load(); at != nil && time.Now().After(*at) && cutAt.CompareAndSwap(at, nil) {
-			cuts.Add(1)
-			return false
-		}
-		return true
-	}))
-	w, data := s.Create(t.Context(), s.bucket, "a", nil), random(18*block)
-	defer w.Abort()
-	must(w.Write(data))
-	waitUntil(t, "it has lost many connections", func() bool { return cuts.Load() == losses || errorOf(w.Write(nil)) != nil })
-	if err := w.Close(); err != nil {
-		t.Fatal(err)
-	}
-	s.expect("a", data)
-}
-
 func TestP3gAnUploadKeepsAStreamOpenWhileItsFileBlocks(t *testing.T) {
 	var opens, cuts atomic.Int32
 	var isBlocked atomic.Bool

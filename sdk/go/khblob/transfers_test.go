@@ -5,7 +5,6 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"gocloud.dev/blob"
 
@@ -37,7 +36,7 @@ func TestTheTransfersOfTheSharedTable(t *testing.T) {
 	var isDown atomic.Bool
 	config := must(keelhaul.LoadConfig(""))
 	relay := cluster.Relay(t, config.Gateways[0], func(bool, *frame.Frame) bool { return !isDown.Load() })
-	config.Gateways, config.NoDiscovery, config.Timeout = []string{relay}, true, 10*time.Second
+	config.Gateways, config.NoDiscovery = []string{relay}, true
 	far := must(keelhaul.New(config))
 	defer far.Close()
 	open := func(name string) io.ReadCloser {

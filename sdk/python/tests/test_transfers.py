@@ -125,7 +125,7 @@ def test_p4_d_a_reader_gives_its_version_in_order_or_keeps_failing(cluster, clie
 
     whole = b"".join(noise(50_000, it).hex().encode() + b"\n" for it in range(300))
     client.put(bucket, "a", whole)
-    own, fs = keelhaul.Client(timeout=10), fsspec.filesystem("kh", timeout=10)
+    own, fs = keelhaul.Client(), fsspec.filesystem("kh")
     by_size, by_line = own.reader(bucket, "a"), own.reader(bucket, "a")
     text, loop = fs.open(f"{bucket}/a", "r"), asyncio.new_event_loop()
     awaited = loop.run_until_complete(fs.client.reader(bucket, "a"))

@@ -16,6 +16,8 @@ use keelhaul_lab::{Builder, Cluster, MIB, random_bytes};
 use serde_json::Value;
 use tokio::time::timeout;
 
+use crate::pace::at_the_pace_of;
+
 const FEED: &str = "masters";
 /// Only a test that is failing waits for so long.
 const LONG: Duration = Duration::from_secs(50);
@@ -111,7 +113,7 @@ async fn o_105_the_keeper_trims_a_feed_and_a_reader_that_fell_behind_is_told() {
     assert_eq!(stalled.next().await.unwrap_err().kind(), ErrorKind::CursorExpired);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn o_100_a_get_waits_beyond_its_clients_timeout_and_no_longer_than_it_asked() {
     let timeout = Duration::from_secs(3);
     let farm = Farm::on(small_cluster().start(), |_| {}).await;
@@ -124,7 +126,10 @@ async fn o_100_a_get_waits_beyond_its_clients_timeout_and_no_longer_than_it_aske
         assert!(began.elapsed() >= timeout + timeout / 4);
         farm.put("late", &body).await
     };
-    assert!(tokio::join!(get, put).0.unwrap() == body);
+    at_the_pace_of(&farm, async {
+        assert!(tokio::join!(get, put).0.unwrap() == body);
+    })
+    .await;
     assert_eq!(log.take_attempts().len(), 2);
     eventually("the shard has let go", async || subscriptions(&farm.cluster) == 0.0).await;
 }

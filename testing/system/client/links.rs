@@ -11,6 +11,8 @@ use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{Cluster, KIB, MIB, SlowLink, random_bytes};
 use tokio::time::sleep;
 
+use crate::pace::at_the_pace_of;
+
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A client whose `connections` share a link of `rate` bytes a second.
@@ -29,7 +31,7 @@ fn assert_undisturbed(log: &Log, count: usize, connections: usize) {
     assert_eq!((log.take_attempts().len(), log.connections_made()), (count, connections));
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn p5_j_an_upload_that_is_interrupted_while_it_catches_up_goes_on() {
     let farm = Farm::single().await;
     let (client, body) = (far_client(&farm, 500 * KIB, 1).await.0, random_bytes(1, 3 * MIB));
@@ -41,8 +43,11 @@ async fn p5_j_an_upload_that_is_interrupted_while_it_catches_up_goes_on() {
             client.drop_connections();
         }
     };
-    let put = hasty.put(BUCKET, "film", body.clone(), PutOptions::default());
-    tokio::join!(put, losses).0.unwrap();
+    at_the_pace_of(&farm, async {
+        let put = hasty.put(BUCKET, "film", body.clone(), PutOptions::default());
+        tokio::join!(put, losses).0.unwrap();
+    })
+    .await;
     farm.assert_holds("film", &body).await;
 }
 
@@ -65,37 +70,51 @@ async fn o_26_a_draining_gateway_makes_a_checkpoint_of_an_upload_that_is_moving(
     farm.assert_holds("film", &body).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn p5_j_downloads_that_wait_their_turn_keep_their_credit_and_do_not_time_out() {
     let farm = Farm::single().await;
     let body = random_bytes(3, 32 * KIB);
     farm.put("thumb", &body).await;
-    // One block for each takes four seconds.
-    let (client, log) = far_client(&farm, 400 * KIB, 1).await;
-    let hasty = client.with_timeout(3 * SECOND);
-    let get = async |_| hasty.get(BUCKET, "thumb", GetOptions::default()).await?.bytes().await;
-    assert!(try_join_all((0..100).map(get)).await.unwrap().iter().all(|it| *it == body));
-    assert_undisturbed(&log, 100, 1);
+    at_the_pace_of(&farm, async {
+        // One block for each takes four seconds.
+        let (client, log) = far_client(&farm, 400 * KIB, 1).await;
+        let hasty = client.with_timeout(3 * SECOND);
+        let get = async |_| hasty.get(BUCKET, "thumb", GetOptions::default()).await?.bytes().await;
+        assert!(try_join_all((0..100).map(get)).await.unwrap().iter().all(|it| *it == body));
+        assert_undisturbed(&log, 100, 1);
+    })
+    .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn o_75_small_puts_that_share_a_slow_link_are_each_sent_once() {
     let farm = Farm::replicated(|_| {}).await;
-    let (client, log) = far_client(&farm, MIB, 2).await;
-    let hasty = client.with_timeout(4 * SECOND);
-    let put = async |n: u64| {
-        hasty.put(BUCKET, &n.to_string(), random_bytes(n, 200 * KIB), PutOptions::default()).await
-    };
-    try_join_all((0..40).map(put)).await.unwrap();
-    assert_undisturbed(&log, 40, 2);
+    at_the_pace_of(&farm, async {
+        let (client, log) = far_client(&farm, MIB, 2).await;
+        let hasty = client.with_timeout(4 * SECOND);
+        let put = async |n: u64| {
+            hasty
+                .put(BUCKET, &n.to_string(), random_bytes(n, 200 * KIB), PutOptions::default())
+                .await
+        };
+        try_join_all((0..40).map(put)).await.unwrap();
+        assert_undisturbed(&log, 40, 2);
+    })
+    .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn t_54_an_upload_does_not_take_its_own_queue_for_a_slow_or_silent_gateway() {
     let farm = Farm::replicated(|_| {}).await;
-    let (client, log) = far_client(&farm, 200 * KIB, 2).await;
-    client.put(BUCKET, "film", random_bytes(4, 3 * MIB / 2), PutOptions::default()).await.unwrap();
-    assert_undisturbed(&log, 1, 2);
+    at_the_pace_of(&farm, async {
+        let (client, log) = far_client(&farm, 200 * KIB, 2).await;
+        client
+            .put(BUCKET, "film", random_bytes(4, 3 * MIB / 2), PutOptions::default())
+            .await
+            .unwrap();
+        assert_undisturbed(&log, 1, 2);
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -20,6 +20,7 @@ mod memory;
 mod multipart;
 mod numbers;
 mod operations;
+mod pace;
 mod parts;
 mod patience;
 mod places;

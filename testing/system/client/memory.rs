@@ -11,6 +11,8 @@ use keelhaul_lab::farm::{BUCKET, Farm, Gated, keyed};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
 
+use crate::pace::at_the_pace_of;
+
 const SLOTS: usize = 128;
 
 async fn one_connection(memory: usize) -> Farm {
@@ -217,22 +219,28 @@ async fn p5_d_idle_pipes_give_their_memory_back() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_timeout_spares_a_slow_application_but_a_deadline_does_not() {
     let farm = Farm::single().await;
     let (body, timeout) = (random_bytes(8, 8 * MIB), Duration::from_secs(3));
     farm.put("master", &body).await;
-    let client = farm.client.with_timeout(timeout);
-    let (download, read) = stall_after(&client, "master", 1).await;
-    let (slow, gate) = Gated::new(&body, true, MIB);
-    let (late, _shut) = Gated::new(&body, true, MIB);
-    let hurried = client.with_deadline(Instant::now() + timeout + Duration::from_millis(500));
-    let miss_deadline = async {
-        let missed = hurried.put(BUCKET, "late", late, PutOptions::default()).await;
-        gate.open();
-        missed.unwrap_err().kind()
-    };
-    let (slow, missed) = tokio::join!(client.put(BUCKET, "slow", slow, keyed("k")), miss_deadline);
-    assert_eq!((slow.unwrap().size, missed), (body.len() as u64, ErrorKind::TimedOut));
-    assert!(download.bytes().await.unwrap() == body[read..]);
+    at_the_pace_of(&farm, async {
+        let client = farm.client.with_timeout(timeout);
+        let (download, read) = stall_after(&client, "master", 1).await;
+        let (slow, gate) = Gated::new(&body, true, MIB);
+        let (late, _shut) = Gated::new(&body, true, MIB);
+        let hurried = client.with_deadline(
+            tokio::time::Instant::now().into_std() + timeout + Duration::from_millis(500),
+        );
+        let miss_deadline = async {
+            let missed = hurried.put(BUCKET, "late", late, PutOptions::default()).await;
+            gate.open();
+            missed.unwrap_err().kind()
+        };
+        let (slow, missed) =
+            tokio::join!(client.put(BUCKET, "slow", slow, keyed("k")), miss_deadline);
+        assert_eq!((slow.unwrap().size, missed), (body.len() as u64, ErrorKind::TimedOut));
+        assert!(download.bytes().await.unwrap() == body[read..]);
+    })
+    .await;
 }

@@ -12,6 +12,8 @@ use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{Cluster, KIB, MIB, SlowLink, random_bytes};
 use tokio::time::sleep;
 
+use crate::pace::at_the_pace_of;
+
 const SECOND: Duration = Duration::from_secs(1);
 
 fn live() -> PutOptions {
@@ -50,23 +52,25 @@ async fn p4_d_a_paused_download_that_has_lost_its_stream_keeps_its_version() {
     }
 }
 
-/// The client's tasks run only on this thread, so they stand still while it sleeps.
+/// To the client's tasks, a leap of the clock is a time in which they stood still.
 #[tokio::test]
 async fn the_time_in_which_a_process_was_suspended_does_not_count() {
     let farm = Farm::single().await;
     farm.put("a", &"body".into()).await;
-    let client = farm.client.with_timeout(4 * SECOND);
+    let client = farm.client.with_timeout(120 * SECOND);
     farm.cluster.pause("serve");
     let suspend = async {
         sleep(SECOND / 10).await;
-        std::thread::sleep(5 * SECOND);
+        tokio::time::pause();
+        tokio::time::advance(121 * SECOND).await;
+        tokio::time::resume();
         sleep(SECOND / 10).await;
         farm.cluster.resume("serve");
     };
     tokio::join!(client.head(BUCKET, "a", None), suspend).0.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn p5_j_a_transfer_waits_for_a_slot_while_those_that_have_them_move() {
     let farm = farm_with("gateway.max_streams=1").await;
     let mut moving = farm.client.upload(BUCKET, "moving", None, live());
@@ -80,9 +84,12 @@ async fn p5_j_a_transfer_waits_for_a_slot_while_those_that_have_them_move() {
         }
         moving.finish().await
     };
-    let hasty = farm.client.with_timeout(6 * SECOND);
-    let waiting = hasty.put(BUCKET, "waiting", random_bytes(3, MIB), PutOptions::default());
-    tokio::try_join!(trickle, waiting).unwrap();
+    at_the_pace_of(&farm, async {
+        let hasty = farm.client.with_timeout(6 * SECOND);
+        let waiting = hasty.put(BUCKET, "waiting", random_bytes(3, MIB), PutOptions::default());
+        tokio::try_join!(trickle, waiting).unwrap();
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -93,26 +100,29 @@ async fn a_copy_in_parts_does_not_wait_for_a_slot_that_its_source_holds() {
     dest.client.put_parallel(BUCKET, "a", object, PutOptions::default()).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn l_c_connections_that_a_follower_loses_while_its_writer_rests_do_not_add_up() {
     let farm = Farm::single().await;
     let mut upload = farm.client.upload(BUCKET, "a", None, live());
     upload.write("body").await.unwrap();
-    let (reader, _) = connect(&farm.cluster, |config| config.timeout = 5 * SECOND);
-    let waiting = FollowOptions { wait: 60 * SECOND, ..FollowOptions::default() };
-    let mut follow = reader.follow(BUCKET, "a", waiting).await.unwrap();
-    follow.next().await.unwrap();
-    let write = async {
-        for rest in [SECOND / 10, 6 * SECOND] {
-            sleep(rest).await;
-            reader.drop_connections();
-        }
-        upload.finish().await
-    };
-    assert!(tokio::try_join!(write, follow.next()).unwrap().1.is_none());
+    at_the_pace_of(&farm, async {
+        let (reader, _) = connect(&farm.cluster, |config| config.timeout = 5 * SECOND);
+        let waiting = FollowOptions { wait: 60 * SECOND, ..FollowOptions::default() };
+        let mut follow = reader.follow(BUCKET, "a", waiting).await.unwrap();
+        follow.next().await.unwrap();
+        let write = async {
+            for rest in [SECOND / 10, 6 * SECOND] {
+                sleep(rest).await;
+                reader.drop_connections();
+            }
+            upload.finish().await
+        };
+        assert!(tokio::try_join!(write, follow.next()).unwrap().1.is_none());
+    })
+    .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn p5_j_small_transfers_whose_blocks_take_seconds_do_not_cancel_each_other() {
     let (farm, link) = (Farm::single().await, SlowLink::new(100_000));
     farm.put("a", &random_bytes(1, 50_000)).await;
@@ -127,8 +137,11 @@ async fn p5_j_small_transfers_whose_blocks_take_seconds_do_not_cancel_each_other
         };
         try_join_all((0..4).map(get)).await.map(|_| log.take_attempts().len())
     };
-    let attempts: usize = try_join_all((0..8).map(copy)).await.unwrap().iter().sum();
-    assert!(attempts <= 64, "32 gets took {attempts} attempts");
+    at_the_pace_of(&farm, async {
+        let attempts: usize = try_join_all((0..8).map(copy)).await.unwrap().iter().sum();
+        assert!(attempts <= 64, "32 gets took {attempts} attempts");
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

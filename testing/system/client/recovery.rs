@@ -15,6 +15,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
+use crate::pace::at_the_pace_of;
+
 type Fault = fn(&Cluster, &str);
 
 const KILL: Fault = |cluster, name| cluster.kill(name);
@@ -100,12 +102,13 @@ async fn p4_d_a_download_keeps_its_version_when_the_gateway_pauses() {
     download_through(PAUSE).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn p4_g_a_download_cut_short_is_an_error_for_good() {
     let farm = Farm::on(Cluster::builder().serve(), |config| config.memory = 8 << 20).await;
     farm.put("master", &random_bytes(3, 16 * MIB)).await;
     let client = farm.client.with_timeout(Duration::from_secs(3));
-    let mut download = client.get(BUCKET, "master", GetOptions::default()).await.unwrap();
+    let get = client.get(BUCKET, "master", GetOptions::default());
+    let mut download = at_the_pace_of(&farm, get).await.unwrap();
     farm.cluster.kill("serve");
     while download.next().await.is_ok_and(|chunk| chunk.map(|_| true).expect("a short success")) {}
     assert_eq!(download.next().await.unwrap_err().kind(), ErrorKind::Unavailable);
@@ -573,25 +576,28 @@ async fn a_first_burst_is_spread_over_the_pools_connections() {
     assert!(log.take_attempts().iter().any(|it| &*it.gateway == "gateway-1"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_lone_connection_leaves_a_gateway_that_was_slow_when_it_was_dialled() {
     let farm = Farm::replicated(|_| {}).await;
     farm.put("thumb", &"x".into()).await;
     let addresses = Config::load(farm.cluster.client_config()).unwrap().gateways;
     let relays = join_all(addresses.into_iter().map(relay)).await;
     relays.iter().for_each(|(_, delay)| _ = delay.send_replace(Duration::from_millis(300)));
-    let (client, log) = connect(&farm.cluster, |config| {
-        config.gateways = relays.iter().map(|(address, _)| address.clone()).collect();
-        (config.discover, config.connections) = (false, 1);
-    });
-    client.ready().await.unwrap();
-    let slow = log.gateway_at(0);
-    relays[usize::from(slow == "gateway-0")].1.send_replace(Duration::ZERO);
-    let moved = eventually("it has moved to the prompt one", async || {
-        client.head(BUCKET, "thumb", None).await.unwrap();
-        log.gateway_at(0) != slow
-    });
-    tokio::time::timeout(Duration::from_secs(20), moved).await.expect("it has stayed for 20 s");
+    at_the_pace_of(&farm, async {
+        let (client, log) = connect(&farm.cluster, |config| {
+            config.gateways = relays.iter().map(|(address, _)| address.clone()).collect();
+            (config.discover, config.connections) = (false, 1);
+        });
+        client.ready().await.unwrap();
+        let slow = log.gateway_at(0);
+        relays[usize::from(slow == "gateway-0")].1.send_replace(Duration::ZERO);
+        let moved = eventually("it has moved to the prompt one", async || {
+            client.head(BUCKET, "thumb", None).await.unwrap();
+            log.gateway_at(0) != slow
+        });
+        tokio::time::timeout(Duration::from_secs(20), moved).await.expect("it has stayed for 20 s");
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

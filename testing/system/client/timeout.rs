@@ -14,6 +14,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use crate::pace::at_the_pace_of;
+
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Passes on about 250 KB a second from one client.
@@ -36,7 +38,7 @@ fn narrow_relay(address: String) -> String {
     own_address
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn p5_j_uploads_that_share_a_slow_link_do_not_time_out_while_they_move() {
     let farm = Farm::single().await;
     let mut gateways = Config::load(farm.cluster.client_config()).unwrap().gateways;
@@ -48,7 +50,10 @@ async fn p5_j_uploads_that_share_a_slow_link_do_not_time_out_while_they_move() {
     let put = async |n: u64| {
         client.put(BUCKET, &n.to_string(), random_bytes(n, 2 * MIB), PutOptions::default()).await
     };
-    try_join_all((0..2).map(put)).await.unwrap();
+    at_the_pace_of(&farm, async {
+        try_join_all((0..2).map(put)).await.unwrap();
+    })
+    .await;
 }
 
 /// A file on a disk that pauses.
@@ -73,7 +78,7 @@ impl Source for SlowToRead {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn the_time_that_a_file_takes_to_read_does_not_count() {
     let farm = Farm::single().await;
     let client = farm.client.with_timeout(6 * SECOND);
@@ -86,8 +91,11 @@ async fn the_time_that_a_file_takes_to_read_does_not_count() {
         sleep(SECOND).await;
         client.drop_connections();
     };
-    let (small, large, ()) = tokio::join!(put(KIB), put(MIB), lose_connections);
-    assert!(small.is_ok() && large.is_ok(), "{small:?} and {large:?}");
+    at_the_pace_of(&farm, async {
+        let (small, large, ()) = tokio::join!(put(KIB), put(MIB), lose_connections);
+        assert!(small.is_ok() && large.is_ok(), "{small:?} and {large:?}");
+    })
+    .await;
 }
 
 /// Only an open stream keeps a key from expiring (O-18).
@@ -127,14 +135,17 @@ async fn with_losses<T>(client: &Client, period: Duration, work: impl Future<Out
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn an_upload_that_waits_for_its_source_does_not_add_up_its_lost_connections() {
     let farm = Farm::single().await;
     let (client, body) = (farm.client.with_timeout(5 * SECOND), random_bytes(2, MIB));
-    let mut upload = client.upload(BUCKET, "live", None, PutOptions::default());
-    upload.write(body.clone()).await.unwrap();
-    with_losses(&client, SECOND, sleep(25 * SECOND)).await;
-    upload.finish().await.unwrap();
+    at_the_pace_of(&farm, async {
+        let mut upload = client.upload(BUCKET, "live", None, PutOptions::default());
+        upload.write(body.clone()).await.unwrap();
+        with_losses(&client, SECOND, sleep(25 * SECOND)).await;
+        upload.finish().await.unwrap();
+    })
+    .await;
     farm.assert_holds("live", &body).await;
 }
 

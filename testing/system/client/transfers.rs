@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -170,8 +169,8 @@ async fn p4_d_the_reads_of_the_shared_table() {
     let (farm, whole) = (Farm::single().await, random_bytes(1, 24 * MIB));
     for case in table("reads") {
         farm.put("a", &whole).await;
-        let client = farm.client.with_timeout(Duration::from_secs(8));
-        let mut reads = readers(&client).await.map(|pieces| (pieces, Vec::new()));
+        let client = &farm.client;
+        let mut reads = readers(client).await.map(|pieces| (pieces, Vec::new()));
         for (pieces, got) in &mut reads {
             got.extend(pieces.next().await.unwrap().unwrap());
         }

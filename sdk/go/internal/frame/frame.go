@@ -4,6 +4,7 @@ package frame
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 )
 
 const (
@@ -142,6 +143,21 @@ func (h Header) Parse(payload []byte) (Frame, error) {
 		return f, BadCounter
 	}
 	return f, nil
+}
+
+// Read reads one frame, whose Bytes are then in buffer. That must have room for MaxPayload.
+func Read(from io.Reader, buffer []byte) (Frame, error) {
+	if _, err := io.ReadFull(from, buffer[:HeaderSize]); err != nil {
+		return Frame{}, err
+	}
+	header, err := ParseHeader([HeaderSize]byte(buffer))
+	if err != nil {
+		return Frame{}, err
+	}
+	if _, err := io.ReadFull(from, buffer[:header.Length]); err != nil {
+		return Frame{}, err
+	}
+	return header.Parse(buffer[:header.Length])
 }
 
 func appendUint(out []byte, value uint64, width int) []byte {

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,13 +19,14 @@ const (
 	gatewayName = "gateway.keelhaul"
 )
 
-// Dial connects to a gateway and greets it (T-1 to T-3). It returns the payload of WELCOME.
+// Connect makes the socket for a connection.
+func Connect(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Control: shortenQueue}).DialContext(ctx, "tcp", address)
+}
+
+// Greet shakes hands with a gateway (T-1 to T-3), or closes the socket. It returns the payload of WELCOME.
 // A gateway's refusal is a *Closed.
-func Dial(ctx context.Context, address string, roots *x509.CertPool, hello []byte, memory *budget.Budget) (*Conn, []byte, error) {
-	raw, err := (&net.Dialer{Control: shortenQueue}).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, nil, err
-	}
+func Greet(ctx context.Context, raw net.Conn, roots *x509.CertPool, hello []byte, memory *budget.Budget) (*Conn, []byte, error) {
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	socket := &batchingSocket{Conn: raw, in: bufio.NewReaderSize(raw, 128<<10)}
 	link := secureLink{socket: socket, Conn: tls.Client(socket, &tls.Config{
@@ -69,7 +69,7 @@ func (l secureLink) greet(hello []byte) ([]byte, error) {
 		return nil, err
 	}
 	for page := new(budget.Page); ; {
-		switch f, err := readFrame(l, page); {
+		switch f, err := frame.Read(l, page[:]); {
 		case err != nil:
 			return nil, err
 		case f.Type == frame.Welcome:
@@ -133,19 +133,4 @@ func (s *batchingSocket) flush() error {
 	_, err := s.Conn.Write(s.out)
 	s.holding, s.out = false, s.out[:0]
 	return err
-}
-
-// readFrame reads one frame, whose Bytes are then in page.
-func readFrame(from io.Reader, page *budget.Page) (frame.Frame, error) {
-	if _, err := io.ReadFull(from, page[:frame.HeaderSize]); err != nil {
-		return frame.Frame{}, err
-	}
-	header, err := frame.ParseHeader([frame.HeaderSize]byte(page[:]))
-	if err != nil {
-		return frame.Frame{}, err
-	}
-	if _, err := io.ReadFull(from, page[:header.Length]); err != nil {
-		return frame.Frame{}, err
-	}
-	return header.Parse(page[:header.Length])
 }

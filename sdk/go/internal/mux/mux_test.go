@@ -42,7 +42,7 @@ func (p peer) say(kind frame.Type, stream uint32, a, b uint64, bytes string) {
 
 func (p peer) hear() frame.Frame {
 	p.Helper()
-	f, err := readFrame(p.Conn, new(budget.Page))
+	f, err := frame.Read(p.Conn, new(budget.Page)[:])
 	if err != nil {
 		p.Fatal(err)
 	}

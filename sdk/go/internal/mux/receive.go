@@ -13,7 +13,7 @@ import (
 func (c *Conn) receive() {
 	for {
 		page := budget.NewPage()
-		f, err := readFrame(c.link, page)
+		f, err := frame.Read(c.link, page[:])
 
 		c.mu.Lock()
 		if err == nil && c.err == nil {

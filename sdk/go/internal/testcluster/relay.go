@@ -2,7 +2,6 @@ package testcluster
 
 import (
 	"crypto/tls"
-	"io"
 	"net"
 	"path/filepath"
 	"testing"
@@ -49,21 +48,10 @@ func (c *Cluster) Relay(t testing.TB, gateway string, tap Tap) string {
 func forward(from, to net.Conn, pass func(*frame.Frame) bool) {
 	defer from.Close()
 	defer to.Close()
-	var raw [frame.HeaderSize]byte
 	var out []byte
 	payload := make([]byte, frame.MaxPayload)
 	for {
-		if _, err := io.ReadFull(from, raw[:]); err != nil {
-			return
-		}
-		header, err := frame.ParseHeader(raw)
-		if err != nil {
-			return
-		}
-		if _, err := io.ReadFull(from, payload[:header.Length]); err != nil {
-			return
-		}
-		f, err := header.Parse(payload[:header.Length])
+		f, err := frame.Read(from, payload)
 		if err != nil || !pass(&f) {
 			return
 		}

@@ -1,0 +1,196 @@
+//go:build unix
+
+package keelhaul_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testgateway"
+)
+
+// simulated is newStore for a synctest bubble. Its client has one connection, to the gateway "a".
+func simulated(t *testing.T, timeout time.Duration, tap testgateway.Tap, tune ...func(*keelhaul.Config)) store {
+	gateways := testgateway.New(t, tap)
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the connections' goroutines to end
+	s := store{t: t, bucket: "bucket"}.with(slices.Insert(tune, 0, func(c *keelhaul.Config) {
+		*c = keelhaul.Config{Gateways: []string{"a:1"}, CA: gateways.CA, Token: "any", Connections: 1, Timeout: timeout, NoDiscovery: true}
+	})...)
+	s.ConnectBy(gateways.Connect)
+	return s
+}
+
+func twoGateways(c *keelhaul.Config) { c.Gateways = []string{"a:1", "b:1"} }
+
+func untouched(string, bool, *frame.Frame) bool { return true }
+
+// rewrite changes the message in a frame.
+func rewrite[M proto.Message](f *frame.Frame, message M, change func(M)) {
+	must(0, proto.Unmarshal(f.Bytes, message))
+	change(message)
+	f.Bytes = must(proto.Marshal(message))
+}
+
+func TestAnUploadThatWaitsForItsWriterDoesNotAddUpItsLostConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cutAt atomic.Pointer[time.Time]
+		var cuts atomic.Int32
+		const losses = 40
+		s := simulated(t, 5*time.Second, func(_ string, _ bool, f *frame.Frame) bool {
+			if requestIn(f) != nil && cuts.Load() < losses {
+				cutAt.Store(new(time.Now().Add(time.Second)))
+			} else if at := cutAt.Load(); at != nil && time.Now().After(*at) && cutAt.CompareAndSwap(at, nil) {
+				cuts.Add(1)
+				return false
+			}
+			return true
+		})
+		w, data := s.Create(t.Context(), s.bucket, "a", nil), random(18*block)
+		defer w.Abort()
+		must(w.Write(data))
+		waitUntil(t, "it has lost many connections", func() bool { return cuts.Load() == losses || errorOf(w.Write(nil)) != nil })
+		if err := w.Close(); err != nil {
+			t.Fatal(err)
+		}
+		s.expect("a", data)
+	})
+}
+
+func TestAGatewayThatWasCutOffIsDialledAtOnceWhenNoConnectionIsLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var welcomes atomic.Int32
+		var isCut atomic.Bool
+		s := simulated(t, time.Second, func(_ string, _ bool, f *frame.Frame) bool {
+			if f.Type == frame.Welcome && welcomes.Add(1) == 2 {
+				rewrite(f, new(pb.Welcome), func(welcome *pb.Welcome) { welcome.CutOff = true })
+			} else if f.Type == frame.WindowUpdate && welcomes.Load() == 1 {
+				*f = frame.Frame{Type: frame.CutOff}
+			}
+			return !isCut.Swap(false)
+		})
+		s.put("a", nil)
+		waitUntil(t, "it has sought a better connection", func() bool { return welcomes.Load() == 2 })
+		synctest.Wait()
+		isCut.Store(true)
+		s.expect("a", nil)
+	})
+}
+
+func TestAPauseOfTheProcessDuringADialIsNotTheGatewaysFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s store
+		s = simulated(t, 5*time.Second, func(_ string, _ bool, f *frame.Frame) bool {
+			if f.Type == frame.Hello {
+				s.SeemPausedFor(time.Minute / 8)
+			}
+			return true
+		})
+		s.put("a", nil)
+	})
+}
+
+func TestAFollowOutlastsASilentWriterAndItsLostConnectionsDoNotAddUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isCut atomic.Bool
+		s := simulated(t, 5*time.Second, func(string, bool, *frame.Frame) bool { return !isCut.Swap(false) })
+		w, f := s.goLive("a"), s.follow("a", 0)
+		var reading errgroup.Group
+		reading.Go(func() error { return errorOf(io.ReadAll(f)) })
+		for _, cut := range []bool{false, true, true, true} {
+			isCut.Store(cut)
+			time.Sleep(7 * time.Second)
+		}
+		if err := errors.Join(w.Close(), reading.Wait()); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestATransferWaitsForASlotWhileThoseThatHaveThemMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, writers := simulated(t, 6*time.Second, untouched), make([]*keelhaul.Writer, testgateway.Slots)
+		for n := range writers {
+			writers[n] = s.goLive(fmt.Sprint(n))
+		}
+		time.Sleep(time.Second)
+		var waiting errgroup.Group
+		waiting.Go(func() error { return errorOf(s.PutBytes(t.Context(), s.bucket, "waiting", random(mib), nil)) })
+		for range 80 {
+			must(writers[0].Write(random(block)))
+			time.Sleep(100 * time.Millisecond)
+		}
+		writers[0].Abort()
+		if err := waiting.Wait(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestO100AGetWaitsBeyondItsClientsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 2 * time.Second
+		s := simulated(t, timeout, untouched)
+		var late errgroup.Group
+		late.Go(func() error {
+			_, _, err := s.GetBytes(t.Context(), s.bucket, "late", &keelhaul.GetOptions{Wait: time.Minute})
+			return err
+		})
+		began, wait := time.Now(), timeout+timeout/4
+		expectFailure(t, errorOf(s.Get(t.Context(), s.bucket, "never", &keelhaul.GetOptions{Wait: wait})), keelhaul.ErrNotFound)
+		if took := time.Since(began); took < wait {
+			t.Errorf("it gave up after %v", took)
+		}
+		s.put("late", random(mib))
+		if err := late.Wait(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestP4dADownloadIsNotResumedInOtherBytesWithTheSameVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data := random(10 * block)
+		var heads atomic.Int32
+		s := simulated(t, 3*time.Second, func(_ string, fromClient bool, f *frame.Frame) bool {
+			// From the second attempt on, the gateway describes what a restored catalog might hold.
+			if !fromClient && f.Type == frame.Head && heads.Add(1) > 1 {
+				rewrite(f, new(pb.GetStart), func(start *pb.GetStart) { start.Object.Checksum++ })
+			}
+			return fromClient || f.Type != frame.Data || heads.Load() > 1 || !bytes.HasPrefix(f.Bytes, data[4*block:][:32])
+		})
+		s.put("a", data)
+		// A range, since the whole object has its checksum to give it away.
+		_, _, err := s.GetBytes(t.Context(), s.bucket, "a", &keelhaul.GetOptions{Range: keelhaul.From(1)})
+		expectFailure(t, err, keelhaul.ErrCorrupt)
+	})
+}
+
+func TestP6cAGatewayThatIsAddedIsKnownWithinTwoMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isAdded atomic.Bool
+		s := simulated(t, time.Minute, func(_ string, _ bool, f *frame.Frame) bool {
+			if f.Type == frame.Welcome && isAdded.Load() {
+				rewrite(f, new(pb.Welcome), func(welcome *pb.Welcome) { welcome.Gateways = []string{"a:1", "b:1"} })
+			}
+			return true
+		}, func(c *keelhaul.Config) { c.NoDiscovery = false })
+		s.put("a", nil)
+		isAdded.Store(true)
+		if time.Sleep(2*time.Minute + time.Second); s.KnownGateways() != 2 {
+			t.Error("it has not asked")
+		}
+	})
+}
