@@ -539,6 +539,7 @@
 - [A topology's invisible slips were taken as typed](bugs/topology-takes-slips-as-typed.md).
 - [A transfer timed out for time that was not its own](bugs/transfer-is-blamed-for-time-that-was-not-its-own.md).
 - [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
+- [Two moves at once replaced each other's file on a drive that ignores case](bugs/two-moves-replace-each-others-file.md).
 - [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [An undo destroyed the version that it replaced](bugs/undo-destroys-what-is-not-kept.md).
 - [One future that was not polled blocked every new operation of a Rust client](bugs/unpolled-waiter-blocks-the-whole-client.md).

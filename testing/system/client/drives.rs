@@ -2,7 +2,7 @@
 //! These need root.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -125,4 +125,26 @@ fn a_move_empties_a_disk_that_has_no_room_for_another_name() {
             assert!(!shell.path("drive/spool").exists());
         },
     );
+}
+
+#[test]
+fn two_moves_at_once_to_a_drive_that_ignores_case_lose_nothing() {
+    with_drive(EXFAT, |shell| {
+        let names = Vec::from_iter((0..100).flat_map(|n| [format!("{n}.MP4"), format!("{n}.mp4")]));
+        names.iter().for_each(|name| shell.write(&format!("in/{name}"), name));
+        for round in 0..15 {
+            shell.ok(&format!("cp -r in kh://farm/{round}"));
+            let moves = ["MP4", "mp4"].map(|kind| {
+                let line = format!("mv -r kh://farm/{round} drive/{round} --include *.{kind}");
+                shell.command(&line).stderr(Stdio::null()).spawn().unwrap()
+            });
+            moves.into_iter().for_each(|mut it| _ = it.wait().unwrap());
+            let left = shell.names(&format!("ls -r kh://farm/{round}/"));
+            assert!(left.len() < names.len());
+            for name in names.iter().filter(|name| !left.contains(&format!("{round}/{name}"))) {
+                let moved = fs::read_to_string(shell.path(&format!("drive/{round}/{name}")));
+                assert_eq!(moved.unwrap(), *name);
+            }
+        }
+    });
 }

@@ -12,7 +12,7 @@ use keelhaul_client::{Download, ErrorKind};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_node::files;
 use rustix::fs::{PROC_SUPER_MAGIC, statfs};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, PersistError};
 use tokio::task::block_in_place;
 use walkdir::WalkDir;
 
@@ -38,9 +38,11 @@ impl<'a> Staged<'a> {
         may_replace: bool,
     ) -> anyhow::Result<Self> {
         let mut spellings = Spellings::lock().await;
-        for changed in block_in_place(move || spellings.make_way(dest, object))? {
+        for changed in block_in_place(|| spellings.make_way(dest, object))? {
             super::folders::sync(changed).await?;
         }
+        // Until now, another download could have taken a new folder for a durable one.
+        drop(spellings);
         block_in_place(|| {
             let old = match fs::metadata(dest) {
                 Ok(_) if !may_replace => return Err(exists()),
@@ -87,15 +89,28 @@ impl<'a> Staged<'a> {
         let mut spellings = Spellings::lock().await;
         block_in_place(move || {
             spellings.expect_own(dest, object)?;
-            let renamed =
-                if may_replace { file.persist(dest) } else { file.persist_noclobber(dest) };
-            match renamed.map_err(|failure| failure.error) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(exists()),
-                renamed => Ok(renamed.map(drop)?),
+            if let Some(file) = take_if_free(file, dest)? {
+                ensure!(may_replace, exists());
+                // Another process may have made it since the first look.
+                spellings.expect_own(dest, object)?;
+                file.persist(dest).map_err(|failure| failure.error)?;
             }
+            Ok(())
         })?;
         Ok(super::folders::sync(files::folder_of(dest)).await?)
     }
+}
+
+/// Gives `file` the name `dest`, or gives it back if the drive has a file there.
+fn take_if_free(file: NamedTempFile, dest: &Path) -> io::Result<Option<NamedTempFile>> {
+    let Err(PersistError { file, .. }) = file.persist_noclobber(dest) else { return Ok(None) };
+    // Some FUSE drivers can neither link, nor rename without replacing. An empty file holds the name there.
+    match File::create_new(dest).map(drop) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(Some(file)),
+        claimed => claimed?,
+    }
+    file.persist(dest).inspect_err(|_| _ = fs::remove_file(dest))?;
+    Ok(None)
 }
 
 fn exists() -> anyhow::Error {

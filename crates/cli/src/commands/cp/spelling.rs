@@ -36,8 +36,12 @@ impl Spellings {
         self.expect_own(dest, object)?;
         let is_missing = |it: &&Path| !it.as_os_str().is_empty() && !it.exists();
         let missing = Vec::from_iter(dest.ancestors().skip(1).take_while(is_missing));
-        fs::create_dir_all(files::folder_of(dest))?;
-        for folder in &missing {
+        for folder in missing.iter().rev() {
+            match fs::create_dir(folder) {
+                // Another process has made it, in a spelling of its own.
+                Err(_) if folder.is_dir() => continue,
+                made => made?,
+            }
             let names = self.0.entry(files::folder_of(folder).into()).or_default();
             names.extend(folder.file_name().map(|name| (name.into(), true)));
         }
