@@ -148,3 +148,15 @@ fn two_moves_at_once_to_a_drive_that_ignores_case_lose_nothing() {
         }
     });
 }
+
+#[test]
+fn a_folder_that_was_typed_may_be_listed_in_another_case() {
+    with_drive(EXFAT, |shell| {
+        shell.write("drive/SHOOT/old", "frames");
+        shell.ok("cp drive/SHOOT/old kh://farm/shoot/a");
+        shell.ok("sync kh://farm/shoot drive/shoot");
+        shell.ok("cp -r kh://farm/shoot drive/shoot");
+        shell.ok("mv kh://farm/shoot/a drive/shoot/a");
+        assert_eq!(shell.tree("drive/SHOOT").len(), 2);
+    });
+}

@@ -181,3 +181,17 @@ fn a_log_that_cannot_be_written_changes_no_outcome() {
     assert_eq!(code("cp -r -j1 in kh://farm/in --if-absent"), Some(4));
     assert_eq!(shell.ok("cat kh://farm/in/b"), "new");
 }
+
+#[test]
+fn a_download_to_a_descriptor_reaches_the_file_that_is_open() {
+    let (shell, mut file) = (Shell::new(), tempfile::tempfile().unwrap());
+    shell.write("a", "frames");
+    shell.ok("cp a kh://farm/");
+    file.set_len(100).unwrap();
+    for (verb, succeeds) in [("mv", false), ("cp", true)] {
+        let mut command = shell.command(&format!("{verb} kh://farm/a /dev/fd/0"));
+        let output = command.stdin(file.try_clone().unwrap()).output().unwrap();
+        assert_eq!(output.status.success(), succeeds, "{output:?}");
+    }
+    assert_eq!(std::io::read_to_string(&mut file).unwrap(), "frames");
+}

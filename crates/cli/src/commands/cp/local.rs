@@ -27,7 +27,7 @@ const DRAFT: (&str, &str) = (".keelhaul-", ".part");
 pub(super) enum Staged<'a> {
     /// A file beside `dest`, which is removed if this is dropped.
     Beside { file: NamedTempFile, dest: &'a Path, may_replace: bool },
-    /// A device or a pipe, which must be written to and not replaced.
+    /// A device, a pipe or an open file, which must be written to and not replaced.
     Direct(File),
 }
 
@@ -46,8 +46,10 @@ impl<'a> Staged<'a> {
         block_in_place(|| {
             let old = match fs::metadata(dest) {
                 Ok(_) if !may_replace => return Err(exists()),
-                Ok(old) if old.is_file() => Some(old),
-                Ok(_) => return Ok(Self::Direct(File::options().write(true).open(dest)?)),
+                Ok(old) if old.is_file() && !is_open_file(dest) => Some(old),
+                Ok(_) => {
+                    return Ok(Self::Direct(File::options().write(true).truncate(true).open(dest)?));
+                }
                 Err(_) => None,
             };
             let folder = files::folder_of(dest);
@@ -133,16 +135,19 @@ pub(super) fn behind(link: &Path) -> anyhow::Result<Location> {
     let (file, mut path) = (link.metadata()?, link.to_owned());
     while file.is_file() && path.is_symlink() {
         let folder = files::folder_of(&path);
-        // Such a link, as behind /dev/stdout, is to an open file. Its holder would not see a new one.
-        if statfs(folder)?.f_type == PROC_SUPER_MAGIC {
+        if is_open_file(&path) {
             let output = stdout()?.metadata()?;
             let is_output = (file.dev(), file.ino()) == (output.dev(), output.ino());
-            ensure!(is_output, "it is an open file: give its own path, or redirect - to it");
-            return Ok(Location::Standard);
+            return Ok(if is_output { Location::Standard } else { Location::Local(path) });
         }
         path = folder.join(path.read_link()?);
     }
     Ok(Location::Local(path))
+}
+
+/// Whether `path` is a descriptor's link, such as /dev/fd/3. Its holder would not see a new file.
+pub(super) fn is_open_file(path: &Path) -> bool {
+    statfs(files::folder_of(path)).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC)
 }
 
 /// Removes `root` and the folders in it, as far as they hold no file.

@@ -188,6 +188,11 @@ impl Job {
             client,
             other,
             are_apart,
+            typed_parts: if let Location::Local(path) = &dest {
+                path.components().count()
+            } else {
+                0
+            },
             mode,
             extras,
             condition: self.if_version.map(Condition::Version).or(absent),

@@ -33,6 +33,8 @@ pub(crate) struct Copier {
     pub(super) other: Option<Client>,
     /// Whether one URL means different objects to the two.
     pub(super) are_apart: bool,
+    /// How many parts DEST has, if it is a path. Their spelling is the user's choice.
+    pub(crate) typed_parts: usize,
     pub(super) mode: Mode,
     pub(super) extras: Extras,
     pub(super) condition: Option<Condition>,
@@ -51,6 +53,7 @@ impl Copier {
             client: source,
             other,
             are_apart,
+            typed_parts: 0,
             mode: Mode::Copy,
             extras: Extras::default(),
             condition: None,
@@ -73,7 +76,7 @@ impl Copier {
                 ensure!(self.are_apart || source != dest, "cannot move {source} to itself");
                 let keeps_bytes = match &dest {
                     Remote(_) => true,
-                    Local(path) => path.is_file() || !path.exists(),
+                    Local(path) => path.is_file() && !local::is_open_file(path) || !path.exists(),
                     Standard => false,
                 };
                 ensure!(keeps_bytes, "cannot move {source} to {dest}, which is not a regular file");
@@ -156,9 +159,12 @@ impl Copier {
         let object = download.info().clone();
         self.bar.inc_length(object.size);
         if let Local(path) = dest {
-            let staged = Staged::create(path, &url.name, may_replace).await?;
+            let parts = path.components().count().saturating_sub(self.typed_parts).max(1);
+            let slash = url.name.rmatch_indices('/').nth(parts - 1);
+            let untyped = &url.name[slash.map_or(0, |(at, _)| at + 1)..];
+            let staged = Staged::create(path, untyped, may_replace).await?;
             staged.fill(download, &self.bar).await?;
-            staged.commit(&url.name).await?;
+            staged.commit(untyped).await?;
         } else {
             local::drain(download, &local::stdout()?, &self.bar).await?;
         }

@@ -63,7 +63,10 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         }
         _ => {}
     }
-    let copier = Copier::plain(clients, cp::progress_bar(false)?);
+    let mut copier = Copier::plain(clients, cp::progress_bar(false)?);
+    if let Side::Disk(folder) = &dest {
+        copier.typed_parts = folder.components().count();
+    }
     let sync = Arc::new(Synchronizer { copier, source, dest, args });
     let (work, Copier { tasks, bar, .. }) = (sync.clone().run(), &sync.copier);
     let result = match sync.dest {
