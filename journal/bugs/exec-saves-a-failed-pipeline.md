@@ -8,8 +8,7 @@
 
 **Fix.** The line is run by `bash --posix -o pipefail`. Debian 12's `/bin/sh` has no such option.
 
-`encoder | keelhaul cp - URL` still saves what came. The reader of a pipe gets the same end of file whether its writer exits or dies, and only
-the writer's parent learns which. Refusing such pipes would break every script that the guide has shown.
+`encoder | keelhaul cp - URL` has [its own entry](cp-saves-a-pipe-whose-writer-died.md).
 
 **Cost.** `--exec` needs bash, and `yes | head` now fails.
 

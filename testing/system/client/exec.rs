@@ -1,4 +1,6 @@
-//! `cp --exec`
+//! Saving a program's output, with `cp --exec` or through a pipe.
+
+use std::process::{Command, Stdio};
 
 use crate::shell::Shell;
 
@@ -25,4 +27,24 @@ fn p2_c_a_programs_output_is_saved_only_if_it_exits_with_0() {
     shell.fails("cp - kh://farm/a.ts --exec true", 1, "no SOURCE");
     shell.fails("cp kh://farm/a.ts --exec=", 2, "a value is required");
     assert_eq!(shell.ok("cat kh://farm/a.ts"), "whole");
+}
+
+/// Each writes more than a pipe holds, and so is still there when the command has begun.
+#[test]
+fn p2_c_a_pipe_whose_writer_is_killed_is_not_saved() {
+    let shell = Shell::new();
+    for (end, is_saved) in [
+        ("kill -9 $$", false),
+        ("sh -c 'kill -9 $$'; exit $?", false),
+        ("sh -c 'head -c 3000000 /dev/zero; kill -9 $$' || true", true),
+        ("exit 1", true),
+    ] {
+        let mut writer = Command::new("sh");
+        writer.args(["-c", &format!("head -c 3000000 /dev/zero; {end}")]);
+        let mut writer = writer.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let copy = shell.command("cp - kh://farm/a").stdin(writer.stdout.take().unwrap()).output();
+        writer.wait().unwrap();
+        assert_eq!(copy.unwrap().status.success(), is_saved, "{end}");
+        assert_eq!(shell.names("ls kh://farm").len(), usize::from(is_saved), "{end}");
+    }
 }

@@ -48,7 +48,9 @@ impl<'a> Staged<'a> {
                 Ok(_) if !may_replace => return Err(exists()),
                 Ok(old) if old.is_file() && !is_open_file(dest) => Some(old),
                 Ok(_) => {
-                    return Ok(Self::Direct(File::options().write(true).truncate(true).open(dest)?));
+                    return Ok(Self::Direct(
+                        File::options().write(true).truncate(true).open(dest)?,
+                    ));
                 }
                 Err(_) => None,
             };

@@ -6,6 +6,7 @@ mod folders;
 pub(super) mod local;
 pub(super) mod metadata;
 mod original;
+mod pipe;
 mod plan;
 mod program;
 mod signals;

@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use keelhaul_client::{
     Client, Condition, CopyOptions, FileSource, GetOptions, Metadata, ObjectInfo, ObjectSource,
-    Pages, PutOptions, ReaderSource, Source, Tag,
+    Pages, PutOptions, Source, Tag,
 };
 use keelhaul_s3::content_type_of;
 use tokio::task::spawn_blocking;
@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 
 use super::local::{self, Staged};
 use super::original::Original;
+use super::pipe::Pipe;
 use super::plan::{Pair, unless_resent};
 use super::program::Program;
 use super::signals::Interruptible;
@@ -181,9 +182,7 @@ impl Copier {
             _ => local::stdin()?,
         };
         if is_stream(&file)? {
-            local::widen_pipe(&file);
-            let pipe = ReaderSource::new(tokio::fs::File::from_std(file), None);
-            return self.send(Interruptible(pipe), url, stored).await;
+            return self.send(Interruptible(Pipe::new(file)), url, stored).await;
         }
         // Standard input may have been read from.
         let source = FileSource::rest_of(file)?;
