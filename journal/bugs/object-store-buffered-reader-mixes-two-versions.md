@@ -1,6 +1,6 @@
 # `object_store`'s `BufReader` mixes two versions
 
-**Status:** a limit. `Store::pinned` gives a store that is told the version, and keeps to it. No store can mend it and still serve the ranges of an object that has been replaced.
+**Status:** mended, by refusing some sound reads too. It was first written off as a limit, and a review of the limits reopened it.
 
 **How it showed.** An object was replaced between two reads of one `BufReader`, which gave one old byte and
 one new, with no error.
@@ -8,7 +8,7 @@ one new, with no error.
 **Cause.** `BufReader` is given the object's description, but keeps only its name and size. It calls
 `get_range(name, range)` for each buffer.
 
-**Why no fix is possible.** Take two programs. Each reads the first byte through a `BufReader`, and then replaces
+**Why every fix has a cost.** Take two programs. Each reads the first byte through a `BufReader`, and then replaces
 the object. One reads the second byte through that reader, and the other with a `get_range` of its own. The
 store gets the same calls from both. Promise 4 forbids giving the second program the old byte, and the first
 must not get the new one. To fail both would be to refuse every range of an object that has been replaced. Nor
@@ -29,6 +29,12 @@ build it never did, so the reader mixed them as now. Neither was kept.
 **A third reading** weighed refusing a range that begins where one of another version had ended. A reader that seeks would pass that, and a sound reader of
 a replaced table with the same layout would be refused. It was not built.
 
-**Test.** `p4_e_a_buffered_reader_gives_one_version_only_from_a_pinned_store` shows the limit, and the way round it.
+**Fix.** A store remembers the checksum of each object of which it has given a bare range, and refuses a bare range of other bytes under that name. Nothing lifts that, since any event that did
+could fall between two buffers of one reader.
+
+**Cost.** A long-lived store cannot read ranges of a rewritten file without `if_match` or `pinned`, and grows by up to 40 bytes for each name. `with_unrelated_ranges` gives the old behaviour.
+A reader whose object is replaced before the store's very first range still gets the new version, cut to the old size. Only `pinned` knows what it was told.
+
+**Test.** `p4_e_a_buffered_reader_gives_one_version_or_fails`.
 
 **Topic:** In the clients and commands.

@@ -12,7 +12,7 @@ use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::random_bytes;
 use object_store::buffered::BufReader;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload, integration};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload, integration};
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Handle;
 
@@ -125,24 +125,36 @@ async fn p4_e_all_the_ranges_of_one_call_are_of_one_version() {
     assert_eq!(pieces.concat(), [1; 12]);
 }
 
-/// It asks for each buffer just as an unrelated `get_range` would, which must be given the newest
-/// version (P4). So only a store that is told the version can keep it to one.
 #[tokio::test(flavor = "multi_thread")]
-async fn p4_e_a_buffered_reader_gives_one_version_only_from_a_pinned_store() {
+async fn p4_e_a_buffered_reader_gives_one_version_or_fails() {
     let (farm, path) = (Farm::single().await, Path::from("table"));
     let store = Store::new(farm.client.clone(), BUCKET);
-    for (is_pinned, second) in [(false, b'n'), (true, b'o')] {
+    for (is_pinned, second) in [(false, None), (true, Some(b'o'))] {
         farm.put("table", &"oo".into()).await;
         let meta = store.head(&path).await.unwrap();
         let store = Arc::new(if is_pinned { store.pinned(&meta).unwrap() } else { store.clone() });
         let mut reader = BufReader::with_capacity(store.clone(), &meta, 1);
         assert_eq!(reader.read_u8().await.unwrap(), b'o');
         farm.put("table", &"nnn".into()).await;
-        assert_eq!(reader.read_u8().await.unwrap(), second);
-        assert_eq!(store.get_ranges(&path, &[0..1, 1..2]).await.unwrap().concat(), [second; 2]);
         assert_eq!(store.head(&path).await.unwrap() == meta, is_pinned);
+        let pieces = store.get_ranges(&path, &[0..1, 1..2]).await;
+        assert_eq!(pieces.ok().map(|it| it.concat()), second.map(|it| vec![it; 2]));
+        assert_eq!(reader.read_u8().await.ok(), second);
         farm.put("other", &"its own".into()).await;
         assert_eq!(store.head(&"other".into()).await.unwrap().size, 7);
+    }
+
+    // Each way that the refusal names reads the new version, and so does a whole get.
+    let meta = store.head(&path).await.unwrap();
+    let range = GetOptions::new().with_range(Some(0..3));
+    for (store, how) in [
+        (store.clone(), GetOptions::new()),
+        (store.clone(), range.clone().with_if_match(meta.e_tag.clone())),
+        (store.pinned(&meta).unwrap(), range.clone()),
+        (Store::new(farm.client.clone(), BUCKET), range.clone()),
+        (store.with_unrelated_ranges(), range),
+    ] {
+        assert_eq!(store.get_opts(&path, how).await.unwrap().bytes().await.unwrap(), "nnn");
     }
 }
 

@@ -3,11 +3,12 @@
 //! An object's ETag here is its version. A list fails at a name that cannot be a [`Path`], such as
 //! `a//b`. It passes over only the empty markers of folders.
 //!
-//! `object_store`'s own `BufReader` makes an unrelated get for each buffer, so it can mix versions
-//! of an object that is replaced. To keep to one, give it a [pinned](Store::pinned) store.
+//! Once a store has given a range of an object, it refuses ranges of whatever replaces that, unless they
+//! have `if_match` or it is [pinned](Store::pinned). `object_store`'s own `BufReader` would mix the two.
 
 mod convert;
 mod multipart;
+mod ranged;
 
 use std::fmt;
 use std::ops::Range;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
 use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
@@ -27,6 +28,7 @@ use object_store::{
 use tokio::sync::OnceCell;
 
 use self::convert::{Payload, error, write_error};
+use self::ranged::Ranged;
 use crate::{Client, Condition, DeleteOptions, ErrorKind, ListOptions, ObjectInfo};
 
 /// Enough to hide a commit's latency, and few enough to leave slots for other work.
@@ -39,12 +41,23 @@ pub struct Store {
     bucket: Arc<str>,
     /// A path, and the only version of it that is read.
     pin: Option<(Path, u64)>,
+    ranged: Option<Arc<Ranged>>,
 }
 
 impl Store {
     /// A store on `bucket`, which must exist.
     pub fn new(client: Client, bucket: &str) -> Self {
-        Self { client, bucket: bucket.into(), pin: None }
+        Self { client, bucket: bucket.into(), pin: None, ranged: Some(Arc::default()) }
+    }
+
+    /// A store that gives each range from whatever version is current, for a program whose ranges do not
+    /// belong together, or whose objects are not replaced while it reads them.
+    pub fn with_unrelated_ranges(self) -> Self {
+        Self { ranged: None, ..self }
+    }
+
+    fn admit_range(&self, path: &Path, object: &ObjectInfo) -> Result<()> {
+        self.ranged.as_ref().map_or(Ok(()), |ranged| ranged.admit(path, object))
     }
 
     /// A store whose gets and heads of `object`'s path give the version that it describes, for
@@ -86,20 +99,24 @@ impl Store {
         path: &Path,
         range: Range<u64>,
         version: &OnceCell<u64>,
-    ) -> crate::Result<Bytes> {
+    ) -> Result<Bytes> {
+        let failed = |e| error(e, path);
         let get = |version| {
             let range = Some(range.clone().into());
             let options = crate::GetOptions { range, version, ..Default::default() };
-            self.client.get(&self.bucket, path.as_ref(), options)
+            self.client.get(&self.bucket, path.as_ref(), options).map_err(failed)
         };
         let mut first = None;
-        let choose =
-            async { crate::Result::<_>::Ok(first.insert(get(None).await?).info().version) };
+        let choose = async {
+            let object = first.insert(get(None).await?).info();
+            self.admit_range(path, object).map(|()| object.version)
+        };
         let version = *version.get_or_try_init(|| choose).await?;
-        match first {
-            Some(download) => download.bytes().await,
-            None => get(Some(version)).await?.bytes().await,
-        }
+        let download = match first {
+            Some(download) => download,
+            None => get(Some(version)).await?,
+        };
+        download.bytes().await.map_err(failed)
     }
 
     fn objects(
@@ -158,6 +175,9 @@ impl ObjectStore for Store {
             let version = self.pinned_version(path);
             let options = crate::GetOptions { range, version, ..Default::default() };
             let download = self.client.get(&self.bucket, name, options).await.map_err(failed)?;
+            if how.range.is_some() && version.is_none() && how.if_match.is_none() {
+                self.admit_range(path, download.info())?;
+            }
             let (object, range, path) = (download.info().clone(), download.range(), path.clone());
             (object, range, download.into_stream().map_err(move |e| error(e, &path)).boxed())
         };
@@ -174,8 +194,7 @@ impl ObjectStore for Store {
     async fn get_ranges(&self, path: &Path, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
         let version = OnceCell::new_with(self.pinned_version(path));
         let fetch = |range| self.get_range_of(path, range, &version);
-        let pieces = coalesce_ranges(ranges, fetch, OBJECT_STORE_COALESCE_DEFAULT).await;
-        pieces.map_err(|e| error(e, path))
+        coalesce_ranges(ranges, fetch, OBJECT_STORE_COALESCE_DEFAULT).await
     }
 
     fn delete_stream(
