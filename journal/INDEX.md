@@ -512,6 +512,7 @@
 - [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
 - [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).
+- [A reader of ranges lost its version while it rested](bugs/reader-of-ranges-loses-its-version.md).
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).

@@ -33,7 +33,7 @@ None of these was built. By arithmetic, 150,000 long downloads cost the catalog 
 
 Disks are finite, and a client can pause for ever on one version after another. So some limit must stay, and past it
 a download has `grace`. A reader that asks for ranges of a version has no open stream between them, so no gateway can
-know that it will be back. To delete a bucket ends its pins too.
+know that it will be back, unless [its library keeps one](bugs/reader-of-ranges-loses-its-version.md). To delete a bucket ends its pins too.
 
 One attempt at an upload may last only for `retention`. Its key's receipt and its fence cannot be kept for ever, and once they may
 have gone, a commit could apply a write twice.

@@ -77,7 +77,7 @@ pub use access_log::{LogTo, ReportRefusal, Via};
 pub use bucket_change::BucketChange;
 pub use client::{Builder, Client};
 pub use config::{Config, parse_secret_toml};
-pub use download::{Chunk, Download, Follow, Sink};
+pub use download::{Chunk, Download, Follow, KeptVersion, Sink};
 pub use error::{Error, Result};
 pub use keelhaul_model::object::list_page::Entry;
 pub use keelhaul_model::object::{

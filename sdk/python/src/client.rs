@@ -156,6 +156,12 @@ impl Client {
         Call::new(py, at.url(), open(client, at, options))
     }
 
+    fn keep_version(&self, py: Python, at: At, version: u64) -> PyResult<KeptVersion> {
+        let client = self.pool(py)?;
+        let _kept = Local::new(py, || Ok(client.keep_version(&at.0, &at.1, version)))?;
+        Ok(KeptVersion { _kept })
+    }
+
     /// Like `get`, but gives the bytes themselves if they are few.
     fn fetch(
         &self,
@@ -331,4 +337,10 @@ pub(crate) fn seconds(seconds: f64) -> PyResult<Duration> {
 
 pub(crate) fn bad_config(error: impl ToString) -> PyErr {
     PyValueError::new_err(error.to_string())
+}
+
+/// Keeps a version readable for as long as Python holds it.
+#[pyclass(module = "keelhaul._native")]
+pub(crate) struct KeptVersion {
+    _kept: Local<keelhaul_client::KeptVersion>,
 }

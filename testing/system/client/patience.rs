@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use keelhaul_client::store::Store;
 use keelhaul_client::{
     Config, DeleteOptions, ErrorKind, FollowOptions, GetOptions, ObjectSource, PutOptions,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, client_at, connect};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{Cluster, KIB, MIB, SlowLink, random_bytes};
+use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 
 use crate::pace::at_the_pace_of;
@@ -35,9 +37,13 @@ async fn p4_d_a_paused_download_that_has_lost_its_stream_keeps_its_version() {
         farm.put(name, &body).await;
         downloads.push(client.get(BUCKET, name, GetOptions::default()).await.unwrap());
     }
+    farm.put("ranged", &body).await;
+    let (store, path) = (Store::new(farm.client.clone(), BUCKET), "ranged".into());
+    let pinned = store.pinned(&store.head(&path).await.unwrap()).unwrap();
+    pinned.get_range(&path, 0..1).await.unwrap();
     farm.client.drop_connections();
     // Each name that nobody reads shows that `grace` has passed once more.
-    for names in [&["reclaimed", "cut", "unread"][..], &["later"]] {
+    for names in [&["reclaimed", "cut", "ranged", "unread"][..], &["later"]] {
         let last = names[names.len() - 1];
         let version = Some(farm.put(last, &body.slice(..MIB)).await.version);
         for name in names {
@@ -50,6 +56,7 @@ async fn p4_d_a_paused_download_that_has_lost_its_stream_keeps_its_version() {
     for download in downloads {
         assert!(download.bytes().await.unwrap() == body);
     }
+    assert!(pinned.get_range(&path, 1..body.len() as u64).await.unwrap() == body[1..]);
 }
 
 /// To the client's tasks, a leap of the clock is a time in which they stood still.

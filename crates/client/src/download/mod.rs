@@ -27,6 +27,7 @@ pub use self::follow::Follow;
 use self::inflow::{Arrival, EARLY_END, Inflow, reader_of};
 pub use self::ranges::Sink;
 pub(crate) use self::reclaim::Downloads;
+pub use self::stand_in::KeptVersion;
 use self::stand_in::stand_in;
 use crate::error::Fault;
 use crate::exchange::Exchange;

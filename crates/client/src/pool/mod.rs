@@ -26,7 +26,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_model::ErrorKind;
 use keelhaul_mux::{Budget, ClientStream, Open};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -47,10 +47,15 @@ use crate::{Config, Error, Observer, Result};
 /// to the first would have one connection's rate, which on a lossy link is far less than the link's.
 const EARLY_STREAMS: usize = 2;
 
+/// In turns of a second or two, so many keep about 4,000 versions through the default `grace`.
+const KEEPING_STREAMS: usize = 64;
+
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
     detour: Detour,
     pub(crate) turns: Turns,
+    /// A permit for each stream that may keep a version for a reader of ranges.
+    pub(crate) keeping: Semaphore,
     pub(crate) pulse: Arc<Pulse>,
     directory: Directory,
     observer: Option<Arc<dyn Observer>>,
@@ -105,6 +110,7 @@ impl Pool {
             subchannels: (0..config.connections).map(|_| Subchannel::default()).collect(),
             detour: Detour::default(),
             turns: Turns::new(),
+            keeping: Semaphore::new(KEEPING_STREAMS),
             pulse: Arc::new(Pulse::new()),
             directory: Directory::new(config, budget)?,
             observer,

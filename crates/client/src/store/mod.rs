@@ -12,7 +12,7 @@ mod ranged;
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -29,7 +29,7 @@ use tokio::sync::OnceCell;
 
 use self::convert::{Payload, error, write_error};
 use self::ranged::Ranged;
-use crate::{Client, Condition, DeleteOptions, ErrorKind, ListOptions, ObjectInfo};
+use crate::{Client, Condition, DeleteOptions, ErrorKind, KeptVersion, ListOptions, ObjectInfo};
 
 /// Enough to hide a commit's latency, and few enough to leave slots for other work.
 const DELETES_AT_ONCE: usize = 64;
@@ -40,7 +40,7 @@ pub struct Store {
     client: Client,
     bucket: Arc<str>,
     /// A path, and the only version of it that is read.
-    pin: Option<(Path, u64)>,
+    pin: Option<(Path, u64, Arc<OnceLock<KeptVersion>>)>,
     ranged: Option<Arc<Ranged>>,
 }
 
@@ -61,16 +61,18 @@ impl Store {
     }
 
     /// A store whose gets and heads of `object`'s path give the version that it describes, for
-    /// readers that ask range by range. Once that version is replaced or deleted, they go on for the
-    /// cluster's grace time, and then fail. All else, copies and lists too, is as in this store.
+    /// readers that ask range by range. From its first read on, it keeps that version
+    /// as an open download does. All else, copies and lists too, is as in this store.
     pub fn pinned(&self, object: &ObjectMeta) -> Result<Self> {
         let version = object.e_tag.as_ref().and_then(|tag| tag.parse().ok());
         let version = version.ok_or_else(|| convert::invalid("that object has no ETag of ours"))?;
-        Ok(Self { pin: Some((object.location.clone(), version)), ..self.clone() })
+        Ok(Self { pin: Some((object.location.clone(), version, Arc::default())), ..self.clone() })
     }
 
     fn pinned_version(&self, path: &Path) -> Option<u64> {
-        self.pin.as_ref().filter(|(pinned, _)| pinned == path).map(|(_, version)| *version)
+        let (_, version, kept) = self.pin.as_ref().filter(|(pinned, ..)| pinned == path)?;
+        kept.get_or_init(|| self.client.keep_version(&self.bucket, path.as_ref(), *version));
+        Some(*version)
     }
 
     async fn describe(&self, path: &Path) -> crate::Result<ObjectInfo> {

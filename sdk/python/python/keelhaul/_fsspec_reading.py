@@ -28,7 +28,7 @@ class Ranges:
 
     def __init__(self, pool: _native.Client, at: tuple[str, str], version: int, size: int):
         self._pool, self._at, self._version, self._size = pool, at, version, size
-        self._last_end = 0
+        self._last_end, self._kept = 0, pool.keep_version(at, version)
 
     def fetch(self, start: int, end: int) -> bytes:
         if start >= (end := min(end, self._size)):
@@ -44,8 +44,12 @@ class Ranges:
             _paused[self] = end, download
         return piece
 
-    def close(self) -> None:
+    def end_download(self) -> None:
         _paused.pop(self, None)
+
+    def close(self) -> None:
+        self.end_download()
+        self._kept = None
 
 
 class SmallReadCache(ReadAheadCache):  # type: ignore[misc]
@@ -109,8 +113,8 @@ class PinnedFile(KeepsFailing, AbstractBufferedFile):  # type: ignore[misc]
         return self._ranges.fetch(start, end)
 
     def abort(self) -> None:
-        self._ranges.close()
+        self._ranges.end_download()
 
     def close(self) -> None:
-        self.abort()
+        self._ranges.close()
         super().close()
