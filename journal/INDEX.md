@@ -463,6 +463,7 @@
 - [A wrapper's close saved half of a failed job](bugs/fsspec-saves-on-a-wrappers-close.md).
 - [fsspec took a name with brackets for a pattern](bugs/fsspec-takes-a-name-for-a-pattern.md).
 - [An fsspec transaction took in other threads' writes](bugs/fsspec-transaction-is-shared-by-all-threads.md).
+- [A transaction saved a failed step's Arrow stream](bugs/fsspec-transaction-saves-a-dropped-arrow-stream.md).
 - [An fsspec transaction saved some writes at once, and others over them](bugs/fsspec-transaction-saves-some-writes-at-once.md).
 - [An fsspec write went on after its call had ended](bugs/fsspec-write-outlasts-its-call.md).
 - [One call of `get_ranges` gave bytes of two versions](bugs/get-ranges-mixes-two-versions.md).

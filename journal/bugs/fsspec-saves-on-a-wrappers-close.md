@@ -11,8 +11,9 @@
 **What was set aside.** Reading the caller's opcode would be one more guess, and misses a destructor inside a call. Refusing every `close()` needs no look at callers at all, but ends pandas' writes, and plain open, write and close.
 
 **What a test of the fix found.** `OpenFile.close()` did not save a file that a wrapper had closed. A job's own close was refused once pandas had written to the file, and so were
-`write_metadata` and a text file's block in a helper. Arrow's `copy_files` dropped our refusal. The asyncio writer took an outer handler's error for its own. These are mended, with tests. A transaction still saves, as a new
-object, an Arrow stream that was dropped by an error which the job caught inside the block.
+`write_metadata` and a text file's block in a helper. Arrow's `copy_files` dropped our refusal. The asyncio writer took an outer handler's error for its own. These are mended, with tests.
+
+**The rule has since been [narrowed](fsspec-transaction-saves-a-dropped-arrow-stream.md),** which took back most of the cost below.
 
 **Cost.** `with io.TextIOWrapper(fs.open(...))`, Arrow's `open_output_stream`, and a class that opens a file in one method and closes it in another now raise, with a message that names the safe way. A job that catches its own failure inside a block, and then ends that block cleanly, still vouches for what it wrote.
 

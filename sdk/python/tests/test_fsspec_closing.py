@@ -440,14 +440,29 @@ def test_p2_c_an_exception_that_native_code_raises_and_hides_saves_nothing(old):
             fail_unseen(file)
 
 
-@pytest.mark.parametrize("wrap", [io.TextIOWrapper, io.BufferedWriter])
+@pytest.mark.parametrize(
+    "wrap", [lambda it: io.TextIOWrapper(io.BufferedWriter(it)), io.BufferedWriter]
+)
 def test_a_wrappers_close_leaves_the_saving_to_a_block(client, old, wrap):
     bucket = old[0]
-    with pytest.raises(RuntimeError, match="with fs.open"):
-        wrap(open_file(*old)).close()
+    for block in [contextlib.nullcontext(), fsspec.filesystem("kh").transaction]:
+        with pytest.raises(RuntimeError, match="with fs.open"), block:
+            wrap(open_file(*old)).close()
     for opened in [open_file(bucket, "own"), fsspec.open(f"kh://{bucket}/url", "wb")]:
         with opened as file:
             wrap(file).close()
-    with fsspec.filesystem("kh").transaction:
-        wrap(open_file(bucket, "deferred")).close()
-    assert [it.name for it in client.list(bucket)] == ["deferred", "old", "own", "url"]
+    assert [it.name for it in client.list(bucket)] == ["old", "own", "url"]
+
+
+def test_a_close_that_can_hide_no_failure_saves(client, bucket):
+    class Export:
+        def __init__(self):
+            self.file = open_file(bucket, "method")
+
+        def close(self):
+            self.file.close()
+
+    Export().close()
+    with io.TextIOWrapper(open_file(bucket, "text")) as text:
+        text.write("whole")
+    assert [it.info.size for it in client.list(bucket)] == [0, 5]

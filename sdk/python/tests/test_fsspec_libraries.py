@@ -159,12 +159,30 @@ def test_p2_c_an_arrow_stream_that_a_failed_job_has_dropped_is_not_saved(fs, old
     arrows.open_output_stream(path, **how).write(b"half")
     pa.output_stream(fs.open(path, "wb"), **how).write(b"half")
     gc.collect()
+    for make in [
+        lambda: arrows.open_output_stream(f"{path}-new", **how),
+        lambda: pa.output_stream(arrows.open_output_stream(f"{path}-new"), **how),
+        lambda: pa.output_stream(fs.open(f"{path}-new", "wb"), **how),
+    ]:
+        for size in [0, 4, 1 << 20]:
+            with pytest.raises(RuntimeError, match="with fs.open"), fs.transaction:
+                make().write(bytes(size))
+    assert not fs.exists(f"{path}-new")
     with fs.open(f"{path}-2", "wb") as file, pa.output_stream(file, **how) as stream:
         stream.write(b"whole")
-    with fs.transaction, arrows.open_output_stream(f"{path}-3", **how) as stream:
-        stream.write(b"whole")
-    for name in [f"{path}-2", f"{path}-3"]:
-        assert fs.open(name, compression=how.get("compression")).read() == b"whole"
+    assert fs.open(f"{path}-2", compression=how.get("compression")).read() == b"whole"
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_p2_c_a_plain_arrow_stream_is_saved_only_by_its_jobs_close(fs, bucket):
+    path, arrows = f"{bucket}/a", pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs))
+    with arrows.open_output_stream(path) as stream:
+        pyarrow.csv.write_csv(TABLE, stream)
+    arrows.open_output_stream(path).write(b"half")
+    with pytest.raises(ZeroDivisionError), arrows.open_output_stream(path) as stream:
+        stream.write(b"half")
+        raise ZeroDivisionError
+    assert pyarrow.csv.read_csv(fs.open(path)) == TABLE
 
 
 @pytest.mark.parametrize(

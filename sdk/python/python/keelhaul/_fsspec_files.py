@@ -13,6 +13,7 @@ from ._files import Writer
 from ._fsspec_job import Job
 from ._fsspec_layers import expect_codec_is_closed_with
 from ._fsspec_transactions import closed_in_blocks
+from ._stack import is_in
 
 _NATIVE = (
     "native code, such as DuckDB, closes a file in the same way after a failure: "
@@ -20,7 +21,7 @@ _NATIVE = (
 )
 _PASSED_ON = (
     "a wrapper closes its file in the same way after a failure: "
-    "use it inside `with fs.open(...)` or `with fs.transaction`, or call the file's commit()"
+    "use it inside `with fs.open(...)`, or call the file's commit()"
 )
 
 
@@ -30,19 +31,31 @@ class File(Writer):
     def __init__(self, upload: _native.Upload, at: tuple[str, str]):
         super().__init__(upload)
         self.at, self._opener, self._is_wrapped, self._is_text = at, Job(), False, False
-        self._awaits_block, self._is_under_codec = False, False
+        self._awaits_block, self._is_under_codec, self._last_question = False, False, ""
+
+    def readable(self) -> bool:
+        self._last_question = "readable"
+        return False
 
     def writable(self) -> bool:
-        # The wrappers of `io` and Arrow ask this as they take a file. Their `close` has no frame, and
-        # would pass for the job's own. fsspec's is straight on this file, and so can hide nothing.
-        # Those of pandas and of pyarrow's writers never close a file that they were given.
+        # The wrappers of `io` and Arrow ask this as they take a file, and their `close` would pass for
+        # the job's own. A `TextIOWrapper` asks `readable` first. It is straight on this file, and so
+        # can hide nothing. The writers of pandas and pyarrow never close a file that they were given.
         asker = sys._getframe().f_back
-        module = "" if asker is None else asker.f_globals.get("__name__", "")
-        self._is_text |= module in ("fsspec.core", "fsspec.spec")
-        self._is_wrapped |= not module.startswith(("pandas.", "pyarrow.parquet", "pyarrow.feather"))
+        self._is_text |= self._last_question == "readable"
+        self._is_wrapped |= asker is None or not is_in(asker, "pandas", "pyarrow")
         return True
 
+    @property
+    @_native.AbortsOnError
+    def closed(self) -> bool:
+        self._last_question = "closed"
+        return super().closed
+
     def close(self) -> None:
+        if self._opener.is_arrow:
+            # A plain stream's `close()` asks this first. The destructor of a stream on top does not.
+            self._is_wrapped = self._last_question != "closed" or not self._size
         if self._awaits_block and not self._has_ended:
             self._heed_vetoes()
             self._on_close()
@@ -52,15 +65,19 @@ class File(Writer):
     def discard(self) -> None:
         self.abort()
 
+    def _send(self, data: bytes) -> None:
+        self._last_question = ""
+        super()._send(data)
+
     def _on_close(self) -> None:
         if self._is_under_codec:
             self._stop_writing()
         elif self._opener.is_one_native_call():
-            self._on_doubtful_close(_NATIVE)
+            self._on_native_close()
         elif not self._opener.is_current():
             reason = "close() cannot tell whether a job on another thread or task has ended well"
             self._refuse(RuntimeError(reason))
-        elif self._is_text or self._opener.is_closing(self._is_wrapped):
+        elif self._opener.is_closing(self._is_wrapped and not self._is_text):
             self._awaits_block = False
             self._on_clean_end()
         elif self._is_entered or self._opener.is_in_block():
@@ -68,18 +85,17 @@ class File(Writer):
             self._awaits_block = not self._is_entered
             self._stop_writing()
         else:
-            self._on_doubtful_close(_PASSED_ON)
+            self._refuse(RuntimeError(_PASSED_ON))
 
-    def _on_doubtful_close(self, reason: str) -> None:
-        self._refuse(RuntimeError(reason))
+    def _on_native_close(self) -> None:
+        self._refuse(RuntimeError(_NATIVE))
 
 
 class DeferredFile(File):
     """In a transaction, which commits or discards it later."""
 
     in_doubt_at: tuple[str, str] | None = None
-    """Its bucket and name, once something else than its job has closed it. DuckDB then removes it if
-    it is a part."""
+    """Its bucket and name, once native code has closed it. DuckDB then removes it if it is a part."""
 
     def __init__(self, upload: _native.Upload, at: tuple[str, str], is_taken: Callable[[], bool]):
         super().__init__(upload, at)
@@ -95,7 +111,7 @@ class DeferredFile(File):
         self._stop_writing()
 
     @_native.AbortsOnError
-    def _on_doubtful_close(self, reason: str) -> None:
+    def _on_native_close(self) -> None:
         # DuckDB removes a part only if there was nothing in its place.
         if self._is_taken():
             raise RuntimeError(
@@ -149,8 +165,8 @@ class _CompressingFile(File):
     def _on_clean_end(self) -> None:
         self._hand_over(self._file._on_clean_end)
 
-    def _on_doubtful_close(self, reason: str) -> None:
-        self._hand_over(lambda: self._file._on_doubtful_close(reason))
+    def _on_native_close(self) -> None:
+        self._hand_over(self._file._on_native_close)
 
     @_native.AbortsOnError
     def _hand_over(self, end: Callable[[], None]) -> None:

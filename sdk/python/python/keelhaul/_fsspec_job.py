@@ -5,23 +5,12 @@ import threading
 import weakref
 from collections.abc import Iterable
 from contextvars import ContextVar
-from itertools import dropwhile
+from itertools import dropwhile, takewhile
 from types import FrameType
 
 from ._stack import callers, from_frame, is_in
 
 _PASSING_ON = "keelhaul", "fsspec", "contextlib"
-
-_ENTER = "fsspec.core", "OpenFile.__enter__"
-_OPENERS = {("pandas.io.common", "_get_filepath_or_buffer")}
-_CLOSERS = {
-    ("fsspec.core", "OpenFile.close"),
-    ("pandas.io.common", "IOHandles.close"),
-    ("pyarrow.parquet.core", "ParquetWriter.close"),
-    ("pyarrow.parquet.core", "write_metadata"),
-    ("pyarrow.fs", "copy_files"),
-}
-"""These close a file that they have opened for the job, and leave any exception in sight."""
 
 _probe: ContextVar[None] = ContextVar("keelhaul_probe")
 
@@ -33,26 +22,25 @@ class Job:
         self._token, self._call = _probe.set(None), _call_in_pool()
         self._thread, frames = threading.get_ident(), _outer_callers()
         self._places = _places(frames)
-        is_copy = [it.f_code.co_name for it in frames[:2]] == ["open_output_stream", "copy_files"]
-        self._is_arrows = _is_arrows(frames) or is_copy
-        self._functions, names = {id(it.f_code) for it in frames}, _nearest_callers()
-        is_bare = ("fsspec.core", "OpenFile.open") in names
-        self._has_block = bool(names & _OPENERS), _ENTER in names and not is_bare
+        nearest = [it.f_code.co_name for it in frames[:2]]
+        self.is_arrow = nearest[:1] == ["open_output_stream"]
+        self._is_arrows = _is_arrows(frames) or nearest == ["open_output_stream", "copy_files"]
+        names = _names_in_fsspec()
+        self._is_entered = "OpenFile.__enter__" in names and "OpenFile.open" not in names
 
     def is_in_block(self) -> bool:
-        """Whether one of `_CLOSERS` is sure to close the file. No block outlasts its function."""
-        by_pandas, is_entered = self._has_block
+        """Whether `with fsspec.open(...)` is sure to close the file. No block outlasts its function."""
         running = [it[:2] for it in _places(callers())]
-        return by_pandas or (is_entered and all(it[:2] in running for it in self._places[:1]))
+        return self._is_entered and all(it[:2] in running for it in self._places[:1])
 
     def is_closing(self, is_wrapped: bool) -> bool:
         """Whether this `close` is the job's own, and not one that a wrapper has passed on."""
         frames = _outer_callers()
-        if _nearest_callers() & _CLOSERS or (self._is_arrows and not frames):
+        if "OpenFile.close" in _names_in_fsspec() or (self._is_arrows and not frames):
             return True
-        # Each line at a prompt, and each cell of a notebook, is a module's code of its own.
-        codes = [it.f_code for it in frames[:1] if not is_wrapped]
-        return any(id(it) in self._functions or it.co_name == "<module>" for it in codes)
+        # No wrapper of `io` takes an object that lacks `writable`.
+        closing = (it.f_locals.get("self") for it in frames if it.f_code.co_name == "close")
+        return not is_wrapped and not any(hasattr(it, "writable") for it in closing)
 
     def is_current(self) -> bool:
         # Arrow passes its files among threads that run no Python job.
@@ -89,14 +77,10 @@ def _is_arrows(frames: list[FrameType]) -> bool:
     return [it.f_code.co_name for it in frames[-1:]] == ["open_output_stream"]
 
 
-def _nearest_callers() -> set[tuple[object, str]]:
-    """The modules and names of the callers, up to the first of `_outer_callers`."""
-    names: set[tuple[object, str]] = set()
-    for frame in callers():
-        names.add((frame.f_globals.get("__name__"), frame.f_code.co_qualname))
-        if not is_in(frame, *_PASSING_ON):
-            break
-    return names
+def _names_in_fsspec() -> set[str]:
+    return {
+        it.f_code.co_qualname for it in takewhile(lambda it: is_in(it, *_PASSING_ON), callers())
+    }
 
 
 def _outer_callers() -> list[FrameType]:
