@@ -533,6 +533,7 @@
 - [Five small mistakes of `cp`, `mv` and `sync`](bugs/small-mistakes-of-cp-and-sync.md).
 - [Small transfers and lists never ended on a slow link](bugs/small-transfers-cancel-themselves-on-a-slow-link.md).
 - [A small upload through a writer never got a reserved slot](bugs/small-writer-misses-the-reserved-slots.md).
+- [A source that had started anew was refused for good](bugs/source-that-starts-anew-is-refused.md).
 - [A stalled upload added up its lost connections, and gave up](bugs/stalled-upload-runs-out-of-retries.md).
 - [`cluster start` succeeded for a node that took long to refuse its folder](bugs/start-succeeds-for-a-node-that-fails-late.md).
 - [`cluster start` succeeded for a node that then refused its data folder](bugs/start-succeeds-for-a-node-that-refuses-its-folder.md).

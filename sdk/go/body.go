@@ -15,29 +15,37 @@ func (u *upload) from(body io.Reader) (info ObjectInfo, err error) {
 		return info, err
 	}
 	to := destination{u.bucket, u.name, u.put.Part.GetNumber()}
-	if spent.has(body, to) {
+	earlier := spent.find(body, to)
+	if earlier != nil && !canBeReset(body) {
 		return ObjectInfo{}, u.fail(ErrSourceSpent)
 	}
 	file := newSeekable(body, u.client.memory)
-	if file == nil {
-		var taken int64
-		info, err = u.through(func(w *Writer) (err error) {
-			taken, err = io.Copy(w, body)
-			return err
+	if file != nil {
+		defer file.release()
+	}
+	if file == nil || earlier != nil {
+		seen := witness{earlier: earlier}
+		info, err = u.through(func(w *Writer) error {
+			seen.to = w
+			if _, err := io.Copy(&seen, body); err != nil {
+				return err
+			}
+			return seen.end()
 		})
-		if err != nil && taken > 0 {
-			spent.add(body, to)
+		if err == nil && earlier != nil {
+			spent.set(body, to, nil)
+		} else if err != nil && seen.taken > 0 {
+			spent.set(body, to, seen.left())
 		}
 		return info, err
 	}
-	defer file.release()
 	if u.put.Live == 0 {
 		info, err = u.run(file)
 	} else { // another attempt must send the very bytes that followers have seen (O-160)
 		info, err = u.through(func(w *Writer) error { return file.copyOnce(u.ctx, w) })
 	}
 	if err != nil && file.seekOrigin() != nil {
-		spent.add(body, to)
+		spent.set(body, to, &unknownPlace)
 	}
 	return info, err
 }

@@ -10,11 +10,11 @@ import (
 
 // spent has the sources that a failed upload has read from, and could not put back. It is not a
 // client's, since a job may make a new one for its repeat.
-var spent = spentSources{uses: map[use]bool{}}
+var spent = spentSources{uses: map[use]*reading{}}
 
 type spentSources struct {
 	mu      sync.Mutex
-	uses    map[use]bool
+	uses    map[use]*reading
 	pruneAt int
 }
 
@@ -29,23 +29,29 @@ type destination struct {
 	part         uint32
 }
 
-func (s *spentSources) has(body io.Reader, to destination) bool {
+func (s *spentSources) find(body io.Reader, to destination) *reading {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.uses) > 0 && s.uses[use{weak.Make(addressOf(reflect.ValueOf(body))), to}]
+	if len(s.uses) == 0 {
+		return nil
+	}
+	return s.uses[use{weak.Make(addressOf(reflect.ValueOf(body))), to}]
 }
 
-func (s *spentSources) add(body io.Reader, to destination) {
+func (s *spentSources) set(body io.Reader, to destination, left *reading) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.uses) >= s.pruneAt {
-		maps.DeleteFunc(s.uses, func(old use, _ bool) bool { return old.source.Value() == nil })
+		maps.DeleteFunc(s.uses, func(old use, _ *reading) bool { return old.source.Value() == nil })
 		s.pruneAt = 2 * len(s.uses)
 	}
 	if address := addressOf(reflect.ValueOf(body)); address != nil {
-		s.uses[use{weak.Make(address), to}] = true
+		s.uses[use{weak.Make(address), to}] = left
 	}
 }
+
+// canBeReset reports whether body is of a kind that may start anew, as pooled readers do.
+func canBeReset(body io.Reader) bool { return reflect.ValueOf(body).MethodByName("Reset").IsValid() }
 
 // addressOf says where a reader keeps its position. One that is no pointer, such as io.NopCloser's,
 // leaves that to the reader inside it.

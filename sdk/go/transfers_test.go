@@ -1,6 +1,7 @@
 package keelhaul_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"io"
@@ -56,5 +57,30 @@ func TestABufferIsDrainedOnlyByAPutThatSucceeds(t *testing.T) {
 	must(s.Put(t.Context(), s.bucket, "a", body, nil))
 	if s.expect("a", []byte("whole")); body.Len() > 0 {
 		t.Error("the buffer was not drained")
+	}
+}
+
+func TestAReaderThatCanBeResetIsRepeatedOnlyIfItStartsAnew(t *testing.T) {
+	s := newStore(t)
+	for name, whole := range map[string][]byte{"varied": random(mib), "periodic": bytes.Repeat(random(block), 64)} {
+		for _, stop := range []int{2, block, mib / 2, mib - block} {
+			for _, isReset := range []bool{false, true} {
+				body := bufio.NewReader(io.MultiReader(bytes.NewReader(whole[:stop]), &tripwire{bytes.NewReader(whole[stop:]), 0, func() error { return io.ErrNoProgress }}))
+				s.put(name, []byte("old"))
+				expectFailure(t, errorOf(s.Put(t.Context(), s.bucket, name, body, nil)), io.ErrUnexpectedEOF)
+				if !isReset {
+					for range 2 {
+						expectFailure(t, errorOf(s.Put(t.Context(), s.bucket, name, body, nil)), keelhaul.ErrSourceSpent)
+					}
+					s.expect(name, []byte("old"))
+				} else if name == "varied" {
+					body.Reset(bytes.NewReader(whole))
+					expectFailure(t, errorOf(s.Put(t.Context(), s.bucket, name, body, &keelhaul.PutOptions{If: keelhaul.IfAbsent()})), keelhaul.ErrConditionFailed)
+					body.Reset(bytes.NewReader(whole))
+					must(s.Put(t.Context(), s.bucket, name, body, nil))
+					s.expect(name, whole)
+				}
+			}
+		}
 	}
 }

@@ -309,3 +309,11 @@ def test_block_caches_that_share_a_folder_give_no_hole(fs, bucket, tmp_path):
     read(second, 0, 4000)
     read(first, 8500, 1)
     assert set(read(second, 0, 9000)) == set(b"b")
+
+
+@pytest.mark.skipif(os.geteuid() != 0 and "CI" not in os.environ, reason="it needs root")
+def test_a_download_keeps_the_owner_of_the_file_that_it_replaces(old, tmp_path):
+    (path := tmp_path / "a").touch(0o640)
+    os.chown(path, 33, 34)
+    fsspec.filesystem("kh").get_file("/".join(old), path)
+    assert (path.read_bytes(), path.stat().st_uid, path.stat().st_gid) == (b"old", 33, 34)

@@ -146,3 +146,34 @@ def test_p4_d_a_reader_gives_its_version_in_order_or_keeps_failing(cluster, clie
     is_whole = gots[0] + by_size.read() == whole
     assert is_whole
     loop.close()
+
+
+@pytest.mark.parametrize("stop", [0, 1, 2, 3, 4])
+@pytest.mark.parametrize(
+    ("starts_anew", "seeds"), [(True, range(4)), (False, range(4)), (False, [0] * 4)]
+)
+def test_an_async_iterable_is_repeated_only_if_it_starts_anew(
+    client, bucket, stop, starts_anew, seeds
+):
+    class Source:
+        async def __aiter__(self):
+            for number in range(4) if starts_anew else list(left):
+                if number in failures:
+                    raise OSError(failures.pop())
+                left[:] = range(number + 1, 4)
+                yield noise(9000, seeds[number])
+
+    async def job():
+        own, source = keelhaul.AsyncClient(), Source()
+        with pytest.raises(OSError):
+            await own.put(bucket, "a", source, if_absent=True)
+        for _ in range(1 if is_whole else 3):
+            with contextlib.nullcontext() if is_whole else pytest.raises(ValueError):
+                await own.put(bucket, "a", source)
+
+    left, failures, is_whole = [0, 1, 2, 3], {stop}, starts_anew or stop == 0
+    client.put(bucket, "a", b"old")
+    asyncio.run(job())
+    assert client.get(bucket, "a") == (
+        b"".join(noise(9000, it) for it in seeds) if is_whole else b"old"
+    )

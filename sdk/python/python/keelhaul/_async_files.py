@@ -156,7 +156,9 @@ class AsyncWriter:
 
 async def save_all(writer: AsyncWriter, source: AsyncIterable[Buffer], to: Destination) -> Written:
     async with writer:
-        with once(source, to):
+        with once(source, to) as reading:
             async for piece in source:
-                await writer.write(piece)
+                reading.add(data := _core.frozen(piece))
+                await writer.write(data)
+            reading.end()
             return await writer.commit()
