@@ -480,6 +480,7 @@
 - [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
 - [Go's transfers waited for ever for each other's memory](bugs/go-transfers-wait-for-each-others-memory.md).
 - [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
+- [An idle client kept the slots of its cancelled calls](bugs/idle-client-keeps-the-slots-of-cancelled-calls.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
 - [A mirror followed a source that had gone back, and overwrote what others had written](bugs/mirror-destroys-the-only-copies.md).

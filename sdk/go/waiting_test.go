@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,7 @@ import (
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testgateway"
 )
 
 func waitUntil(t *testing.T, what string, holds func() bool) {
@@ -115,4 +117,22 @@ func TestP3gAnUploadKeepsAStreamOpenWhileItsFileBlocks(t *testing.T) {
 	if count := len(maps.Collect(keys.Range)); count != 1 {
 		t.Errorf("it had %d keys", count)
 	}
+}
+
+func TestT11SpareSlotsAreGivenBackWhenTheGatewayAsks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var returned atomic.Uint64
+		var reclaims atomic.Bool
+		s := simulated(t, time.Minute, func(_ string, _ bool, f *frame.Frame) bool {
+			if f.Type == frame.ReturnSlots {
+				returned.Add(f.A)
+			} else if f.Type == frame.Pong && reclaims.Load() {
+				*f = frame.Frame{Type: frame.ReclaimSlots}
+			}
+			return true
+		})
+		s.put("a", nil)
+		reclaims.Store(true)
+		waitUntil(t, "slots are returned", func() bool { return returned.Load() == testgateway.Slots })
+	})
 }

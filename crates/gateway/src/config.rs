@@ -82,6 +82,7 @@ impl Config {
             drain_timeout: self.drain_timeout.0,
             sheds_backlog: true,
             sets_a_page_aside: true,
+            reclaims_slots: true,
             acknowledges_blocks: true,
             ..Default::default()
         }

@@ -32,6 +32,8 @@ pub struct Config {
     /// Whether each connection has a page that no other can take. It is for a server whose peers may
     /// keep credit that they do not use, and costs it 16 KiB for each.
     pub sets_a_page_aside: bool,
+    /// Whether a server asks for unused slots back when they are scarce. It is for one with many peers.
+    pub reclaims_slots: bool,
     /// Whether it pings a peer whose blocks arrive while it has nothing else to say. It is for a server
     /// whose peers may be on slow links, where their own pings wait behind those blocks (T-54).
     pub acknowledges_blocks: bool,
@@ -63,6 +65,7 @@ impl Default for Config {
             opening_allowance: 128,
             sheds_backlog: false,
             sets_a_page_aside: false,
+            reclaims_slots: false,
             acknowledges_blocks: false,
             ping_after: Duration::from_secs(1),
             ping_every: Duration::from_secs(5),

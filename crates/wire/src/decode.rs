@@ -132,7 +132,7 @@ impl Header {
             kind::HELLO | kind::WELCOME | kind::HEAD => 0..=MAX_MESSAGE,
             kind::GOAWAY => 6..=6 + MAX_MESSAGE,
             kind::PING | kind::PONG => 8..=8,
-            kind::SLOTS | kind::WANT_SLOTS | kind::RESERVED_SLOTS => 4..=4,
+            kind::SLOTS | kind::WANT_SLOTS | kind::RESERVED_SLOTS | kind::RETURN_SLOTS => 4..=4,
             kind::OPEN | kind::OPEN_RESERVED => 4..=4 + MAX_MESSAGE,
             kind::DATA => 5..=4 + BLOCK_SIZE,
             kind::END | kind::NOTE => 0..=MAX_NOTE,
@@ -197,6 +197,8 @@ impl Header {
             kind::CUT_OFF | kind::IN_TOUCH if self.stream == StreamId::CONNECTION => {
                 Content::CutOff(self.kind == kind::CUT_OFF)
             }
+            kind::RECLAIM_SLOTS if self.stream == StreamId::CONNECTION => Content::ReclaimSlots,
+            kind::RETURN_SLOTS => Content::ReturnSlots(bytes.get_u32()),
             _ => Content::Ignored,
         })
     }

@@ -76,6 +76,10 @@ pub enum Content<B> {
     GoAway { last: StreamId, code: Code, payload: Bytes },
     /// CUT_OFF if true, and IN_TOUCH if false: whether another server would probably do better.
     CutOff(bool),
+    /// Asks for the client's spare slots back.
+    ReclaimSlots,
+    /// The client gives up so many slots, and withdraws its WANT_SLOTS.
+    ReturnSlots(u32),
     /// An optional frame from a later version.
     Ignored,
 }
@@ -90,6 +94,7 @@ pub(crate) mod kind {
     pub(crate) const SLOTS: u8 = 0x06;
     pub(crate) const WANT_SLOTS: u8 = 0x07;
     pub(crate) const RESERVED_SLOTS: u8 = 0x08;
+    pub(crate) const RETURN_SLOTS: u8 = 0x09;
     pub(crate) const OPEN: u8 = 0x10;
     pub(crate) const HEAD: u8 = 0x11;
     pub(crate) const DATA: u8 = 0x12;
@@ -105,6 +110,7 @@ pub(crate) mod kind {
     pub(crate) const FIRST_OPTIONAL: u8 = 0x80;
     pub(crate) const CUT_OFF: u8 = 0x90;
     pub(crate) const IN_TOUCH: u8 = 0x91;
+    pub(crate) const RECLAIM_SLOTS: u8 = 0x92;
 }
 
 impl<B> Frame<B> {
@@ -183,6 +189,8 @@ impl<B> Content<B> {
             }
             Self::CutOff(true) => kind::CUT_OFF,
             Self::CutOff(false) => kind::IN_TOUCH,
+            Self::ReclaimSlots => kind::RECLAIM_SLOTS,
+            Self::ReturnSlots(count) => put(kind::RETURN_SLOTS, &[&count.to_be_bytes()]),
             Self::Ignored => kind::FIRST_OPTIONAL,
         }
     }

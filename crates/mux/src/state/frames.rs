@@ -86,6 +86,10 @@ impl State {
             (Event::Slots(added), End::Client(client)) => {
                 client.signals.slots.add_permits(added as usize);
             }
+            (Event::SlotsReclaimed, End::Client(client)) => {
+                let spare = client.signals.slots.forget_permits(usize::MAX);
+                client.wire.return_slots(spare as u32);
+            }
             (Event::ReservedSlots(added), End::Client(client)) => {
                 client.signals.reserved_slots.add_permits(added as usize);
             }

@@ -15,6 +15,7 @@ pub(super) struct ServerEnd {
     pub(super) wire: ServerConnection<Block>,
     pub(super) slots: SlotController,
     slot_charges: SlotCharges,
+    reclaims_slots: bool,
     pub(super) allowance: AllowanceController,
     /// One page for each block that is left of the allowance.
     allowance_pages: Lease,
@@ -33,6 +34,7 @@ impl ServerEnd {
                 charges: Vec::new(),
                 queue_entry: None,
             },
+            reclaims_slots: config.reclaims_slots,
             allowance: AllowanceController::new(
                 config.opening_allowance,
                 budget.overhead_percent(),
@@ -70,6 +72,11 @@ impl ServerEnd {
         let pages = self.allowance_pages.pages();
         debug_assert_eq!(self.wire.promised(StreamId::CONNECTION), pages.into());
         self.slots.tick();
+        let SlotCharges { budget, tenant, .. } = &self.slot_charges;
+        let is_rationed = || budget.overhead_percent() >= SlotController::RATIONED_FROM;
+        if self.reclaims_slots && (tenant.is_near_limit() || is_rationed()) {
+            self.slots.reclaim_unused(&mut self.wire);
+        }
         if self.allowance.tick(pages, shortage) {
             self.wire.reclaim(StreamId::CONNECTION);
         }

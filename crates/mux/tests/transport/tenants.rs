@@ -13,7 +13,7 @@ use crate::support::{MIB, PAGE, Peak, Peer, eventually, used, within};
 /// A server whose streams stall until their clients cancel them.
 async fn stalling(budget: u64) -> Peer {
     // With larger slots, fewer streams fill it.
-    let config = Config { stream_charge: 12 << 10, ..Config::default() };
+    let config = Config { stream_charge: 12 << 10, reclaims_slots: true, ..Config::default() };
     let mut peer = Peer::start(budget, config).await;
     peer.serve(|_, stream| async move { stream.closed().await });
     peer
@@ -81,6 +81,19 @@ async fn a_quota_limits_connections_and_streams_until_it_is_lifted() {
     peer.budget.set_quotas(Default::default());
     eventually(|| hoarded.load(Relaxed) == 256).await;
     connect(&peer, "farm").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_c_an_idle_client_does_not_keep_the_slots_of_callers_that_have_gone() {
+    let peer = stalling(1024 * MIB).await;
+    let quota = Quota { streams: Some(40), ..Quota::default() };
+    peer.budget.set_quotas([("farm".to_owned(), quota)].into());
+    let first = connect(&peer, "farm").await.unwrap();
+    let second = connect(&peer, "farm").await.unwrap();
+    for connection in [&first, &second, &first] {
+        let _callers = connection.expect(120);
+        join_all((0..35).map(|_| open(connection))).await;
+    }
 }
 
 #[tokio::test]

@@ -64,6 +64,13 @@ impl<B> ClientConnection<B> {
         self.slots.target = self.used_slots().saturating_add(callers);
     }
 
+    /// Gives up so many spare slots. Call it only when the server has asked for them (T-11).
+    pub fn return_slots(&mut self, count: u32) {
+        assert!(count <= self.spare_slots());
+        self.slots.returned += count;
+        *self.slots.return_due.get_or_insert(0) += count;
+    }
+
     /// Whether the peer has certainly not processed a stream, and never will (T-56).
     pub fn is_unprocessed(&self, id: StreamId) -> bool {
         id.0 > self.slots.on_wire || self.last_stream.is_some_and(|last| id > last)

@@ -76,6 +76,10 @@ struct Slots {
     target: u32,
     /// The last limit that the client asked for.
     asked: u32,
+    /// How many the client has given up.
+    returned: u32,
+    is_reclaim_due: bool,
+    return_due: Option<u32>,
 }
 
 /// Slots that are counted apart, so that a client can keep them for small operations (T-19).
@@ -298,9 +302,9 @@ impl<B> Connection<B> {
         limit - self.used_slots()
     }
 
-    /// How many streams have been opened, not counting those in reserved slots.
+    /// How many ordinary slots have had a stream, or have been given up.
     pub fn used_slots(&self) -> u32 {
-        self.slots.opened - self.reserved.used
+        self.slots.opened - self.reserved.used + self.slots.returned
     }
 
     /// Reserved slots that are granted and not yet used.

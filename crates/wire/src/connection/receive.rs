@@ -39,6 +39,8 @@ pub enum Event<R> {
     ReservedSlots(u32),
     /// The client would like to be able to open streams up to this one.
     SlotsWanted(StreamId),
+    /// The server would like its spare slots back.
+    SlotsReclaimed,
     /// The peer has answered a ping. It had ignored take-backs on the streams in `kept`, which
     /// have been closed with [`Code::CREDIT_KEPT`].
     Pong { kept: Vec<StreamId> },
@@ -108,6 +110,16 @@ impl<B> Connection<B> {
                 }
                 Ok(None)
             }
+            Content::ReclaimSlots => {
+                Ok((self.side == Side::Client).then_some(Event::SlotsReclaimed))
+            }
+            Content::ReturnSlots(count) => {
+                if count > self.slots.limit - self.used_slots() {
+                    return Err(Violation::BadCounter);
+                }
+                self.slots.returned += count;
+                Ok(Some(Event::SlotsWanted(StreamId::CONNECTION)))
+            }
             Content::Ignored => Ok(None),
         }
     }
@@ -117,7 +129,10 @@ impl<B> Connection<B> {
         // T-9.
         let allowance = id == StreamId::CONNECTION;
         let sender = match content {
-            Content::Open { .. } | Content::End(_) | Content::WantSlots(_) => Some(Side::Client),
+            Content::Open { .. }
+            | Content::End(_)
+            | Content::WantSlots(_)
+            | Content::ReturnSlots(_) => Some(Side::Client),
             Content::Head(_) | Content::Slots(_) | Content::ReservedSlots(_) => Some(Side::Server),
             Content::Want { .. } if allowance => Some(Side::Client),
             Content::WindowUpdate { .. } | Content::Reclaim if allowance => Some(Side::Server),

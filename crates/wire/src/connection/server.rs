@@ -38,6 +38,11 @@ impl<B> ServerConnection<B> {
         self.go_away_if_out_of_numbers();
     }
 
+    /// Asks the client for its spare slots. An older one keeps them.
+    pub fn reclaim_slots(&mut self) {
+        self.slots.is_reclaim_due = true;
+    }
+
     fn go_away_if_out_of_numbers(&mut self) {
         let granted = self.slots.target.saturating_add(self.reserved.target);
         if granted == u32::MAX && !self.is_going_away() {

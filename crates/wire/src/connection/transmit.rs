@@ -94,8 +94,12 @@ impl<B> Connection<B> {
             return Some(Content::ReservedSlots(self.reserved.limit));
         }
         let slots = &mut self.slots;
+        if let Some(count) = slots.return_due.take() {
+            slots.asked = 0;
+            return Some(Content::ReturnSlots(count));
+        }
         if slots.target <= slots.limit.max(slots.asked) {
-            return None;
+            return std::mem::take(&mut slots.is_reclaim_due).then_some(Content::ReclaimSlots);
         }
         Some(match self.side {
             Side::Server => {

@@ -6,6 +6,10 @@ use crate::{ServerConnection, StreamId};
 /// shortage that comes and goes would make small operations wait for a tick each time.
 const RESERVED_TICKS: u8 = 40;
 
+/// For how many ticks spare slots must have lain unused before they are asked back. With fewer, a client
+/// that only pauses would wait a round trip for them more often.
+const UNUSED_TICKS: u8 = 4;
+
 /// Decides how many slots a connection should have, and grants those that memory stands behind.
 #[derive(Debug, Default)]
 pub struct SlotController {
@@ -16,6 +20,8 @@ pub struct SlotController {
     peak: u32,
     /// The newest stream that the client has callers waiting for.
     wanted: StreamId,
+    /// For how many ticks it has had slots that others may need, since it last asked for any.
+    unused_ticks: u8,
     reserved: Reserved,
 }
 
@@ -69,7 +75,11 @@ impl SlotController {
 
     /// The client would like to open streams up to `newest`.
     pub fn on_wanted(&mut self, newest: StreamId) {
-        self.wanted = newest;
+        (self.wanted, self.unused_ticks) = (newest, 0);
+        // It has given its slots back, so its past is no reason to grant them again.
+        if newest == StreamId::CONNECTION {
+            self.peak = self.busy;
+        }
     }
 
     /// How many ordinary slots have a stream.
@@ -84,7 +94,17 @@ impl SlotController {
         *ticks_left = if *is_short { RESERVED_TICKS } else { ticks_left.saturating_sub(1) };
     }
 
-    /// How many slots to find memory for. Slots cannot be taken back, so fewer are given on a guess
+    /// Call it at each tick while slots are scarce. Callers that asked for them may have gone since.
+    pub fn reclaim_unused<B>(&mut self, wire: &mut ServerConnection<B>) {
+        if wire.spare_slots() > 2 && self.busy + wire.spare_slots() > self.peak + 2 {
+            self.unused_ticks = self.unused_ticks.saturating_add(1);
+            if self.unused_ticks == UNUSED_TICKS {
+                wire.reclaim_slots();
+            }
+        }
+    }
+
+    /// How many slots to find memory for. A client need not give slots back, so fewer are given on a guess
     /// as `overhead_percent` rises, which is the part of the budget that connections and slots take,
     /// and none if the tenant `is_near_limit`.
     pub fn demand<B>(

@@ -65,6 +65,8 @@ pub(crate) fn name(content: &Content<Vec<u8>>) -> &'static str {
         Content::Ping(_) => "PING",
         Content::Pong(_) => "PONG",
         Content::GoAway { .. } => "GOAWAY",
+        Content::ReclaimSlots => "RECLAIM_SLOTS",
+        Content::ReturnSlots(_) => "RETURN_SLOTS",
         Content::CutOff(true) => "CUT_OFF",
         Content::CutOff(false) => "IN_TOUCH",
         Content::Ignored => "optional",

@@ -53,7 +53,10 @@ fn describe(frame: &Frame) -> Value {
         Content::GoAway { last, code, payload } => {
             json!({ "last": last.0, "code": code.0, "bytes": hex(payload) })
         }
-        Content::Reclaim | Content::CutOff(_) | Content::Ignored => json!({}),
+        Content::ReturnSlots(count) => json!({ "count": count }),
+        Content::Reclaim | Content::ReclaimSlots | Content::CutOff(_) | Content::Ignored => {
+            json!({})
+        }
     };
     fields["type"] = name(&frame.content).into();
     fields["stream"] = frame.stream.0.into();

@@ -29,6 +29,7 @@ const (
 	Slots         Type = 0x06
 	WantSlots     Type = 0x07
 	ReservedSlots Type = 0x08
+	ReturnSlots   Type = 0x09
 	Open          Type = 0x10
 	Head          Type = 0x11
 	Data          Type = 0x12
@@ -43,6 +44,7 @@ const (
 	Optional      Type = 0x80 // and all above it
 	CutOff        Type = 0x90
 	InTouch       Type = 0x91
+	ReclaimSlots  Type = 0x92
 )
 
 // Frame is any frame. A and B are its numeric fields, in the order of T-6's table.
@@ -78,6 +80,7 @@ var layouts = [Optional + 1]layout{
 	Slots:         {"SLOTS", streamZero, 4, 0, 0, 0},
 	WantSlots:     {"WANT_SLOTS", streamZero, 4, 0, 0, 0},
 	ReservedSlots: {"RESERVED_SLOTS", streamZero, 4, 0, 0, 0},
+	ReturnSlots:   {"RETURN_SLOTS", streamZero, 4, 0, 0, 0},
 	Open:          {"OPEN", notStreamZero, 2, 2, 0, MaxMessage},
 	Head:          {"HEAD", notStreamZero, 0, 0, 0, MaxMessage},
 	Data:          {"DATA", notStreamZero, 4, 0, 1, BlockSize},
@@ -100,6 +103,8 @@ func (t Type) String() string {
 		return "CUT_OFF"
 	case InTouch:
 		return "IN_TOUCH"
+	case ReclaimSlots:
+		return "RECLAIM_SLOTS"
 	}
 	return t.layout().name
 }

@@ -16,12 +16,12 @@ type vector struct {
 	Code       Violation
 	DecodeOnly bool `json:"decode_only"`
 	Frame      struct {
-		Type, Bytes                                              string
-		Stream                                                   uint32
-		Last, Number, Limit, Drawn, Checksum, Granted, Forfeited uint64
-		Code, Credit, Blocks                                     uint64
-		ConnectionGranted                                        uint64 `json:"connection_granted"`
-		ConnectionForfeited                                      uint64 `json:"connection_forfeited"`
+		Type, Bytes                                                     string
+		Stream                                                          uint32
+		Last, Count, Number, Limit, Drawn, Checksum, Granted, Forfeited uint64
+		Code, Credit, Blocks                                            uint64
+		ConnectionGranted                                               uint64 `json:"connection_granted"`
+		ConnectionForfeited                                             uint64 `json:"connection_forfeited"`
 	}
 }
 
@@ -49,7 +49,7 @@ func TestTheSharedVectors(t *testing.T) {
 	}
 	for _, v := range vectors.Valid {
 		want := v.Frame
-		a := want.Last + want.Number + want.Limit + want.Drawn + want.Checksum + want.Granted + want.Forfeited
+		a := want.Last + want.Count + want.Number + want.Limit + want.Drawn + want.Checksum + want.Granted + want.Forfeited
 		b := want.Credit + want.Blocks + want.ConnectionGranted + want.ConnectionForfeited
 		if want.Type == "CLOSE" {
 			a = want.Code

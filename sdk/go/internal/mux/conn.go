@@ -96,6 +96,7 @@ type Conn struct {
 	unopened              []*Stream // waiting for slots, in order
 	lastOpened, lastAsked uint32
 	slots, reserved       slots
+	slotsReclaimed        bool
 	askedAt               time.Time // for slots; zero unless none has come since
 	lastProcessed         uint32    // from GOAWAY, if goingAway
 	goingAway             bool

@@ -74,6 +74,10 @@ func (c *Conn) onControl(f frame.Frame) error {
 	if f.Stream == 0 && (f.Type == frame.CutOff || f.Type == frame.InTouch) {
 		c.cutOff = f.Type == frame.CutOff
 	}
+	if f.Stream == 0 && f.Type == frame.ReclaimSlots {
+		c.slotsReclaimed = true
+		signal(c.wake)
+	}
 	if f.Type >= frame.Optional {
 		return nil // T-7
 	}

@@ -136,6 +136,10 @@ func (c *Conn) addOpens(out *batch) {
 			signal(s.changed)
 		}
 	}
+	if c.slotsReclaimed { // T-11
+		out.add(frame.ReturnSlots, 0, uint64(c.slots.limit-c.slots.used), 0, nil)
+		c.slots.used, c.lastAsked, c.slotsReclaimed = c.slots.limit, 0, false
+	}
 	if len(c.unopened) > 0 && !c.slots.hasSpare() && c.askedAt.IsZero() {
 		c.askedAt = time.Now()
 	}
