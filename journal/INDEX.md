@@ -452,6 +452,7 @@
 - [fsspec's exclusive open called the resend of a saved write a failure](bugs/fsspec-exclusive-open-ignores-its-keys-result.md).
 - [One open fsspec file gave bytes of two versions](bugs/fsspec-file-mixes-two-versions.md).
 - [fsspec's `glob` left out folders that it could not list](bugs/fsspec-glob-is-short-after-an-outage.md).
+- [fsspec's guards were missed on other routes to the same call](bugs/fsspec-guards-are-missed-on-other-routes.md).
 - [fsspec ignored conditions, keys, versions and modes](bugs/fsspec-ignores-keywords.md).
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bugs/fsspec-leaves-files-out.md).
 - [fsspec's `get`, `copy` and `mv` left objects out](bugs/fsspec-leaves-out-names-that-are-no-paths.md).

@@ -1,6 +1,7 @@
 """What a call is given is heeded or refused, and what it does is over when it ends."""
 
 import asyncio
+import contextlib
 import contextvars
 import inspect
 import io
@@ -317,3 +318,45 @@ def test_a_download_keeps_the_owner_of_the_file_that_it_replaces(old, tmp_path):
     os.chown(path, 33, 34)
     fsspec.filesystem("kh").get_file("/".join(old), path)
     assert (path.read_bytes(), path.stat().st_uid, path.stat().st_gid) == (b"old", 33, 34)
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache::", "filecache::"])
+def test_a_urls_last_slash_is_not_lost_on_the_way_to_a_write(old, layer):
+    url = layer + "kh://{}/{}/".format(*old)
+    fs, path = fsspec.url_to_fs(url)
+    with pytest.raises(IsADirectoryError), fsspec.open(url, "wb"):
+        pass
+    for given in [path, f"{path}/"]:
+        with pytest.raises(IsADirectoryError):
+            fs.pipe(given, b"")
+
+
+def test_a_pattern_with_a_last_slash_matches_only_folders(bucket):
+    fs = fsspec.filesystem("kh")
+    fs.pipe({f"{bucket}/master": b"", f"{bucket}/scratch/1": b""})
+    fs.rm(f"{bucket}/*/", recursive=True)
+    assert fs.find(bucket) == [f"{bucket}/master"]
+    fs.pipe(f"{bucket}/master/1", b"")
+    with contextlib.suppress(OSError):
+        fs.rm(f"{bucket}/*/", recursive=True)
+    assert fs.isfile(f"{bucket}/master")
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache", "blockcache"])
+def test_a_get_behind_a_cache_gives_each_object_its_own_file(bucket, tmp_path, kind):
+    plain, sources = fsspec.filesystem("kh"), (f"{bucket}/sd/0", f"{bucket}/hd/0")
+    plain.pipe({it: it.encode() for it in sources})
+    fs = fsspec.filesystem(kind, fs=plain)
+    fs.get(sources, (f"{tmp_path}/sd", f"{tmp_path}/hd"))
+    assert (tmp_path / "sd").read_text() == sources[0]
+    with pytest.raises(ValueError, match="both"):
+        fs.get(sources, f"{tmp_path}/both/")
+
+
+def test_no_write_overtakes_one_that_waits_for_its_block(bucket):
+    fs, url = fsspec.filesystem("kh"), f"kh://{bucket}/a"
+    with fsspec.open(url, "wb") as file:
+        io.BufferedWriter(file).close()
+        for write in [fs.pipe, lambda *_: fs.open(url, "wb")]:
+            with pytest.raises(RuntimeError, match="block ends"):
+                write(url, b"later")

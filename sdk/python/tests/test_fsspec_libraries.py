@@ -246,3 +246,16 @@ def test_pyarrows_other_writers_and_a_jobs_own_close_save(fs, bucket, tmp_path):
         str(tmp_path), f"{bucket}/out", destination_filesystem=fs, use_threads=False
     )
     assert fs.find(bucket) == [f"{bucket}/{it}" for it in ["_metadata", "out/a", "part", "text"]]
+
+
+def test_duckdb_neither_overtakes_a_transactions_write_nor_is_overtaken(fs, database, bucket):
+    fs.pipe(f"{bucket}/old.csv", b"old")
+    with fs.transaction:
+        database.execute(f"copy (from t) to 'kh://{bucket}/new.csv'")
+        with pytest.raises(RuntimeError, match="transaction ends"):
+            fs.cp(f"{bucket}/old.csv", f"{bucket}/new.csv")
+        fs.pipe(f"{bucket}/old.csv", b"earlier")
+        for _ in range(10):
+            with pytest.raises(Exception, match="transaction ends"):
+                database.execute(f"copy (from t) to 'kh://{bucket}/old.csv'")
+    assert fs.find(bucket) == [f"{bucket}/new.csv", f"{bucket}/old.csv"]

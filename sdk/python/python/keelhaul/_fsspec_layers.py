@@ -23,6 +23,7 @@ from fsspec.mapping import FSMap
 from fsspec.spec import make_instance
 
 from ._fsspec_keywords import expect_storage_options, heed, refuse_ours, writing
+from ._fsspec_paths import expect_no_folder, marked_as
 from ._fsspec_transactions import Transactional
 from ._stack import callers, finalizer, given_to_exit, is_in
 
@@ -30,10 +31,10 @@ _UNVOUCHED = (
     "a cached file is saved only by `with fsspec.open(...)`: use that, or write with no cache"
 )
 
-_PASSED_ON = {"copy", "cp", "cp_file", "mv", "move", "rename", "rm", "rm_file", "delete"}
-"""A cache on top of another would run fsspec's own, whose `mv` removes what it has not copied."""
+_PASSED_ON = {"copy", "cp", "cp_file", "mv", "move", "rename", "rm", "rm_file", "delete", "get"}
+"""A cache would run fsspec's own: `mv` removes what it has not copied, and `get` mixes files up."""
 
-_READS = {"open", "get", "cat", "cat_file", "cat_ranges", "_cat_file", "_cat_ranges"}
+_READS = {"open", "cat", "cat_file", "cat_ranges", "_cat_file", "_cat_ranges"}
 _LOOKS = {"info", "ls", "exists", "lexists", "glob", "find"}
 _OF_READS = "path paths rpath lpath mode start end starts ends max_gap recursive maxdepth on_error"
 _OF_READS += " compression encoding errors newline autocommit"
@@ -165,9 +166,15 @@ class _Cache(_Layer):
                 refuse_ours(options)
             elif "r" in mode:
                 heed(options, *_OF_READS.split())
+            else:
+                expect_no_folder(arguments[0] if arguments else options["path"])
             return found(*arguments, **options)
 
         return read
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        return marked_as(path, super()._strip_protocol(path))  # type: ignore[misc]
 
     def pipe(self, path: Any, value: object = None, **options: Any) -> None:
         for name, data in (path if isinstance(path, dict) else {path: value}).items():

@@ -1,5 +1,6 @@
 """Refuses the transfers in which fsspec would leave a source out, or give it another's place."""
 
+import errno
 import os
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
@@ -11,6 +12,26 @@ from itertools import takewhile
 from typing import Any
 
 from fsspec.implementations.local import LocalFileSystem
+from fsspec.utils import stringify_path
+
+
+class _FolderPath(str):
+    """A path that has lost its last slash. fsspec strips a URL before it asks us to open that."""
+
+    __slots__ = ()
+
+
+def _names_a_folder(path: Any) -> bool:
+    return isinstance(path, _FolderPath) or stringify_path(path).endswith("/")
+
+
+def marked_as(given: Any, stripped: Any) -> Any:
+    return _FolderPath(stripped) if is_one(given) and _names_a_folder(given) else stripped
+
+
+def expect_no_folder(path: Any) -> None:
+    if _names_a_folder(path):
+        raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
 
 
 def is_one(paths: object) -> bool:

@@ -124,13 +124,17 @@ def expect_none_on_other_threads(fs: object) -> None:
         )
 
 
-def expect_not_deferred(fs: object, at: tuple[str, str]) -> None:
-    """A call that acts at once would come before a write that was made earlier."""
+def expect_no_block_waits(at: tuple[str, str]) -> None:
     closed = closed_in_blocks.get(at)
     if closed is not None and not closed._has_ended:
         raise RuntimeError(f"{'/'.join(at)} is written only when its file's `with` block ends")
-    for file in (file for it in _own(fs) for file in list(it.files)):
-        if getattr(file, "at", None) == at and getattr(file, "in_doubt_at", None) is None:
+
+
+def expect_not_deferred(fs: object, at: tuple[str, str]) -> None:
+    """A call that acts at once would come before a write that was made earlier."""
+    expect_no_block_waits(at)
+    for file in (file for it in _own(fs) or _of_any_job(fs) for file in list(it.files)):
+        if getattr(file, "at", None) == at:
             raise RuntimeError(f"{'/'.join(at)} is written only when this transaction ends")
 
 

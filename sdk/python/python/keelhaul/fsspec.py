@@ -32,8 +32,10 @@ from ._fsspec_paths import (
     LocalSearch,
     as_lists,
     expect_apart,
+    expect_no_folder,
     expect_own_places,
     is_one,
+    marked_as,
     taken_for_a_pattern,
 )
 from ._fsspec_reading import PinnedFile
@@ -123,7 +125,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         layers.refuse_unsafe_layers()
-        return super()._strip_protocol(path)
+        return marked_as(path, super()._strip_protocol(path))
 
     def _split(self, path):
         # `_strip_protocol` looks at its callers, which takes longer than a small get does.
@@ -132,7 +134,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
     def _target(self, path: Any) -> tuple[str, str]:
         """The object that a call is to change at once."""
-        _expect_no_folder(path)
+        expect_no_folder(path)
         transactions.expect_not_deferred(self, at := self._split(path))
         return cast(tuple[str, str], at)
 
@@ -213,7 +215,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             raise ValueError("maxdepth must be at least 1")
         names: set[str] = set()
         for given in [path] if is_one(path) else path:
-            if not has_magic(name := self._strip_protocol(given)) or assume_literal:
+            if not has_magic(name := str(self._strip_protocol(given))) or assume_literal:
                 await self._expect_no_object_for_folder(given)
                 names.update(await tree(name, maxdepth) if recursive else [name])
                 continue
@@ -223,6 +225,10 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             ):
                 raise taken_for_a_pattern(name)
             for match, info in matches.items():
+                if stringify_path(given).endswith("/"):
+                    if info["type"] == "file":
+                        continue
+                    await self._expect_no_object_for_folder(f"{match}/")
                 if withdirs or info["type"] == "file":
                     names.add(match)
                 # The pattern has used up one level.
@@ -320,8 +326,9 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         return await super()._pipe(path, value, batch_size, **_begun(options))
 
     async def _pipe_file(self, path, value, mode="overwrite", **options):
-        _expect_no_folder(path)
+        expect_no_folder(path)
         at, how = self._split(path), writing(options, mode)
+        transactions.expect_no_block_waits(at)
         if self._intrans:
             return self.transaction.files.append(DeferredBytes(self.client._pool, at, value, how))
         await step(self.client.put(*at, value, **how))
@@ -436,7 +443,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     async def _cp_file(self, path1, path2, only_plan=None, mode="overwrite", **options):
         await self._expect_no_object_for_folder(path1)
         if stringify_path(path2).endswith("/") and await self._isfile(path1):
-            _expect_no_folder(path2)
+            expect_no_folder(path2)
         for path in (path1, path2):
             transactions.expect_not_deferred(self, self._split(path))
         if only_plan is not None:
@@ -503,9 +510,14 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
     def _blocking_mv(self, path1: Any, path2: Any, *arguments: object, **options: object) -> None:
         # DuckDB replaces an object by moving a file to it, once that is whole.
-        self._settle(path1, DeferredFile.commit)
+        if isinstance(path1, str) and transactions.in_doubt(self, self._split(path1)):
+            try:
+                self._settle(path2, DeferredFile.discard)
+                transactions.expect_not_deferred(self, self._split(path2))
+                self._settle(path1, DeferredFile.commit)
+            finally:
+                self._settle(path1, DeferredFile.discard)
         self._wait("mv", path1, path2, *arguments, **options)
-        self._settle(path2, DeferredFile.discard)
 
     async def _mv_file(self, path1, path2):
         await self._mv([path1], [path2])
@@ -600,7 +612,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
     def open(self, path: Any, mode: str = "rb", *arguments: object, **options: object) -> Any:
         if "r" not in mode:
-            _expect_no_folder(path)
+            expect_no_folder(path)
         return super().open(path, mode, *arguments, **options)
 
     def _open(self, path, mode="rb", block_size=None, autocommit=True, **options):
@@ -616,6 +628,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         Codec.register()
         how = Options(**writing(options, "create" if mode == "xb" else "overwrite"))
         at = self._split(path)
+        transactions.expect_no_block_waits(at)
         joined = transactions.for_native_thread(self, at)
         if autocommit and joined is None:
             transactions.expect_none_on_other_threads(self)
@@ -642,11 +655,6 @@ def _inside(folder):
 
 def _missing(path):
     return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
-
-
-def _expect_no_folder(path: Any) -> None:
-    if stringify_path(path).endswith("/"):
-        raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
 
 
 def _is_folder(path: object) -> OSError:
