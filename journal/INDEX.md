@@ -430,6 +430,7 @@
 - [A copy could fail while one gateway was cut off from one shard](bugs/copy-stays-with-a-gateway-that-lacks-a-shard.md).
 - [`cp -r` of many large files failed behind its own uploads](bugs/cp-of-many-large-files-times-out-behind-itself.md).
 - [`cp -r` left out an object, or a whole source, and succeeded](bugs/cp-r-leaves-sources-out.md).
+- [`cp -` saved a closed input as an empty object](bugs/cp-saves-a-closed-input-as-empty.md).
 - [`cp -` saved a pipe whose writer had died](bugs/cp-saves-a-pipe-whose-writer-died.md).
 - [Ctrl-C left a live upload open, and its program running](bugs/ctrl-c-leaves-a-live-upload-open.md).
 - [An S3 request that is held up can commit after its resend has failed for certain](bugs/delayed-s3-request-commits-after-a-definite-resend.md).

@@ -48,3 +48,16 @@ fn p2_c_a_pipe_whose_writer_is_killed_is_not_saved() {
         assert_eq!(shell.names("ls kh://farm").len(), usize::from(is_saved), "{end}");
     }
 }
+
+#[test]
+fn p2_c_a_closed_input_is_not_an_empty_one() {
+    let shell = Shell::new();
+    let copy = shell.command("cp - kh://farm/a");
+    for (input, is_saved) in [("<&-", false), ("</dev/null", true)] {
+        let mut script = Command::new("sh");
+        script.args(["-c", &format!(r#""$0" "$@" {input}"#)]).arg(copy.get_program());
+        script.args(copy.get_args()).env("KEELHAUL_CONFIG", shell.cluster.client_config());
+        assert_eq!(script.output().unwrap().status.success(), is_saved);
+        assert_eq!(shell.names("ls kh://farm").len(), usize::from(is_saved));
+    }
+}

@@ -127,6 +127,11 @@ pub(crate) enum Location {
 }
 
 impl Location {
+    /// How many parts it has, if it is a path.
+    pub(crate) fn path_parts(&self) -> usize {
+        if let Self::Local(path) = self { path.components().count() } else { 0 }
+    }
+
     pub(crate) fn parser() -> impl TypedValueParser<Value = Self> {
         OsStringValueParser::new().try_map(|text| match text.to_str() {
             Some("-") => Ok(Self::Standard),

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, IoSlice, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
@@ -199,8 +200,25 @@ pub(crate) fn checksum(path: &Path) -> io::Result<u64> {
     Ok(sum.checksum)
 }
 
+static IS_STDIN_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// By the time of `main`, /dev/null has taken the place of a closed input, and would pass for an empty one.
+#[allow(unsafe_code, reason = "only a constructor runs before the standard library has done that")]
+#[unsafe(link_section = ".init_array")]
+#[used]
+static LOOK_AT_STDIN: extern "C" fn() = {
+    extern "C" fn look() {
+        // SAFETY: it takes no pointer, and changes nothing.
+        IS_STDIN_CLOSED.store(unsafe { libc::fcntl(0, libc::F_GETFD) } < 0, Relaxed);
+    }
+    look
+};
+
 /// Standard input, without the standard library's buffer.
 pub(super) fn stdin() -> io::Result<File> {
+    if IS_STDIN_CLOSED.load(Relaxed) {
+        return Err(io::Error::other("standard input is closed"));
+    }
     Ok(io::stdin().as_fd().try_clone_to_owned()?.into())
 }
 

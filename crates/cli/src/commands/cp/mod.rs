@@ -182,18 +182,13 @@ impl Job {
         }
         let absent = self.if_absent.then_some(Condition::Absent);
         ensure!(!(is_download && self.dest_cluster.is_named()), "a download has no second cluster");
-        let reads_objects = sources.iter().any(|it| matches!(it, Location::Remote(_)));
         let Clients { source: client, other, are_apart } =
-            self.dest_cluster.connect(&self.cluster, reads_objects)?;
+            self.dest_cluster.connect(&self.cluster, !is_upload)?;
         let copier = Arc::new(Copier {
             client,
             other,
             are_apart,
-            typed_parts: if let Location::Local(path) = &dest {
-                path.components().count()
-            } else {
-                0
-            },
+            typed_parts: dest.path_parts(),
             mode,
             extras,
             condition: self.if_version.map(Condition::Version).or(absent),
