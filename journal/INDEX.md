@@ -513,6 +513,7 @@
 - [Python's `get_file` kept the setuid bit of the file that it replaced](bugs/python-get-file-keeps-the-setuid-bit.md).
 - [Python's `put_file` saved a file in `/proc` as empty](bugs/python-put-file-saves-a-proc-file-as-empty.md).
 - [Python's reader skipped bytes after a read that failed](bugs/python-reader-skips-bytes-after-a-failure.md).
+- [Python reordered a pickled buffer](bugs/python-reorders-a-pickled-buffer.md).
 - [A Python writer saves after an exception that it cannot see](bugs/python-saves-after-an-exception-it-cannot-see.md).
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
 - [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).

@@ -6,6 +6,7 @@ import gzip
 import io
 import itertools
 import mmap
+import pickle
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import keelhaul
+import numpy as np
 import pytest
 from conftest import MIB, TIMEOUT_S, fail_unseen, noise
 
@@ -292,3 +294,11 @@ def test_an_async_writer_saves_within_an_outer_handler(client, bucket):
 
     asyncio.run(main())
     assert client.head(bucket, "a").size == MIB
+
+
+def test_a_pickle_of_a_buffer_in_fortrans_order_has_its_own_bytes(client, bucket):
+    buffer = pickle.PickleBuffer(np.arange(100_000).reshape(100, 1000).T)
+    with client.writer(bucket, "a") as writer:
+        pickle.dump(buffer, writer, protocol=5)
+    is_same = client.get(bucket, "a") == pickle.dumps(buffer, protocol=5)
+    assert is_same

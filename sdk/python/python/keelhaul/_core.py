@@ -11,6 +11,7 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from pickle import PickleBuffer
 from typing import TYPE_CHECKING, Literal, Self, TypeAlias, TypedDict
 
 from . import _native
@@ -248,6 +249,8 @@ def whole(fetched: bytes | _native.Download) -> bytes:
 
 def frozen(data: Buffer) -> bytes:
     """Bytes that other threads can read with no GIL: `data` itself, or a copy if it may change."""
+    if isinstance(data, PickleBuffer):  # A pickle has its bytes in the order of memory.
+        data = data.raw()
     return data if isinstance(data, bytes) else memoryview(data).tobytes()
 
 
