@@ -30,8 +30,8 @@ that a power cut at that instant leaves. A cluster must come back from a power c
 
 ## An island
 
-A part that has the root shard, or half of the storage nodes, and hears from nothing else, is in the state of a
-cluster that has lost the rest for good. That one must serve. No message can tell it of a recovery, since none
+A part that has the root shard, and hears from nothing else, is in the state of a
+cluster that has lost the rest for good. That one must serve reads, and [writes if it has half of the storage nodes](bugs/island-serves-after-the-network-mends.md). No message can tell it of a recovery, since none
 arrives. What a recovery can do is replace the token key, so that no client is served by both.
 
 We tried to close the narrower case too, of a gateway whose clocks stand still. [The guarantees](../docs/spec/guarantees.md#islands)

@@ -11,9 +11,13 @@ after the revocation, new connections with the token read and replaced objects o
 no longer counts as contact. Comparing the maps' epochs would have stopped every gateway that missed the last change before an
 outage of the root.
 
-**Cost.** Such a gateway serves nobody, even one that was told of the revocation directly. One that is cut off together with half
-of the storage nodes still cannot know, and `admin revoke` goes on naming it.
+That left a gateway which is cut off together with half of the storage nodes. It cannot know, so a gateway now serves for only 90 s
+after it last read the map from the root.
 
-**Test.** `s_6_a_gateway_that_has_missed_a_revocation_stops_serving`.
+**Cost.** Such a gateway serves nobody, even one that was told of the revocation directly. An outage of the root shard that lasts
+over 90 s now stops every name, and every open transfer.
+
+**Tests.** `s_6_a_gateway_that_has_missed_a_revocation_stops_serving`, and
+`s_6_a_gateway_stops_serving_without_the_root_and_stops_writing_without_half_of_the_storage`.
 
 **Topic:** In gateways and the S3 front.

@@ -7,15 +7,16 @@ revoke` succeeded, the owner wrote eight names, and the revoked token's puts the
 
 **Cause.** A gateway confirmed once it had ended the token's connections. Its requests went on to their commits.
 
-**Fix.** Each connection counts its writes, and remembers one that ended as unknown for two minutes (`writes.rs`). A gateway
-confirms only when there is neither, and otherwise the command names it.
+**What failed.** Each connection counted its writes, and remembered one that had ended as unknown for two minutes. A commit that a
+paused shard held for longer, or whose gateway had restarted, was not waited for.
 
-A fence in every range, which each commit would have to name, needs no such time. It was not built, since no token could then be
-revoked with success while any shard is down.
+**Fix.** Each command of a client's names the latest revocation of the map against which its token was checked. A revocation is
+confirmed once every range's guard turns earlier ones back (`client/revocation.rs`). The counting is gone.
 
-**Cost.** A revocation can take two minutes to be confirmed, though it is in force at once. A commit that a paused shard holds for
-longer, or whose gateway has restarted, is not waited for.
+**Cost.** No revocation is confirmed while a shard is down, though it is in force. A gateway that is turned back reads the map once
+more. A command has nine more bytes, and the guard a new field, which reads as 0 in older folders.
 
-**Test.** `s_6_a_revocation_is_not_confirmed_while_a_write_of_the_token_may_commit`.
+**Tests.** `s_6_a_commit_that_arrives_after_its_tokens_revocation_is_refused_and_no_other_is`, and
+`s_6_a_revocation_waits_for_a_shard_that_holds_the_writes_of_a_gateway_that_has_restarted`.
 
 **Topic:** In gateways and the S3 front.

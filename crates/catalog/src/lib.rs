@@ -37,6 +37,7 @@ pub use client::multipart::{Assembly, MultipartName, Multiparts, Part};
 pub use client::objects::{Object, Objects};
 pub use client::purge::{Purged, Retention};
 pub use client::request::{Source, WriteRequest};
+pub use client::revocation::Author;
 pub use client::scanner::{Cursor, Garbage, MultipartState, Page, Reference, Scanner, Unfinished};
 pub use client::usage::totals::Totals;
 pub use client::versions::SetRequest;

@@ -5,12 +5,12 @@
 //! also [told](crate::revoking) by the gateway that made it, and is then acted on at once.
 
 use std::collections::HashSet;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use keelhaul_catalog::Catalog;
+use keelhaul_catalog::{Author, Catalog};
 use keelhaul_model::cluster::{ClusterMap, Revocation};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Budget, Probe, Quota};
@@ -24,7 +24,6 @@ use tokio::time::{Instant, sleep};
 use crate::policy::MAX_POLICY_BYTES;
 use crate::timers::CHECK_EVERY;
 use crate::validate;
-use crate::writes::Writes;
 
 /// A token that was good when it was shown.
 pub(crate) struct VerifiedToken {
@@ -32,7 +31,22 @@ pub(crate) struct VerifiedToken {
     key_id: String,
     /// Set if its connection has asked to revoke this very token, and is waiting for the answer.
     spared_until: OnceLock<Instant>,
-    pub(crate) writes: Writes,
+    /// The `revoked_in` of the last map that was found not to revoke it.
+    cleared_in: AtomicU64,
+    /// It is an admin token, whose connection is only for an operator's requests (O-56).
+    pub(crate) is_for_operator: bool,
+}
+
+impl Author for VerifiedToken {
+    fn is_revoked_in(&self, ClusterMap { policy, .. }: &ClusterMap) -> bool {
+        if self.cleared_in.load(Relaxed) != policy.revoked_in {
+            if policy.revocations.iter().any(|entry| self.is_revoked_by(entry)) {
+                return true;
+            }
+            self.cleared_in.store(policy.revoked_in, Relaxed);
+        }
+        false
+    }
 }
 
 impl VerifiedToken {
@@ -60,7 +74,7 @@ pub(crate) struct Access {
     revoked: RwLock<Revoked>,
     connections: Mutex<Vec<(Arc<VerifiedToken>, Probe)>>,
     was_told: Notify,
-    /// No revocation can reach this gateway, so it cannot tell which tokens are good.
+    /// No revocation may reach this gateway, so it cannot tell which tokens are good.
     is_uninformed: AtomicBool,
 }
 
@@ -87,13 +101,18 @@ impl Access {
         access
     }
 
-    pub(crate) fn check(&self, token: &str) -> Result<Arc<VerifiedToken>, Error> {
+    pub(crate) fn check(
+        &self,
+        token: &str,
+        for_operator: bool,
+    ) -> Result<Arc<VerifiedToken>, Error> {
         let (claims, key_id) = self.verifier.read().verify(token).map_err(unauthenticated)?;
         let pass = VerifiedToken {
+            is_for_operator: for_operator && claims.admin,
             claims,
             key_id,
             spared_until: OnceLock::new(),
-            writes: Writes::default(),
+            cleared_in: AtomicU64::new(0),
         };
         self.recheck(&pass).map(|()| Arc::new(pass))
     }
@@ -127,24 +146,10 @@ impl Access {
         self.was_told.notify_one();
         let connections = self.connections.lock();
         for (pass, connection) in connections.iter().filter(|it| it.0.is_revoked_by(entry)) {
-            pass.writes.forbid();
             match caller.is_some_and(|caller| Arc::ptr_eq(caller, pass)) {
                 true => connection.go_away(),
                 false => _ = self.keeps(pass, connection),
             }
-        }
-        Ok(())
-    }
-
-    /// Fails while a write that a token of `entry` has begun here may still take effect.
-    pub(crate) fn check_settled(&self, entry: &Revocation) -> Result<(), Error> {
-        let is_open =
-            |pass: &VerifiedToken| pass.is_revoked_by(entry) && pass.writes.are_unsettled();
-        if self.connections.lock().iter().any(|(pass, _)| is_open(pass)) {
-            return Err(Error::new(
-                ErrorKind::Unavailable,
-                "a write of the token's may still commit",
-            ));
         }
         Ok(())
     }
@@ -205,11 +210,7 @@ impl Access {
     fn patrol(&self) {
         let mut connections = self.connections.lock();
         connections.retain(|(pass, connection)| {
-            pass.is_spared()
-                || !connection.is_dead() && self.keeps(pass, connection)
-                // A request that has yet to begin holds the pass too.
-                || Arc::strong_count(pass) > 1
-                || pass.writes.are_unsettled()
+            pass.is_spared() || !connection.is_dead() && self.keeps(pass, connection)
         });
     }
 
@@ -222,7 +223,8 @@ impl Access {
         false
     }
 
-    fn recheck(&self, VerifiedToken { claims, key_id, .. }: &VerifiedToken) -> Result<(), Error> {
+    fn recheck(&self, pass: &VerifiedToken) -> Result<(), Error> {
+        let VerifiedToken { claims, key_id, .. } = pass;
         let revoked = self.revoked.read();
         if claims.is_expired() {
             Err(unauthenticated(Rejected::Expired))
@@ -230,8 +232,10 @@ impl Access {
             Err(unauthenticated(Rejected::UnknownKey))
         } else if revoked.of_map.covers(claims) || revoked.of_told.covers(claims) {
             Err(unauthenticated(Rejected::Revoked))
-        } else if self.is_uninformed.load(Relaxed) {
-            let reason = "this gateway is not in the cluster map, and cannot reach the root shard";
+        } else if self.is_uninformed.load(Relaxed) && !pass.is_for_operator {
+            // An operator can change nothing without the root, and must be able to see what is wrong.
+            let reason =
+                "this gateway cannot reach the root shard, so it may have missed a revocation";
             Err(Error::new(ErrorKind::Unavailable, reason))
         } else {
             Ok(())

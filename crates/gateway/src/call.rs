@@ -50,7 +50,12 @@ pub(crate) struct CallParts<'a> {
 impl Call<'_> {
     /// The catalog, for this request.
     pub(crate) fn catalog(self) -> Catalog {
-        self.gateway.catalog.for_request(*self.context)
+        self.catalog_with(*self.context)
+    }
+
+    /// The same, where the request has `context` from here on.
+    pub(crate) fn catalog_with(self, context: RequestContext) -> Catalog {
+        self.gateway.catalog.for_request(context).on_behalf_of(self.session.pass.clone())
     }
 
     /// The storage nodes, for this request, which has `context` from here on.

@@ -97,9 +97,7 @@ async fn answer_node(gateway: &Gateway, role: Role, request: Bytes) -> Answer {
     match (role, NodeRequest::decode(request).map_err(validate::undecodable)?.operation) {
         (Role::Keeper, Some(Operation::Probe(_))) => Ok(encode(&gateway.prober.next().await)),
         (Role::Gateway, Some(Operation::Revoke(entry))) => {
-            gateway.access.revoke(&entry, None)?;
-            let limit = tokio::time::Instant::now() + crate::revoking::PATIENCE / 4;
-            crate::revoking::await_writes(gateway, &entry, limit).await.map(|()| Bytes::new())
+            gateway.access.revoke(&entry, None).map(|()| Bytes::new())
         }
         (Role::Gateway, Some(Operation::FetchMap(_))) => {
             crate::access_log::catch_up(gateway).await.map(|()| Bytes::new())

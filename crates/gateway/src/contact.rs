@@ -1,20 +1,18 @@
 //! Stops a gateway that has lost touch with its cluster from serving.
 //!
-//! A recovery cannot reach every gateway, and one that it misses could go on reading from a shard that
-//! it has missed too. But it does retire the root shard, and the storage nodes of all failure domains
-//! but one, and then waits for twice [`LIMIT`]. So a gateway serves only if it has lately heard from
-//! the root, or from half of the storage nodes, in two domains.
+//! A recovery or a revocation cannot reach every gateway, and one that it misses could go on with a shard
+//! that it has missed too. So a gateway holds three [leases](Lease), which a recovery waits out.
 //!
-//! A storage node whose map has a later revocation does not count, so a gateway that has missed one stops too.
-//!
-//! The root may itself have been abandoned. So a gateway also stops, for good, once it meets storage nodes of
-//! a later generation in two domains.
+//! A storage node whose map has a later revocation renews none, so a gateway that has missed one mostly
+//! stops after the shortest. A gateway also stops, for good, once it meets storage nodes of a later
+//! generation in two domains.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::{Error, ErrorKind, Priority, now_ms};
@@ -22,16 +20,47 @@ use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::metrics::Kind;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
-/// Longer gets through longer outages of both, and makes every recovery take longer.
-const LIMIT: Duration = Duration::from_secs(10);
-/// The storage nodes are asked once nobody has been heard for this long. It leaves time for three tries.
-const ASK_STORAGE_AFTER: Duration = Duration::from_secs(4);
 const PARALLEL_QUESTIONS: usize = 128;
 
-const ALONE: &str = "this gateway has heard from neither the root shard nor half of the storage \
-                     nodes for 10 s, so it may have missed a recovery or a revocation";
+/// Whom a gateway must have heard from lately.
+#[derive(Clone, Copy)]
+pub(crate) enum Lease {
+    /// The root shard, or half of the storage nodes. A recovery retires both, unless it must abandon them.
+    Either,
+    /// The root shard, which alone knows of every revocation.
+    Root,
+    /// Half of the storage nodes, since the root may itself have been abandoned. Only writes need it, so
+    /// that last copies can be read.
+    Storage,
+}
+
+impl Lease {
+    /// Longer gets through longer outages, and makes recoveries wait for longer.
+    fn limit(self) -> Duration {
+        Duration::from_secs(if matches!(self, Self::Either) { 10 } else { 90 })
+    }
+
+    /// The age at which it is renewed. That leaves time for three tries at least.
+    fn due(self) -> Duration {
+        Duration::from_secs(if matches!(self, Self::Storage) { 30 } else { 4 })
+    }
+
+    fn refusal(self) -> Error {
+        let silence = match self {
+            Self::Either => "heard from neither the root shard nor half of the storage nodes",
+            Self::Root => "not heard from the root shard",
+            Self::Storage => "not heard from half of the storage nodes",
+        };
+        let seconds = self.limit().as_secs();
+        let reason = format!(
+            "this gateway has {silence} for {seconds} s, so it may have missed a recovery or a revocation"
+        );
+        Error::new(ErrorKind::Unavailable, reason)
+    }
+}
 
 const REPLACED: &str =
     "the cluster has been recovered without this gateway; give it its new config";
@@ -53,58 +82,78 @@ impl Moment {
 pub(crate) struct Contact(watch::Sender<State>);
 
 struct State {
+    /// One for each [`Lease`].
+    terms: [Term; 3],
+    is_replaced: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Term {
     /// When the last question was asked that has had its answer.
     heard: Moment,
     /// A question that was asked after the limit has had none.
-    is_alone: bool,
-    is_replaced: bool,
+    is_over: bool,
 }
 
 impl Contact {
     /// For a gateway that has just read the map.
     pub(crate) fn new() -> Self {
-        Self(watch::Sender::new(State {
-            heard: Moment::now(),
-            is_alone: false,
-            is_replaced: false,
-        }))
+        let terms = [Term { heard: Moment::now(), is_over: false }; 3];
+        Self(watch::Sender::new(State { terms, is_replaced: false }))
     }
 
     /// Takes note of the answer to a question that was `asked` then.
-    pub(crate) fn renew(&self, asked: Moment) {
+    pub(crate) fn renew(&self, lease: Lease, asked: Moment) {
         self.0.send_modify(|state| {
-            if asked.0 >= state.heard.0 {
-                *state = State { heard: asked, is_alone: false, ..*state };
+            let term = &mut state.terms[lease as usize];
+            if asked.0 >= term.heard.0 {
+                *term = Term { heard: asked, is_over: false };
             }
         });
     }
 
-    /// Comes before each request of a client's.
-    pub(crate) async fn check(&self) -> Result<(), Error> {
-        if self.0.borrow().is_replaced {
-            return Err(Error::new(ErrorKind::Unavailable, REPLACED));
+    pub(crate) fn has_lost_the_root(&self) -> bool {
+        self.0.borrow().is_over(Lease::Root)
+    }
+
+    /// Comes before each request of a client's, and again before the commit of an upload.
+    pub(crate) async fn check(&self, kind: Kind) -> Result<(), Error> {
+        let verdict = self.0.borrow().verdict(kind);
+        match verdict {
+            Some(verdict) => verdict.map_err(|error| *error),
+            None => Box::pin(self.await_verdict(kind)).await,
         }
-        if self.0.borrow().is_fresh() { Ok(()) } else { Box::pin(self.await_verdict()).await }
     }
 
     /// The gateway may only have been paused, or its clock set, so the next question decides.
-    async fn await_verdict(&self) -> Result<(), Error> {
-        match self.0.subscribe().wait_for(|it| it.is_alone || it.is_fresh()).await {
-            Ok(state) if !state.is_alone => Ok(()),
-            _ => Err(Error::new(ErrorKind::Unavailable, ALONE)),
+    async fn await_verdict(&self, kind: Kind) -> Result<(), Error> {
+        let mut states = self.0.subscribe();
+        loop {
+            if let Some(verdict) = states.borrow_and_update().verdict(kind) {
+                return verdict.map_err(|error| *error);
+            }
+            // `self` holds the sender, so the wait cannot fail.
+            _ = states.changed().await;
         }
     }
 
     /// Never returns.
     pub(crate) async fn keep(
         &self,
+        catalog: &Catalog,
         maps: &watch::Receiver<Arc<ClusterMap>>,
         storage: &StorageClient,
     ) {
         let context = RequestContext { priority: Priority::Small, ..RequestContext::default() };
         let storage = storage.for_request(context, Default::default());
+        let ask_storage = || async {
+            let map = maps.borrow().clone();
+            timeout(PEER_TIMEOUT, enough_serve(&map, &storage)).await == Ok(true)
+        };
         tokio::join!(
-            self.stand_in_for_the_root(maps, &storage),
+            self.keep_up(Lease::Either, ask_storage),
+            self.keep_up(Lease::Root, || async { catalog.refresh_map().await.is_ok() }),
+            self.keep_up(Lease::Storage, ask_storage),
             self.await_replacement(maps, &storage)
         );
     }
@@ -130,31 +179,52 @@ impl Contact {
         self.0.send_modify(|state| state.is_replaced = true);
     }
 
-    /// Asks the storage nodes whenever the root has been silent.
-    async fn stand_in_for_the_root(
-        &self,
-        maps: &watch::Receiver<Arc<ClusterMap>>,
-        storage: &StorageClient,
-    ) {
+    /// Has `ask` renew the lease whenever that is due.
+    async fn keep_up<F: Future<Output = bool>>(&self, lease: Lease, ask: impl Fn() -> F) {
         loop {
             sleep(CHECK_EVERY).await;
-            let (asked, silence) = (Moment::now(), self.0.borrow().heard.age());
-            if silence < ASK_STORAGE_AFTER {
+            let (asked, silence) = (Moment::now(), self.0.borrow().silence(lease));
+            if silence < lease.due() {
                 continue;
             }
-            let map = maps.borrow().clone();
-            if timeout(PEER_TIMEOUT, enough_serve(&map, storage)).await == Ok(true) {
-                self.renew(asked);
-            } else if silence >= LIMIT {
-                self.0.send_modify(|state| state.is_alone = !state.is_fresh());
+            if ask().await {
+                self.renew(lease, asked);
+            } else if silence >= lease.limit() {
+                self.0.send_modify(|state| {
+                    state.terms[lease as usize].is_over = !state.is_fresh(lease);
+                });
             }
         }
     }
 }
 
 impl State {
-    fn is_fresh(&self) -> bool {
-        self.heard.age() < LIMIT
+    fn silence(&self, lease: Lease) -> Duration {
+        self.terms[lease as usize].heard.age()
+    }
+
+    fn is_fresh(&self, lease: Lease) -> bool {
+        self.silence(lease) < lease.limit()
+    }
+
+    fn is_over(&self, lease: Lease) -> bool {
+        self.terms[lease as usize].is_over
+    }
+
+    /// Whether such a request may be served, if that is known. The error is boxed, since every parked
+    /// stream has room for this.
+    fn verdict(&self, kind: Kind) -> Option<Result<(), Box<Error>>> {
+        if self.is_replaced {
+            return Some(Err(Error::new(ErrorKind::Unavailable, REPLACED).into()));
+        }
+        let needed = match kind.may_write() {
+            true => &[Lease::Either, Lease::Root, Lease::Storage][..],
+            false => &[Lease::Either, Lease::Root],
+        };
+        match needed.iter().find(|lease| self.is_over(**lease)) {
+            Some(lease) => Some(Err(lease.refusal().into())),
+            None => needed.iter().all(|lease| self.is_fresh(*lease)).then_some(Ok(())),
+        }
     }
 }
 
@@ -173,7 +243,7 @@ async fn enough_serve(map: &ClusterMap, storage: &StorageClient) -> bool {
             return true;
         }
     }
-    false
+    all.is_empty()
 }
 
 fn are_enough(heard: &[&StorageNode], all: &[&StorageNode]) -> bool {
@@ -203,11 +273,11 @@ mod tests {
     #[tokio::test]
     async fn p1_h_a_gateway_whose_monotonic_clock_stood_still_waits_for_a_new_answer() {
         let (contact, before) = (Contact::new(), Moment(Instant::now(), now_ms() - 60_000));
-        assert!(contact.check().await.is_ok());
-        contact.renew(before);
-        let mut check = Box::pin(contact.check());
+        assert!(contact.check(Kind::Get).await.is_ok());
+        contact.renew(Lease::Either, before);
+        let mut check = Box::pin(contact.check(Kind::Get));
         assert!((&mut check).now_or_never().is_none());
-        contact.renew(Moment::now());
+        contact.renew(Lease::Either, Moment::now());
         assert!(check.await.is_ok());
     }
 }

@@ -53,7 +53,6 @@ mod versions;
 pub mod view;
 mod wait;
 mod without_map;
-mod writes;
 
 use std::sync::Arc;
 
@@ -203,7 +202,7 @@ async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
         () = revoking::sign_off(gateway) => {}
         () = gateway.reach.watch(gateway) => {}
-        () = gateway.contact.keep(&gateway.maps, &gateway.storage) => {}
+        () = gateway.contact.keep(&gateway.catalog, &gateway.maps, &gateway.storage) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.expire_cache() => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}

@@ -120,7 +120,7 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
             let is_over = |old: &Revocation| old.expires.is_some_and(|expires| expires < past);
             map.policy.revocations.retain(|old| !is_over(old) && !has_same_target(old, &entry));
             map.policy.revocations.push(entry);
-            map.policy.revoked_in = map.policy.revision + 1;
+            map.policy.revoked_in = now_ms().max(map.policy.revoked_in + 1);
         }
         Change::Reinstate(entry) => {
             map.policy.revocations.retain(|old| !has_same_target(old, &entry))

@@ -6,7 +6,7 @@
 use std::mem;
 use std::time::Duration;
 
-use keelhaul_catalog::{Body, Resume, Write, WriteRequest};
+use keelhaul_catalog::{Body, Catalog, Resume, Write, WriteRequest};
 use keelhaul_chunks::{Saved, Upload, Writer};
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::{Layout, UploadId};
@@ -73,6 +73,7 @@ pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
             let (layout, ()) =
                 tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
             let layout = layout?;
+            call.gateway.contact.check(call.activity.kind()).await?;
             if lost::has_known_holes(call, &layout).await {
                 return Err(Error::new(
                     ErrorKind::Unavailable,
@@ -133,9 +134,12 @@ enum Start {
 }
 
 async fn start(call: Call<'_>, put: &Put, is_slow: bool) -> Result<(Write, Start), Error> {
-    let deadline = call.context.deadline.filter(|_| !is_slow);
-    let (id, context) = (call.new_upload_id(), RequestContext { deadline, ..*call.context });
-    let write = begin(call, context, put, id).await?;
+    let context = || {
+        let deadline = call.context.deadline.filter(|_| !is_slow);
+        RequestContext { deadline, ..*call.context }
+    };
+    let (id, catalog) = (call.new_upload_id(), call.catalog_with(context()));
+    let write = begin(call, &catalog, put, id).await?;
     let (mut salt, mut saved) = (put.salt, Saved::default());
     if put.start_over {
         write.start_over().await?;
@@ -166,7 +170,7 @@ async fn start(call: Call<'_>, put: &Put, is_slow: bool) -> Result<(Write, Start
         send_start(call, saved.sum, salt);
     }
     let upload = Upload { id, owner: write.owner(), salt };
-    let mut writer = Writer::new(&call.storage(context), upload, saved);
+    let mut writer = Writer::new(&call.storage(context()), upload, saved);
     checkpoints::pay_for_first_layout(call, &mut writer).await?;
     if put.live != 0 {
         writer = writer.live(call.stream.small_account())?;
@@ -206,7 +210,7 @@ pub(crate) async fn driving<F: Future + Unpin>(
 
 async fn begin(
     call: Call<'_>,
-    context: RequestContext,
+    catalog: &Catalog,
     put: &Put,
     upload: UploadId,
 ) -> Result<Write, Error> {
@@ -224,7 +228,6 @@ async fn begin(
         retention: call.retention(&put.bucket, put.retention.as_deref())?,
         upload,
     };
-    let catalog = &call.gateway.catalog.for_request(context);
     Ok(match &put.part {
         None => catalog.objects().begin(request).await?,
         Some(part) => catalog.multiparts().begin_part(request, part).await?,

@@ -9,7 +9,7 @@ use keelhaul_mux::Probe;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::contact::Moment;
+use crate::contact::{Lease, Moment};
 use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
@@ -42,10 +42,11 @@ impl Reachability {
             let asked = Moment::now();
             let has_answered = matches!(timeout(PEER_TIMEOUT, catalog.has_map()).await, Ok(Ok(_)));
             if has_answered {
-                gateway.contact.renew(asked);
+                gateway.contact.renew(Lease::Either, asked);
             }
             let reaches_root = has_answered || catalog.reaches_root_leader();
-            gateway.access.set_uninformed(!reaches_root && !is_told(gateway));
+            let is_untold = !reaches_root && !is_told(gateway);
+            gateway.access.set_uninformed(is_untold || gateway.contact.has_lost_the_root());
             // Links can seem down for a moment when this machine is what stalls.
             let reaches_storage = storage.reaches_most_nodes();
             let has_lost_storage = !reaches_storage && !reached_storage;

@@ -13,7 +13,7 @@
 use std::future::ready;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use keelhaul_model::cluster::node_request::Operation;
 use keelhaul_model::cluster::{self, ClusterMap, Revocation};
 use keelhaul_model::{Error, ErrorKind};
@@ -56,31 +56,19 @@ pub(crate) async fn sign_off(gateway: &Gateway) {
 }
 
 /// Succeeds once no present or former gateway of the map takes the tokens of `entry`, which has been
-/// committed.
+/// committed, and no shard takes what they have sent.
 pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Result<(), Error> {
     call.gateway.access.revoke(entry, Some(&call.session.pass))?;
     let advice = "the revocation is recorded, but a gateway that has not confirmed it may take the token \
                   until it reaches the root shard or is stopped. If a former one has stopped, say so with \
                   `admin forget-gateway NAME`. Revoke again to check";
-    let own = await_writes(call.gateway, entry, limit(call));
-    let (others, own) =
-        tokio::join!(tell_others(call, Operation::Revoke(entry.clone()), advice), own);
-    let name = call.gateway.node.name();
-    others.and(own.map_err(|error| unconfirmed(advice, &[format!("{name} ({})", error.reason)])))
-}
-
-/// Waits, until `limit`, for the outcomes of the writes that the tokens of `entry` have begun here.
-pub(crate) async fn await_writes(
-    gateway: &Gateway,
-    entry: &Revocation,
-    limit: Instant,
-) -> Result<(), Error> {
-    loop {
-        match gateway.access.check_settled(entry) {
-            Err(_) if Instant::now() < limit => sleep(CHECK_EVERY / 10).await,
-            settled => return settled,
-        }
-    }
+    let (told, fenced) = tokio::join!(
+        tell_others(call, Operation::Revoke(entry.clone()), advice),
+        call.gateway.catalog.fence_revoked(limit(call)).boxed()
+    );
+    let advice = "the revocation is recorded, but a write that the token has sent may still commit on a \
+                  shard that has not confirmed it. Revoke again to check";
+    told.and(fenced.map_err(|error| unconfirmed(advice, &[error.to_string()])))
 }
 
 fn limit(call: Call<'_>) -> Instant {

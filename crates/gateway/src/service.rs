@@ -52,17 +52,11 @@ impl Call<'_> {
             }
             _ => Step::Write,
         };
-        if self.activity.kind().may_write() {
-            self.session.pass.writes.begin()?;
-        }
-        self.gateway.contact.check().await?;
+        self.gateway.contact.check(self.activity.kind()).await?;
         self.gateway.cpu.admit(self.context, step).await
     }
 
     fn finish(self, answer: Answer) {
-        if self.activity.kind().may_write() {
-            self.session.pass.writes.end(answer.as_ref().err());
-        }
         let (code, payload) = match answer {
             Ok(payload) => {
                 log_success(self.context, self.activity);
@@ -100,7 +94,7 @@ impl Service for Gateway {
     }
 
     fn own_budget(&self, session: &Session) -> Option<&Budget> {
-        self.memory.for_an_operator().filter(|_| session.is_for_operator)
+        self.memory.for_an_operator().filter(|_| session.pass.is_for_operator)
     }
 
     fn connected(&self, session: &Session, probe: Probe) {
@@ -221,7 +215,7 @@ fn decode(request: Bytes) -> (u64, u32, Option<Box<Via>>, Result<Operation, Erro
 /// Each operation's future is boxed, so that a parked stream pays only for its own. The four common
 /// ones and a watch take their working memory only while they need it. The rest are charged at once.
 fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer>, Error> {
-    if call.session.is_for_operator && !matches!(call.activity.kind(), Kind::Admin) {
+    if call.session.pass.is_for_operator && !matches!(call.activity.kind(), Kind::Admin) {
         return Err(validate::invalid("this connection is only for an operator's requests"));
     }
     // Blocks that nobody reads would keep their pages for as long as the client liked (O-4).

@@ -25,8 +25,6 @@ pub(crate) struct Session {
     /// How many gateways the client asked to be assigned.
     pub(crate) wanted_gateways: u32,
     pub(crate) wants_reserved_slots: bool,
-    /// It has an admin token, and has said that it makes only an operator's requests (O-56).
-    pub(crate) is_for_operator: bool,
     /// The time that goes into its welcome.
     pub(crate) began: Reading,
 }
@@ -41,21 +39,11 @@ impl Session {
     ) -> Result<Self, Error> {
         let Hello { token, label, homes: wanted_gateways, reserved_slots, for_operator } =
             Hello::decode(hello).map_err(validate::undecodable)?;
-        let pass = access.check(&token)?;
+        let pass = access.check(&token, for_operator)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
         let tenant = Tenant::named(&pass.claims.tenant);
         let wants_reserved_slots = reserved_slots;
-        let is_for_operator = for_operator && pass.claims.admin;
-        Ok(Self {
-            tenant,
-            pass,
-            address,
-            label,
-            wanted_gateways,
-            wants_reserved_slots,
-            is_for_operator,
-            began,
-        })
+        Ok(Self { tenant, pass, address, label, wanted_gateways, wants_reserved_slots, began })
     }
 
     /// How operators are shown it.

@@ -68,6 +68,9 @@ pub enum Error {
     /// The key is so old that its receipt, if it had one, may have been purged.
     #[error("the idempotency key is too old")]
     KeyExpired,
+    /// The token for which the change was to be made has been revoked since its request began.
+    #[error("the token has been revoked")]
+    Revoked,
     /// The attempt has been fenced. Another may succeed.
     #[error("the upload was taken over or collected")]
     Superseded,
@@ -143,6 +146,7 @@ impl From<Error> for keelhaul_model::Error {
             Error::Busy => return keelhaul_queue::overloaded("a catalog shard"),
             Error::PartReplaced | Error::SourceChanged => ErrorKind::Superseded,
             Error::SourceNotFound | Error::NotFound => ErrorKind::NotFound,
+            Error::Revoked => ErrorKind::Unauthenticated,
             Error::Locked => ErrorKind::Forbidden,
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use keelhaul_client::{Client, Config, ErrorKind};
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_lab::one_minute::eventually;
-use keelhaul_lab::{Cluster, Lab};
+use keelhaul_lab::{Cluster, Lab, eventually_within};
 use keelhaul_model::cluster::Revocation;
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_node::token::Claims;
@@ -191,9 +191,10 @@ async fn s_6_a_revocation_is_not_confirmed_while_a_write_of_the_token_may_commit
     for gateway in ["gateway-1", "gateway-0"] {
         let revoke = Some(Change::Revoke(revocation_of(&stolen)));
         let error = client_at(cluster, gateway, &admin).admin_policy(revoke).await.unwrap_err();
-        assert!(error.to_string().contains("Not confirmed by: gateway-0"), "{error}");
+        assert!(error.to_string().contains("no answer from shard-1"), "{error}");
     }
     (0..3).for_each(|member| cluster.resume(&format!("catalog-1-{member}")));
+    eventually("it is confirmed", async || revoke(cluster, &stolen).status.success()).await;
     assert!(revoke(cluster, &mint(cluster, &[])).status.success());
 }
 
@@ -225,6 +226,65 @@ fn s_6_a_gateway_that_has_missed_a_revocation_stops_serving() {
             };
             eventually("it stops", is_alone).await;
             assert!(!is_served().await);
+        });
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_a_revocation_waits_for_a_shard_that_holds_the_writes_of_a_gateway_that_has_restarted()
+{
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(2).start();
+    let farm = Farm::on(cluster, |_| {}).await;
+    let (cluster, stolen) = (&farm.cluster, mint(&farm.cluster, &[]));
+    let thief = client_at(cluster, "gateway-0", &stolen);
+    (0..3).for_each(|member| cluster.pause(&format!("catalog-1-{member}")));
+    let delete = async |n: u32| thief.delete(BUCKET, &n.to_string(), Default::default()).await;
+    FuturesUnordered::from_iter((0..32).map(delete)).next().await.unwrap().unwrap();
+    drop(thief);
+    cluster.kill("gateway-0");
+    cluster.start_node("gateway-0");
+    assert!(!revoke(cluster, &stolen).status.success(), "the shard may yet apply its deletes");
+    (0..3).for_each(|member| cluster.resume(&format!("catalog-1-{member}")));
+    eventually("it is confirmed", async || revoke(cluster, &stolen).status.success()).await;
+}
+
+/// Each side may have been given up by a recovery of the other.
+#[test]
+fn s_6_a_gateway_stops_serving_without_the_root_and_stops_writing_without_half_of_the_storage() {
+    Lab::run(Cluster::builder().gateways(2).storage(5).catalog_shards(2), |lab| {
+        Runtime::new().unwrap().block_on(async {
+            let token = mint(lab, &[]);
+            let client = |at| client_at(lab, at, &token).with_timeout(Duration::from_secs(5));
+            let (rootless, rooted) = (client("gateway-0"), client("gateway-1"));
+            client_at(lab, "gateway-0", &token).create_bucket(BUCKET).await.unwrap();
+            // Of so many names, each shard has some.
+            let is_served = async |client: &Client| {
+                let head = async |n: u32| client.head(BUCKET, &n.to_string(), None).await;
+                let heads = FuturesUnordered::from_iter((0..32).map(head));
+                heads.any(async |it| it.is_err_and(|it| it.kind() == ErrorKind::NotFound)).await
+            };
+            eventually("it serves", async || is_served(&rootless).await).await;
+            let one = "gateway-0 catalog-1-0 catalog-1-1 catalog-1-2 storage-0 storage-1 storage-2";
+            let other = "gateway-1 catalog-0-0 catalog-0-1 catalog-0-2 storage-3 storage-4";
+            let [one, other] = [one, other].map(|side| Vec::from_iter(side.split(' ')));
+            lab.network().partition(&one, &other);
+
+            let delete =
+                async |client: &Client| client.delete(BUCKET, "a", Default::default()).await;
+            let has_missed = async |client: &Client, whom| {
+                delete(client).await.is_err_and(|error| error.to_string().contains(whom))
+            };
+            let have_stopped = async || {
+                has_missed(&rootless, "may have missed").await
+                    && has_missed(&rooted, "not heard from half of the storage nodes").await
+            };
+            eventually_within(Duration::from_secs(150), "both stop", have_stopped).await;
+            assert!(!is_served(&rootless).await);
+            eventually("reads go on beside the root", async || is_served(&rooted).await).await;
+            lab.network().heal();
+            for client in [&rootless, &rooted] {
+                eventually("it writes again", async || delete(client).await.is_ok()).await;
+            }
         });
     });
 }

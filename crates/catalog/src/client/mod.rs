@@ -23,6 +23,7 @@ mod probe;
 pub(crate) mod purge;
 mod refusals;
 pub(crate) mod request;
+pub(crate) mod revocation;
 pub(crate) mod router;
 pub(crate) mod scanner;
 mod settings;
@@ -49,6 +50,7 @@ use self::feed::Feeds;
 use self::handle::Catalog;
 use self::multipart::Multiparts;
 use self::objects::Objects;
+use self::revocation::Author;
 use self::router::{Destination, Router};
 use self::scanner::Scanner;
 use crate::map::{self, Options};
@@ -78,6 +80,18 @@ impl Catalog {
         let mut catalog = self.clone();
         catalog.router.context = context;
         catalog
+    }
+
+    /// A handle whose changes fail with [`Error::Revoked`] once `author` has been revoked.
+    #[must_use]
+    pub fn on_behalf_of(mut self, author: Arc<dyn Author>) -> Self {
+        self.router.author = Some(author);
+        self
+    }
+
+    /// Sees that no change which has been sent for a token that is revoked by now can still be made.
+    pub async fn fence_revoked(&self, deadline: Instant) -> Result<()> {
+        revocation::fence(&self.router.maps, deadline).await
     }
 
     /// Says that this process is the gateway called `name`, so that its writes are subject to

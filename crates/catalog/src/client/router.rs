@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_model::{BucketId, Stamp};
 use keelhaul_queue::RequestContext;
-use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use super::revocation::{self, Author};
 use crate::evaluate::Clock;
-use crate::format::commands::Action;
+use crate::format::commands::{Action, Command};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::BucketState;
@@ -76,8 +76,8 @@ impl Scan {
 #[derive(Clone)]
 pub(crate) struct Router {
     pub(crate) maps: Arc<Maps>,
-    /// Of all the callers that find a move stranded, one finishes it.
-    handing_over: Arc<Mutex<()>>,
+    /// The token for which it makes its changes, if they are a client's.
+    pub(super) author: Option<Arc<dyn Author>>,
     /// The request that its calls belong to.
     pub(super) context: RequestContext,
 }
@@ -85,7 +85,7 @@ pub(crate) struct Router {
 impl Router {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let maps = Arc::new(Maps::new(cluster, options));
-        Self { maps, handing_over: Arc::default(), context: RequestContext::default() }
+        Self { maps, author: None, context: RequestContext::default() }
     }
 
     /// Starts a call's time.
@@ -162,12 +162,22 @@ impl Router {
         retry: &mut Retry,
     ) -> Result<Option<Reply>> {
         let range = self.locate(place, retry).await?;
-        match range.shard.try_execute(&range.command(action), retry).await? {
+        let command = self.command(&range, action).map_err(|error| retry.failure(error))?;
+        match range.shard.try_execute(&command, retry).await? {
+            Some(Reply::BehindRevocation(fence)) => {
+                Box::pin(revocation::meet(&self.maps, fence, retry)).await?;
+            }
             Some(Reply::NotHere(())) => self.relocate(&range, wait, retry).await?,
             Some(Reply::Frozen(departure)) => wait.for_thaw(&range, departure, retry).await?,
             reply => return Ok(reply),
         }
         Ok(None)
+    }
+
+    fn command(&self, range: &Range, action: Action) -> Result<Command> {
+        let author = self.author.as_deref().filter(|_| action.needs_a_good_token());
+        let revoked_in = author.map(|it| revocation::check(&self.maps, it)).transpose()?;
+        Ok(Command { revoked_in, ..range.command(action) })
     }
 
     /// Runs a command that rests on a scan of `range`. Fails with [`Error::Conflict`] if that has
@@ -276,7 +286,7 @@ impl Router {
         retry.pause("a key range is not where the cluster map says").await?;
         self.maps.load(retry).await?;
         if wait.refused_since.get_or_insert_with(Instant::now).elapsed() >= MOVER_ALLOWANCE
-            && let Ok(_permit) = self.handing_over.try_lock()
+            && let Ok(_permit) = self.maps.handing_over.try_lock()
         {
             let hand_over = Box::pin(mover::finish_hand_over(&self.maps, range));
             let _ = timeout_at(retry.deadline, hand_over).await;

@@ -8,6 +8,7 @@ mod edit;
 pub(crate) mod routes;
 pub(crate) mod witnesses;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Once, OnceLock, Weak};
 use std::time::Duration;
 
@@ -74,6 +75,10 @@ pub(crate) struct Maps {
     pub(crate) gateway: OnceLock<String>,
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,
+    /// The latest revocation of which a range has told, and since which the map has been read.
+    pub(crate) met_revocation: AtomicU64,
+    /// Of all the callers that find a move stranded, one finishes it.
+    pub(crate) handing_over: Mutex<()>,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
     latest: watch::Sender<Arc<ClusterMap>>,
@@ -85,8 +90,19 @@ pub(crate) struct Maps {
 impl Maps {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let root = Arc::new(Range::new(Shard::new(cluster.root()), Bytes::new(), None, Epoch(0)));
-        let (gateway, routes, latest, fetching) = Default::default();
-        Self { cluster, options, gateway, root, routes, latest, fetching, polling: Once::new() }
+        let (gateway, routes, latest, fetching, met_revocation, handing_over) = Default::default();
+        Self {
+            cluster,
+            options,
+            gateway,
+            root,
+            met_revocation,
+            handing_over,
+            routes,
+            latest,
+            fetching,
+            polling: Once::new(),
+        }
     }
 
     /// The root shard, for the map and for elections. They wait for no storage node, so that tokens can

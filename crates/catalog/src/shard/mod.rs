@@ -145,5 +145,5 @@ impl std::fmt::Debug for Shard {
 
 /// A command for the range that starts at `range`.
 pub(crate) fn command(range: Bytes, epoch: Epoch, action: Action) -> Command {
-    Command { range, epoch, sent_ms: now_ms(), action: Some(action) }
+    Command { range, epoch, sent_ms: now_ms(), revoked_in: None, action: Some(action) }
 }

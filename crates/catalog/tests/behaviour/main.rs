@@ -20,6 +20,7 @@ mod old_sources;
 mod overload;
 mod receipts;
 mod restores;
+mod revocations;
 mod salvage;
 mod uploads;
 mod usage;

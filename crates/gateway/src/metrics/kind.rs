@@ -39,9 +39,9 @@ pub(super) const KINDS: [&str; 13] = [
 ];
 
 impl Kind {
-    /// Whether it may change what a tenant has.
+    /// Whether it may change an object.
     pub(crate) fn may_write(self) -> bool {
-        matches!(self, Self::Put | Self::Copy | Self::Delete | Self::Multipart | Self::Bucket)
+        matches!(self, Self::Put | Self::Copy | Self::Delete | Self::Multipart)
     }
 
     pub(crate) fn of(operation: &Operation) -> Self {

@@ -28,9 +28,12 @@ pub struct Command {
     /// The sender's wall clock. It is shown as the time of a change, and can delay a purge.
     #[prost(uint64, tag = "3")]
     pub sent_ms: u64,
+    /// In a client's change: its token is good by a map that has all revocations up to this one.
+    #[prost(uint64, optional, tag = "43")]
+    pub revoked_in: Option<u64>,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30, 31, 32, 39, 40, 41, 42"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30, 31, 32, 39, 40, 41, 42, 44"
     )]
     pub action: Option<Action>,
 }
@@ -87,6 +90,9 @@ pub enum Action {
     TrimFeed(TrimFeed),
     #[prost(message, tag = "25")]
     SetAuditFence(SetAuditFence),
+    /// Raises the guard's [`revoked_in`](super::guard::Guard::revoked_in) to this.
+    #[prost(uint64, tag = "44")]
+    FenceRevoked(u64),
 
     #[prost(message, tag = "40")]
     Count(Count),
@@ -107,6 +113,21 @@ pub enum Action {
     #[prost(message, tag = "22")]
     Release(Release),
     // Tag 23 called a move off, and is not to be used again.
+}
+
+impl Action {
+    /// Whether, if it is sent for a client, it begins or makes a change. The rest only finish what has
+    /// been committed, or tell others that the client has gone.
+    pub fn needs_a_good_token(&self) -> bool {
+        match self {
+            Self::Write(Write { step: Some(WriteStep::Checkpoint(next)), .. }) => {
+                next.live.as_ref().is_none_or(|live| live.interruption.is_none())
+            }
+            Self::Write(_) | Self::CreateMultipart(_) | Self::AbortMultipart(_) => true,
+            Self::Swap(_) | Self::CreateBucket(_) | Self::BeginBucketDelete(_) => true,
+            _ => false,
+        }
+    }
 }
 
 /// Notes the time at which a write has found no bucket, unless there is one by now (O-74).

@@ -50,6 +50,9 @@ pub struct Guard {
     /// That of the latest audit which followed an event.
     #[prost(message, optional, tag = "10")]
     pub audit_fence: Option<AuditFence>,
+    /// Clients' changes are turned back unless their tokens were checked after this revocation (O-55).
+    #[prost(uint64, tag = "11")]
+    pub revoked_in: u64,
     /// Set if the catalog has been restored from a backup.
     #[prost(message, optional, tag = "20")]
     pub restored: Option<Restored>,

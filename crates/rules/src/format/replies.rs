@@ -41,6 +41,9 @@ pub enum Reply {
     /// that has died or given up since. Nothing changed. One that still waits sends it again.
     #[prost(uint64, tag = "10")]
     BehindFence(u64),
+    /// The sender checked its client's token before this revocation. Nothing changed.
+    #[prost(uint64, tag = "11")]
+    BehindRevocation(u64),
 
     /// The shard does not own the range at that epoch. Nothing changed.
     #[prost(message, tag = "13")]
@@ -55,7 +58,7 @@ pub enum Reply {
 
 #[derive(Clone, PartialEq, Message)]
 struct Envelope {
-    #[prost(oneof = "Reply", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 13, 14, 15")]
+    #[prost(oneof = "Reply", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 13, 14, 15")]
     reply: Option<Reply>,
 }
 

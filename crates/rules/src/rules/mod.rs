@@ -41,11 +41,14 @@ pub(crate) fn run(
     context: &Context,
 ) -> Result<(Reply, Vec<Effect>)> {
     let malformed = |error| Error::Invalid(format!("a malformed command: {error}"));
-    let Command { range, epoch, sent_ms, action } = format::decode(command).map_err(malformed)?;
+    let Command { range, epoch, sent_ms, revoked_in, action } =
+        format::decode(command).map_err(malformed)?;
     let action = action.ok_or_else(|| Error::Invalid("a command of an unknown kind".into()))?;
     let mut view = View::open(keys, context, keys::guard(&range, epoch), sent_ms)?;
     if view.guard.epoch != epoch {
         return Ok((Reply::NotHere(()), Vec::new()));
+    } else if revoked_in.is_some_and(|checked| checked < view.guard.revoked_in) {
+        return Ok((Reply::BehindRevocation(view.guard.revoked_in), Vec::new()));
     }
 
     let is_of_move = moves::is_step(&action);
@@ -85,6 +88,14 @@ fn is_tenants(action: &Action) -> bool {
     matches!(action, Action::Write(_) | Action::CreateBucket(_) | Action::BeginBucketDelete(_))
 }
 
+fn fence_revoked(view: &mut View<'_>, revoked_in: u64) -> Reply {
+    if view.guard.revoked_in < revoked_in {
+        view.guard.revoked_in = revoked_in;
+        view.save_guard();
+    }
+    Reply::DONE
+}
+
 fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
     match action {
         Action::Write(write) => write::step(view, write),
@@ -108,6 +119,7 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::Purge(purge) => purge::purge(view, purge),
         Action::TrimFeed(trim) => feed::trim(view, &trim),
         Action::SetAuditFence(set) => Ok(collect::set_audit_fence(view, set)),
+        Action::FenceRevoked(revoked_in) => Ok(fence_revoked(view, revoked_in)),
         Action::Count(count) => ledger::count(view, count),
         Action::Reindex(reindex) => ledger::reindex(view, reindex),
         Action::FenceExpiry(bucket) => expiry::fence(view, &bucket),

@@ -46,6 +46,7 @@ impl Shard {
         self.now_ms += 100;
         let (clock, wall_ms) = (Clock { now_ms: self.now_ms, period_ms: 100 }, self.wall_ms());
         let command = Command {
+            revoked_in: None,
             range: Bytes::new(),
             epoch: Epoch(0),
             sent_ms: wall_ms,

@@ -185,6 +185,11 @@ impl Gateway {
         Self { catalog, tap: self.tap.clone() }
     }
 
+    /// The same process, working for `author`.
+    pub(crate) fn for_author(&self, author: impl keelhaul_catalog::Author + 'static) -> Self {
+        Self { catalog: self.catalog.clone().on_behalf_of(Arc::new(author)), tap: self.tap.clone() }
+    }
+
     pub(crate) async fn start(&self, request: WriteRequest<'_>) -> Upload {
         let write = self.objects().begin(request).await.unwrap();
         Upload { write, id: request.upload, sum: BodySum::default(), layout: Layout::default() }
