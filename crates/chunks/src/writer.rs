@@ -47,13 +47,13 @@ pub struct Writer {
 }
 
 // Every parked upload holds one, and the allocator's next size would take it past its 4 KiB (P5.l).
-const _: () = assert!(size_of::<Writer>() <= 320);
+const _: () = assert!(size_of::<Writer>() <= 320 && size_of::<Coding>() <= 128);
 
 /// What stands between the body and its chunks, if some of them may be coded.
 struct Coding {
     striper: Striper,
     /// It waits for a chunk of its kind that has room.
-    next: Option<Batch>,
+    next: Option<Box<Batch>>,
 }
 
 impl Writer {
@@ -172,12 +172,14 @@ impl Writer {
 
     /// The same, for an owner that can tell when the body's source `is_waiting` for the memory of
     /// earlier blocks. A replica that keeps it waiting is left behind (P5.f).
-    pub async fn progress_for(&mut self, is_waiting: impl Fn() -> bool) -> Result<(), Error> {
+    pub fn progress_for(
+        &mut self,
+        is_waiting: impl Fn() -> bool,
+    ) -> impl Future<Output = Result<(), Error>> {
         poll_fn(move |context| match self.drive(&is_waiting, context) {
             Ok(false) => Poll::Pending,
             result => Poll::Ready(result.map(drop).map_err(for_client)),
         })
-        .await
     }
 
     /// Writes the `last` blocks, if any, and makes the whole body durable, provided that it comes
@@ -304,14 +306,14 @@ impl Writer {
         let open = (self.open.as_ref().map(OpenChunk::scheme), self.room_in_chunk() > 0);
         let Some(Coding { striper, next }) = self.coding.as_deref_mut() else { return Ok(false) };
         let batch = match next.take() {
-            Some(batch) => Poll::Ready(batch),
+            Some(batch) => Poll::Ready(*batch),
             None => striper.poll_next(&self.destination.storage, open, context),
         };
         if let Poll::Ready(batch) = batch
             && let Some(rest) = self.place(batch)?
             && let Some(coding) = &mut self.coding
         {
-            coding.next = Some(rest);
+            coding.next = Some(Box::new(rest));
         }
         Ok(before != (self.sum.size, self.room()))
     }

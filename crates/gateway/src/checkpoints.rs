@@ -170,9 +170,8 @@ impl<'a> Checkpoints<'a> {
     /// means that the upload cannot succeed.
     pub(crate) async fn keep(&mut self) -> Result<(), Error> {
         if self.recording.is_none() {
-            let due = self.latest.as_deref().map(|(_, due, _)| *due).or(self.reserve_at);
-            let Some(due) = due else { return pending().await };
-            if due > Instant::now() {
+            let Some(due) = self.due() else { return pending().await };
+            if Instant::now().checked_duration_since(due).is_none() {
                 match &self.listing {
                     Some(it) => _ = Box::pin(timeout_at(due, it.challenged.notified())).await,
                     None => sleep_until(due).await,
@@ -224,6 +223,11 @@ impl<'a> Checkpoints<'a> {
         }
         // Afterwards, so that what has been stored counts, and the upload can be resumed from it.
         quotas::check_write(self.call, self.write, Adding::Bytes)
+    }
+
+    /// When something is next to be recorded.
+    fn due(&self) -> Option<Instant> {
+        self.latest.as_deref().map(|(_, due, _)| *due).or(self.reserve_at)
     }
 
     /// Pays for the extents of the chunk that is being sealed and of the open one, before they exist.

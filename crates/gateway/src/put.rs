@@ -36,64 +36,76 @@ const END_MARK_LINGER: Duration = Duration::from_millis(10);
 
 /// What lives across the wait for the body is part of what every parked upload costs. So the rest of
 /// the request is dropped first, and the other steps have futures of their own.
-pub(crate) async fn put(call: Call<'_>, mut put: Box<Put>) -> Answer {
-    if call.context.priority.is_small() {
-        call.stream.expect_small_body();
-    }
-    let (write, start) = {
-        let (put, is_slow) = (&*put, is_slow(call, &put).await);
-        call.work(move || start(call, put, is_slow)).await?
-    };
-    let mut writer = match start {
-        Start::Writing(writer) => writer,
-        Start::Committed(sum) => return Box::pin(replay(call, *put, write, sum)).await,
-    };
-    let (blocks, previews) = (Vec::new(), (put.live != 0).then(Box::default));
-    let mut intake = Intake { call, declared: put.size, next: writer.position(), blocks, previews };
-    let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
-    if put.live != 0 {
-        Box::pin(checkpoints.go_live(&put, &mut writer)).await?;
-    }
-    // Encoded, it is one allocation in place of four.
-    let metadata = put.metadata.take().map(|it| it.encode_to_vec().into_boxed_slice());
-    drop(put);
-    // A result that was matched on would live across the next wait, and so be in every parked upload.
-    let work = 'work: {
-        if let Err(error) = intake.forward(&mut writer, &mut checkpoints).await {
-            break 'work Err(error);
+#[allow(clippy::manual_async_fn, reason = "an async fn keeps two copies of its arguments")]
+pub(crate) fn put(call: Call<'_>, mut put: Box<Put>) -> impl Future<Output = Answer> {
+    small(async move {
+        if call.context.priority.is_small() {
+            call.stream.expect_small_body();
         }
-        driving(&mut writer, checkpoints.beside(call.charge_work())).await
-    };
-    Box::pin(async {
-        let naming = call.gateway.unnamed.begin();
-        let stored = async {
-            let (work, (sum, tag)) = (work?, end_mark(call, intake.declared)?);
-            let metadata = metadata.as_deref().map(Metadata::decode).transpose();
-            let metadata = metadata.map_err(validate::undecodable)?;
-            let (layout, ()) =
-                tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
-            let layout = layout?;
-            call.gateway.contact.check(call.activity.kind()).await?;
-            if lost::has_known_holes(call, &layout).await {
-                return Err(Error::new(
-                    ErrorKind::Unavailable,
-                    "storage has lost part of the body",
-                ));
+        let (write, mut writer) = {
+            let (write, start) = {
+                let (put, is_slow) = (&*put, is_slow(call, &put).await);
+                call.work(move || start(call, put, is_slow)).await?
+            };
+            match start {
+                Start::Writing(writer) => (write, writer),
+                Start::Committed(sum) => return Box::pin(replay(call, *put, write, sum)).await,
             }
-            Ok((work, Body { sum, layout, metadata, tag, copied_from: 0 }))
         };
-        let stored = stored.await;
-        let answer = match stored {
-            Ok((work, body)) => commit(call, &write, body, (work, naming)).await,
-            Err(error) => Err(unless_decided(&write, error).await),
-        };
-        if let Some(error) = answer.as_ref().err().filter(|_| checkpoints.is_live()) {
-            let interrupt = checkpoints.interrupt(live::interruption(call, error));
-            _ = Box::pin(timeout(PEER_TIMEOUT, interrupt)).await;
+        let (blocks, previews) = (Vec::new(), (put.live != 0).then(Box::default));
+        let mut intake =
+            Intake { call, declared: put.size, next: writer.position(), blocks, previews };
+        let mut checkpoints = Checkpoints::new(call, &write, writer.saved());
+        if put.live != 0 {
+            Box::pin(checkpoints.go_live(&put, &mut writer)).await?;
         }
-        answer
+        // Encoded, it is one allocation in place of four.
+        let metadata = put.metadata.take().map(|it| it.encode_to_vec().into_boxed_slice());
+        drop(put);
+        // A result that was matched on would live across the next wait, and so be in every parked upload.
+        let work = 'work: {
+            if let Err(error) = intake.forward(&mut writer, &mut checkpoints).await {
+                break 'work Err(error);
+            }
+            driving(&mut writer, checkpoints.beside(call.charge_work())).await
+        };
+        Box::pin(async {
+            let naming = call.gateway.unnamed.begin();
+            let stored = async {
+                let (work, (sum, tag)) = (work?, end_mark(call, intake.declared)?);
+                let metadata = metadata.as_deref().map(Metadata::decode).transpose();
+                let metadata = metadata.map_err(validate::undecodable)?;
+                let (layout, ()) =
+                    tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
+                let layout = layout?;
+                call.gateway.contact.check(call.activity.kind()).await?;
+                if lost::has_known_holes(call, &layout).await {
+                    return Err(Error::new(
+                        ErrorKind::Unavailable,
+                        "storage has lost part of the body",
+                    ));
+                }
+                Ok((work, Body { sum, layout, metadata, tag, copied_from: 0 }))
+            };
+            let stored = stored.await;
+            let answer = match stored {
+                Ok((work, body)) => commit(call, &write, body, (work, naming)).await,
+                Err(error) => Err(unless_decided(&write, error).await),
+            };
+            if let Some(error) = answer.as_ref().err().filter(|_| checkpoints.is_live()) {
+                let interrupt = checkpoints.interrupt(live::interruption(call, error));
+                _ = Box::pin(timeout(PEER_TIMEOUT, interrupt)).await;
+            }
+            answer
+        })
+        .await
     })
-    .await
+}
+
+/// Fails the build if `future` needs the allocator's next size, which every parked upload would pay (P5.l).
+fn small<F>(future: F) -> F {
+    const { assert!(size_of::<F>() <= 640) };
+    future
 }
 
 /// Whether the body is slow to follow its request. The deadline then does not apply (O-75).
@@ -286,40 +298,43 @@ impl Intake<'_> {
     ///
     /// Blocks are taken only when storage has room for them, and the client's credit is renewed
     /// only when every replica's socket has taken them. That is all the backpressure there is.
-    async fn forward(
+    #[allow(clippy::manual_async_fn, reason = "an async fn keeps two copies of its arguments")]
+    fn forward(
         &mut self,
         writer: &mut Writer,
         checkpoints: &mut Checkpoints<'_>,
-    ) -> Result<(), Error> {
-        let stream = self.call.stream;
-        loop {
-            checkpoints.follow(writer);
-            let room = writer.room() as usize;
-            let has_received = tokio::select! {
-                biased;
-                result = writer.progress_for(|| stream.peer_credit() == 0) => result.map(|()| false)?,
-                result = checkpoints.keep() => result.map(|()| false)?,
-                note = stream.note() => {
-                    let wanted = CheckpointWanted::decode(note.map_err(gone)?);
-                    checkpoints.want(wanted.map_err(validate::undecodable)?.size);
-                    false
+    ) -> impl Future<Output = Result<(), Error>> {
+        async move {
+            let stream = self.call.stream;
+            loop {
+                checkpoints.follow(writer);
+                let room = writer.room() as usize;
+                let has_received = tokio::select! {
+                    biased;
+                    result = writer.progress_for(|| stream.peer_credit() == 0) => result.map(|()| false)?,
+                    result = checkpoints.keep() => result.map(|()| false)?,
+                    note = stream.note() => {
+                        let wanted = CheckpointWanted::decode(note.map_err(gone)?);
+                        checkpoints.want(wanted.map_err(validate::undecodable)?.size);
+                        false
+                    }
+                    received = stream.recv_many(&mut self.blocks, room), if room > 0 => {
+                        received.map(|_| true).map_err(gone)?
+                    }
+                };
+                if has_received {
+                    pay_for_blocks(self.call, self.blocks.len(), writer).await?;
+                    self.verify(0)?;
+                    checkpoints.note_growth();
+                    if self.has_ended().await? {
+                        return Ok(());
+                    }
+                    writer.announce(|| stream.peer_wants());
+                    if !self.blocks.is_empty() {
+                        writer.write(mem::take(&mut self.blocks))?;
+                    }
+                    self.previews.iter().for_each(|previews| writer.preview(previews.bytes()));
                 }
-                received = stream.recv_many(&mut self.blocks, room), if room > 0 => {
-                    received.map(|_| true).map_err(gone)?
-                }
-            };
-            if has_received {
-                pay_for_blocks(self.call, self.blocks.len(), writer).await?;
-                self.verify(0)?;
-                checkpoints.note_growth();
-                if self.has_ended().await? {
-                    return Ok(());
-                }
-                writer.announce(|| stream.peer_wants());
-                if !self.blocks.is_empty() {
-                    writer.write(mem::take(&mut self.blocks))?;
-                }
-                self.previews.iter().for_each(|previews| writer.preview(previews.bytes()));
             }
         }
     }

@@ -19,7 +19,7 @@ use crate::shard::retry::Retry;
 use crate::timers::SUSPECT_AFTER;
 use crate::{Error, Result, WriteKey};
 
-pub(super) struct Commit<'a> {
+pub(super) struct Commit<'a, 'p> {
     buckets: Buckets<'a>,
     bucket: &'a Known,
     position: &'a NamePosition,
@@ -27,7 +27,7 @@ pub(super) struct Commit<'a> {
     /// There are some if the command may name chunks.
     pub(super) claims: Option<&'a Claims>,
     /// There is some at the commit point of an upload.
-    pub(super) patience: Option<Patience<'a>>,
+    pub(super) patience: Option<Patience<'p>>,
 }
 
 /// An upload's chunks are durable, and would have to be written again if its commit gave up (P6.d). So
@@ -61,7 +61,7 @@ fn extended(router: &Router) -> Router {
     router
 }
 
-impl<'a> Commit<'a> {
+impl<'a> Commit<'a, '_> {
     pub(super) fn new(
         buckets: Buckets<'a>,
         bucket: &'a Known,

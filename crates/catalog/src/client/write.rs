@@ -79,7 +79,8 @@ pub struct Write(Arc<Attempt>);
 struct Attempt {
     catalog: Catalog,
     bucket: Known,
-    intent: Intent,
+    /// An encoded [`Intent`], which is half the size.
+    intent: Box<[u8]>,
     claims: Claims,
     /// Whether a replay must bring the same bytes. A copy's source may have changed since.
     same_body: bool,
@@ -91,7 +92,7 @@ struct Attempt {
 
 // Every parked upload holds one, and the allocator's next size would take it too near its 4 KiB (P5.l).
 // An `Arc` adds its two counts.
-const _: () = assert!(size_of::<Attempt>() + 2 * size_of::<usize>() <= 384);
+const _: () = assert!(size_of::<Attempt>() + 2 * size_of::<usize>() <= 224);
 
 impl Write {
     /// With `part`, the body is to be that part of a multipart upload.
@@ -125,7 +126,9 @@ impl Write {
                 part,
                 has_feed,
                 retention: retention.copied().map(Box::new),
-            },
+            }
+            .encode_to_vec()
+            .into(),
             claims: Claims::new(&catalog.router.maps),
             same_body,
             in_doubt: AtomicBool::default(),
@@ -142,11 +145,11 @@ impl Write {
     /// keeps the bucket that this one found: a version that was read since means nothing in another.
     #[must_use]
     pub fn based_on(&self, version: Option<u64>) -> Self {
-        let Attempt { catalog, bucket, intent, same_body, in_doubt, result, .. } = &*self.0;
+        let Attempt { catalog, bucket, same_body, in_doubt, result, .. } = &*self.0;
         Self(Arc::new(Attempt {
             catalog: catalog.clone(),
             bucket: bucket.clone(),
-            intent: Intent { based_on: version, ..intent.clone() },
+            intent: Intent { based_on: version, ..self.intent() }.encode_to_vec().into(),
             claims: Claims::new(&catalog.router.maps),
             same_body: *same_body,
             in_doubt: in_doubt.load(Ordering::Relaxed).into(),
@@ -156,7 +159,7 @@ impl Write {
 
     /// What this attempt's chunks must be sealed with.
     pub fn owner(&self) -> Owner {
-        keys::owner_at(self.0.intent.position.as_bytes()).expect("a position names its owner")
+        keys::owner_at(self.intent().position.as_bytes()).expect("a position names its owner")
     }
 
     /// Whether its bucket has this name.
@@ -191,7 +194,7 @@ impl Write {
 
     /// How long ago a library made the key. An application's key has no age.
     pub fn key_age(&self) -> Duration {
-        let key = self.0.intent.key;
+        let key = self.intent().key;
         let age_ms = if key.is_dated() { now_ms().saturating_sub(key.issued_ms) } else { 0 };
         Duration::from_millis(age_ms)
     }
@@ -216,7 +219,7 @@ impl Write {
         live: Option<Box<Live>>,
     ) -> Result<bool> {
         let Checkpoint { sum: BodySum { size, checksum }, salt, layout } = checkpoint;
-        let holder = self.0.intent.upload.expect("every attempt has one");
+        let holder = self.intent().upload.expect("every attempt has one");
         let next = Progress { holder, size, checksum, salt, layout, live, ..Progress::default() };
         let is_recorded = self.step(WriteStep::Checkpoint(next)).await? == Reply::DONE;
         self.0.claims.settle(is_recorded);
@@ -345,7 +348,8 @@ impl Write {
         patience: Option<Patience<'a>>,
         retry: &mut Retry,
     ) -> Result<Reply> {
-        let Attempt { catalog, bucket, intent, claims, .. } = &*self.0;
+        let Attempt { catalog, bucket, claims, .. } = &*self.0;
+        let intent = &*Box::new(self.intent());
         let action = || {
             let names_chunks = matches!(step, WriteStep::Store(_) | WriteStep::Checkpoint(_));
             let claim = names_chunks.then(|| claims.next(&catalog.router.maps)).flatten();
@@ -357,12 +361,16 @@ impl Write {
         commit.run(action, retry).await
     }
 
+    fn intent(&self) -> Intent {
+        Intent::decode(&*self.0.intent).expect("this attempt has encoded it")
+    }
+
     fn written(&self, receipt: Receipt) -> Result<Written> {
         if receipt.tag.is_some() || receipt.copied_from != 0 {
             self.0.result.get_or_init(|| Box::new(receipt.clone()));
         }
         let Receipt { version, size, checksum, modified_ms, versioned, .. } =
-            self.0.intent.answer(receipt)?;
+            self.intent().answer(receipt)?;
         Ok(Written { version: version.0, size, checksum, modified_ms, versioned })
     }
 }

@@ -41,7 +41,7 @@ const LATE_AFTER: Duration = Duration::from_millis(250);
 
 /// After a stripe has come to nothing, bursts are ignored for a time that doubles from [`STALL`] up to
 /// so many times that. Otherwise a client whose bursts are too small would get a chunk for each.
-const MAX_BACKOFF_STALLS: u32 = 30;
+const MAX_BACKOFF_STALLS: u8 = 30;
 
 /// An upload begins to be coded only for more than this. Once it has begun, even its smallest tail
 /// is coded, or that would be lost to failures which the rest survives.
@@ -81,7 +81,8 @@ pub(crate) struct Striper {
     /// For [`CHUNK_BYTES`], from its first stripe on (P5.l).
     charge: Option<Box<Charge>>,
     ignore_bursts_until: Instant,
-    backoff: Duration,
+    /// In multiples of [`STALL`].
+    backoff: u8,
 }
 
 enum State {
@@ -108,7 +109,7 @@ impl Striper {
             has_coded,
             charge: None,
             ignore_bursts_until: now,
-            backoff: STALL,
+            backoff: 1,
         }
     }
 
@@ -236,7 +237,7 @@ impl Striper {
         stripe.reservation.set_late(false);
         self.is_flushing &= !self.held.is_empty();
         if !is_stalled {
-            self.backoff = STALL;
+            self.backoff = 1;
         } else {
             storage.shared.metrics.stalled_stripes.inc();
             self.state = State::Copying;
@@ -268,7 +269,7 @@ impl Striper {
 
     fn back_off(&mut self) {
         self.state = State::Copying;
-        self.ignore_bursts_until = Instant::now() + self.backoff;
-        self.backoff = (2 * self.backoff).min(MAX_BACKOFF_STALLS * STALL);
+        self.ignore_bursts_until = Instant::now() + STALL * self.backoff.into();
+        self.backoff = (2 * self.backoff).min(MAX_BACKOFF_STALLS);
     }
 }
