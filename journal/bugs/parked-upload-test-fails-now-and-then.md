@@ -36,6 +36,6 @@ cluster. All came back the same, and every resend got its first result.
 
 **And again.** Later fixes took it to 3,991 to 4,069. The catalog's attempt now keeps its intent encoded, which costs a put about
 four decodings. The upload's future and its coder have each lost a size class, and the build fails if any of the three grows back. The
-unchanged test gives about 3,770.
+unchanged test gives about 3,790.
 
 **Topic:** In the tests.
