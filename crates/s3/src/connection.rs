@@ -8,11 +8,11 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use http::header::{CONNECTION, CONTENT_LENGTH};
 use http::{HeaderValue, Method, Request};
-
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use keelhaul_mux::{Incoming, Permit, date_first_bytes};
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -53,7 +53,10 @@ pub(crate) async fn serve_connection(
     tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
     drain: Drain,
+    open: Gauge,
 ) {
+    // Counted only while it has its place, so that its successor is never counted beside it.
+    open.inc();
     // A stalled client may stay for as long as it likes, but a dead one must be found.
     _ = socket.keep_alive(IDLE_TIME);
     _ = socket.set_nodelay(true);
@@ -87,6 +90,7 @@ pub(crate) async fn serve_connection(
         is_cut = serve => is_cut,
     };
     _ = socket.reset_on_close(is_cut);
+    open.dec();
 }
 
 /// Says whether it has ended by cutting a chunked answer short.

@@ -101,16 +101,15 @@ impl Server {
         let refusing = drain.refusing.clone().cancelled_owned();
         let incoming = accept_until(listener, config.max_clients, IDLE_TIME, refusing);
         let accepting = incoming.for_each(|incoming| {
-            let open = metrics.connections.clone();
             let serving = serve_connection(
                 incoming,
                 Instant::now(),
                 tls.as_ref().map(Tls::acceptor),
                 handler.clone(),
                 drain.clone(),
+                metrics.connections.clone(),
             );
-            open.inc();
-            connections.spawn(serving.map(move |()| open.dec()));
+            connections.spawn(serving);
             ready(())
         });
         let serving = async {
