@@ -278,6 +278,7 @@
 - [A follow was told that its upload was not saved, and it was](bugs/follow-is-aborted-though-its-upload-is-saved.md).
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
+- [A front's gauge showed more connections than its limit](bugs/front-counts-a-connection-too-many.md).
 - [The front closed connections that had work, and kept those whose viewers had left](bugs/front-ends-the-wrong-connections.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
@@ -288,6 +289,7 @@
 - [Access keys that nobody used took all of a front's memory](bugs/idle-access-keys-fill-a-front.md).
 - [An island served on after the network had mended](bugs/island-serves-after-the-network-mends.md).
 - [A large flush was read once for each follower](bugs/large-flush-is-read-once-for-each-follower.md).
+- [The delayed first attempt of an S3 delete erased a newer put](bugs/late-s3-delete-erases-a-newer-put.md).
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
 - [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
@@ -302,10 +304,12 @@
 - [A queue of status calls took over a minute](bugs/queued-status-calls-take-minutes.md).
 - [AWS's SDKs for Java, JavaScript and Go were answered wrongly](bugs/real-s3-clients-misread-the-front.md).
 - [An S3 request that was refused had taken effect](bugs/refused-request-takes-effect.md).
+- [Refused S3 requests were logged as `ok`](bugs/refused-s3-request-is-logged-as-ok.md).
 - [A gateway that was removed while it was cut off missed revocations](bugs/removed-gateway-misses-a-revocation.md).
 - [The repeat of an S3 part could lack its checksum](bugs/repeated-part-lacks-its-checksum.md).
 - [One forged S3 request allocated over a gigabyte](bugs/repeated-signed-header-takes-a-gigabyte.md).
 - [A resting live upload failed in an outage of storage](bugs/resting-live-upload-dies-in-a-storage-outage.md).
+- [An SDK's retry of a change of settings undid a newer change](bugs/retried-change-of-settings-is-applied-again.md).
 - [After a large put was damaged, its retry with the same key was refused](bugs/retry-after-bad-digest-refused.md).
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).

@@ -1,7 +1,6 @@
 # An S3 request that is held up can commit after its resend has failed for certain
 
-**Status:** open. It is what is left of [a wider bug](late-attempt-commits-after-a-definite-resend.md), and
-cannot be mended while a key works once its bucket has been made.
+**Status:** fixed. An audit found it, as what was left of [a wider bug](late-attempt-commits-after-a-definite-resend.md).
 
 **How it shows.** A put with an `Idempotency-Key` is held up in the network, or in the socket of a paused front. Its
 resend gets `NoSuchBucket`. The bucket is made, the first request arrives, and the put takes effect, once.
@@ -19,9 +18,13 @@ not ours. So each way out gives up something else:
 | Refuse both, by keeping the refusal as the key's result | See below. A program that makes its bucket when it meets a 404, and sends the put again, fails with no fault at all. That breaks P3.d and O-17. |
 | Go by the date in the signature | It takes the client's wall clock, and a presigned URL has the same date in every request. Not built. |
 
-The bug needs two requests with one key at once, a stall before any front has read the first, and a bucket that is made
-during the stall. It applies a write that its sender had asked for, once. The cure would stop every such program, always.
+**Fix.** It was first left open as too rare for its cure. The first way is now taken, but only in the front, where a call's beginning
+is unknown, and only for a request that may be a repeat. Commands still exit with 3, an SDK's first attempt still gets `NoSuchBucket`,
+and so does a write that cannot outlast its bucket, such as a part. The key works once the bucket has been made.
 
-**Test.** `testing/known-bugs/clients/delayed-s3-request-commits-after-a-definite-resend.py`, which is expected to fail.
+**Cost.** A program that sends a key, and makes its bucket when it meets a 404, now meets a 500 whose message names the bucket's absence.
+
+**Tests.** The script demanded the 404, and so cannot pass. `test_only_a_first_attempt_fails_for_certain_for_want_of_its_bucket` in
+`testing/interop/test_sdk_retries.py`, and `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect` in `test_repeats.py`.
 
 **Topic:** In the clients and commands.

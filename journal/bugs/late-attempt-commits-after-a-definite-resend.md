@@ -43,7 +43,7 @@ refusal, which has to succeed (P3.d). Only the caller knows which it is, by how 
 
 The age is a time that has surely passed, so a root that stalls or changes its leader can only make a call unknown. No two machines'
 wall clocks are compared. The script that first showed the bug now exits with 0, unchanged, and has been deleted.
-[A request that is held up before an S3 front has read it](delayed-s3-request-commits-after-a-definite-resend.md) is still open.
+[A request that is held up before an S3 front has read it](delayed-s3-request-commits-after-a-definite-resend.md) was mended later.
 
 **What else was tried.** To call a missing bucket unknown was built, and undone for the exit code. A fence that compared
 a call's start with the bucket's `created_ms` was built too. With a gateway's clock one second behind, it told 30 of 30 new calls that

@@ -135,7 +135,7 @@ class Repeats(RawCase):
         self.s3.delete_bucket(Bucket=self.bucket)
         self.assert_error(self.signed(*complete, key), 404, "NoSuchBucket")
         self.assert_error(self.signed("PUT", "/a", b"x"), 404, "NoSuchBucket")
-        self.assert_error(self.signed("PUT", "/a", b"x", key), 404, "NoSuchBucket")
+        self.assert_error(self.signed("PUT", "/a", b"x", key), 500, "InternalError")
         self.s3.create_bucket(Bucket=self.bucket)
         self.assertEqual(self.signed("PUT", "/a", b"x", key), (200, b""))
 

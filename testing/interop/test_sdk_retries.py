@@ -9,6 +9,10 @@ from contextlib import suppress
 from .harness import RawCase
 
 
+def attempt(number: int, call: str) -> dict:
+    return {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={number}; max=3"}
+
+
 class Link(socketserver.BaseRequestHandler):
     def handle(self):
         with socket.create_connection(self.server.front) as front, suppress(OSError):
@@ -73,14 +77,90 @@ class SdkRetries(RawCase):
         versions = self.s3.list_object_versions(Bucket=self.bucket)["Versions"]
         self.assertEqual([it["Size"] for it in versions], [len("edit"), len("original")])
 
+    def set_versioning(self, *statuses: str):
+        for status in statuses:
+            self.s3.put_bucket_versioning(
+                Bucket=self.bucket, VersioningConfiguration={"Status": status}
+            )
+
+    def test_p1_a_late_first_attempt_deletes_nothing_once_its_retry_has_been_answered(self):
+        self.set_versioning("Enabled", "Suspended")
+        by_size = {"x-amz-if-match-size": "5"}
+        self.put("longer", b"of another size")
+        many = b"<Delete><Object><Key>many</Key><VersionId>null</VersionId></Object></Delete>"
+        for name, request, headers, status in [
+            ("null", ("DELETE", "/null?versionId=null", b""), {}, 204),
+            ("size", ("DELETE", "/size", b""), by_size, 204),
+            ("longer", ("DELETE", "/longer", b""), by_size, 412),
+            ("many", ("POST", "?delete", many), {}, 200),
+        ]:
+            with self.subTest(name):
+                for number in 2, 3:
+                    self.assertEqual(
+                        self.signed(*request, headers | attempt(number, name))[0], status
+                    )
+                self.put(name, b"newer")
+                self.signed(*request, headers | attempt(1, name))
+                self.assert_holds(name, b"newer")
+
+    def test_the_retry_of_a_saved_write_that_names_null_is_not_refused(self):
+        self.set_versioning("Enabled", "Suspended")
+        copy = "PUT", "/b", {"x-amz-copy-source": f"{self.bucket}/a?versionId=null"}
+        for method, target, headers in copy, ("DELETE", "/a?tagging&versionId=null", {}):
+            for change in ("PUT", "/a"), ("DELETE", "/a?versionId=null"):
+                with self.subTest(method, change=change):
+                    self.put("a", b"source")
+                    first, second = (headers | attempt(it, change[0]) for it in (1, 2))
+                    self.assertLess(self.signed(method, target, b"", first)[0], 300)
+                    self.assertLess(self.signed(method, target, b"", second)[0], 300)
+                    self.assertLess(self.signed(*change)[0], 300)
+                    self.assert_error(
+                        self.signed(method, target, b"", second), 500, "InternalError"
+                    )
+
+    def test_p3_a_a_retry_does_not_undo_a_newer_change_of_settings(self):
+        at = {"Bucket": self.bucket}
+        self.retried(
+            self.sdk.put_bucket_acl,
+            "",
+            lambda: self.s3.put_bucket_acl(**at, ACL="private"),
+            ACL="public-read",
+        )
+        self.assertEqual(len(self.s3.get_bucket_acl(**at)["Grants"]), 1)
+        self.retried(
+            self.sdk.put_bucket_versioning,
+            "",
+            lambda: self.set_versioning("Enabled"),
+            VersioningConfiguration={"Status": "Suspended"},
+        )
+        self.assertEqual(self.s3.get_bucket_versioning(**at)["Status"], "Enabled")
+        rule = {"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 1}}
+        self.retried(
+            self.sdk.put_bucket_lifecycle_configuration,
+            "",
+            lambda: self.s3.delete_bucket_lifecycle(**at),
+            LifecycleConfiguration={"Rules": [rule]},
+        )
+        self.assert_error(self.signed("GET", "?lifecycle"), 404, "NoSuchLifecycleConfiguration")
+
+    def test_only_a_first_attempt_fails_for_certain_for_want_of_its_bucket(self):
+        self.bucket += "-later"
+        many = b"<Delete><Object><Key>a</Key></Object></Delete>"
+        for request in [
+            ("PUT", "/a", b"x"),
+            ("DELETE", "/a", b""),
+            ("POST", "?delete", many),
+            ("POST", "/a?uploads", b""),
+            ("DELETE", "?cors", b""),
+        ]:
+            with self.subTest(request):
+                self.assert_error(self.signed(*request, attempt(1, "call")), 404, "NoSuchBucket")
+                self.assert_error(self.signed(*request, attempt(2, "call")), 500, "InternalError")
+
     def test_only_a_retry_is_told_that_a_refusal_leaves_its_outcome_unknown(self):
         self.front = self.front_with_grants("read:*")
-        for attempt, status in [(1, 403), (2, 500)]:
-            marks = {
-                "amz-sdk-invocation-id": "call",
-                "amz-sdk-request": f"attempt={attempt}; max=3",
-            }
-            self.assertEqual(self.signed("PUT", "/a", b"x", marks)[0], status)
+        for number, status in [(1, 403), (2, 500)]:
+            self.assertEqual(self.signed("PUT", "/a", b"x", attempt(number, "call"))[0], status)
 
     def test_the_parts_of_one_call_may_share_its_id(self):
         upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]

@@ -75,6 +75,11 @@ impl Error {
         self.found_nothing && self.kind == ErrorKind::ConditionFailed
     }
 
+    /// Whether the bucket that a copy has not found is its source's. That is its key's result.
+    pub fn lacks_source_bucket(&self) -> bool {
+        self.found_nothing && self.kind == ErrorKind::BucketNotFound
+    }
+
     /// Whether storage is full only for this tenant or bucket, which has reached its quota. Like
     /// [`cause_kind`](Self::cause_kind), it says nothing of whether the write took effect.
     pub fn is_over_quota(&self) -> bool {

@@ -87,6 +87,7 @@ impl Client {
         changes: impl Fn(BucketSettings) -> Result<Vec<Change>>,
     ) -> Result<()> {
         let of = |change| ConfigureBucket { change: Some(change), ..ConfigureBucket::default() };
+        let call = self.proxied.as_ref().and_then(|it| it.next_call());
         let round = || async {
             let settings = self.bucket_settings(bucket).await?;
             let (bucket, revision) = (bucket.to_owned(), Some(settings.revision));
@@ -96,7 +97,7 @@ impl Client {
                 1 => together.remove(0),
                 _ => ConfigureBucket { together, ..ConfigureBucket::default() },
             };
-            self.configure(ConfigureBucket { bucket, revision, ..request }).await.map(drop)
+            self.configure(ConfigureBucket { bucket, revision, call, ..request }).await.map(drop)
         };
         self.until_unopposed(round).await
     }

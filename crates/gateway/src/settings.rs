@@ -26,6 +26,9 @@ use crate::{body, policy};
 /// Room for some 3,000 revoked URLs. Every front that uses the bucket reads it twice a second.
 const MAX_RECORD_BYTES: usize = 64 << 10;
 
+/// A retry that comes after more changes than this is applied again (O-125). Each takes 8 bytes.
+const REMEMBERED_CALLS: usize = 64;
+
 /// The record, its encoding, and as many lifecycle rules as one request can set.
 const WORKING_BYTES: u64 = 3 * MAX_RECORD_BYTES as u64;
 
@@ -73,7 +76,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
     }
     let permit = if is_of_map || is_of_log { Some(queue_for_lifecycle(call).await?) } else { None };
     let is_of_lifecycle = changes.iter().any(|it| matches!(it, Change::Lifecycle(_)));
-    commit(catalog, bucket, revision, changes).await?;
+    commit(catalog, bucket, (revision, request.call), changes).await?;
     let rest = async {
         if is_of_lifecycle {
             catalog.buckets().fence_expiry(bucket).await?;
@@ -97,6 +100,7 @@ async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>
     body::send_report(call, (&call.gateway.memory.lists, WORKING_BYTES), async {
         let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
+        settings.calls.clear();
         settings.encrypted_disks = call.gateway.encrypted_disks;
         let wanted = std::mem::replace(&mut settings.log_to, bucket.log_in(&map));
         settings.pending_log_to = (wanted != settings.log_to).then(|| wanted.unwrap_or_default());
@@ -168,16 +172,21 @@ pub(crate) async fn forget_rules(call: Call<'_>, bucket: BucketName<'_>) -> Resu
 async fn commit(
     catalog: &Catalog,
     bucket: BucketName<'_>,
-    revision: u64,
+    (revision, call): (u64, Option<u64>),
     changes: Vec<Change>,
 ) -> Result<(), Error> {
     let before = catalog.buckets().settings(bucket).await?;
+    if call.is_some_and(|it| before.calls.contains(&it)) {
+        return Ok(catalog.confirm_map().await?);
+    }
     let is_of_rules =
         changes.iter().any(|it| matches!(it, Change::Lifecycle(_) | Change::Versioning(_)));
     // Or those who are far away, and each keep a document up to date, would starve one another.
     let is_unchanged = matches!(&changes[..], [Change::Document(Document { name, replaces: Some(old), .. })]
         if before.documents.get(name).map_or(old.is_empty(), |it| it == old));
     let mut settings = before.clone();
+    settings.calls.extend(call);
+    settings.calls.drain(..settings.calls.len().saturating_sub(REMEMBERED_CALLS));
     let applied = changes.into_iter().try_for_each(|change| apply(change, &mut settings));
     if before.revision != revision && !is_unchanged {
         if applied.is_err() || settings != before {

@@ -129,7 +129,7 @@ impl Access {
         let overwrite = arrival.map(|it| self.overwrites.begin(url.id(), url.ordinary_path(), *it));
         let admitted =
             ByPrefixUrl { accounts: self.accounts.clone(), account, url: url.clone(), overwrite };
-        admitted.check_in_force().await.map_err(|error| attempt.unless_denied(error))?;
+        admitted.check_in_force().await.map_err(|error| attempt.judge(error))?;
         let query = request.uri().query().map(|it| format!("?{it}")).unwrap_or_default();
         let uri = Uri::try_from(url.ordinary_path() + &query);
         *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI))?;
@@ -241,7 +241,7 @@ impl S3Access for Access {
                 request.s3_path().get_bucket_name().unwrap_or_default(),
             ))
             .await
-            .map_err(|error| attempt.unless_denied(error))?;
+            .map_err(|error| attempt.judge(error))?;
         }
         if let S3Path::Object { bucket, key } = request.s3_path()
             && attempt.is_keyed

@@ -11,6 +11,9 @@ use s3s::{S3Result, s3_error};
 use crate::metadata::timestamp;
 use crate::{etag, headers};
 
+/// A write with this changes nothing, and gives its key a result unless that has one (O-17).
+pub(crate) const NEVER: Condition = Condition::Version(u64::MAX);
+
 /// The conditions of a read, or of a copy's source. They are tested on the version that was read.
 pub(crate) struct Preconditions {
     if_match: Option<Vec<ETagCondition>>,

@@ -55,7 +55,25 @@ pub(crate) fn key_reused(message: String) -> S3Error {
 }
 
 /// S3 clients retry a 500 or a 503, and take any other status to mean that nothing happened.
+pub(crate) fn is_unknown(error: &S3Error) -> bool {
+    error.status_code().is_some_and(|it| it.is_server_error())
+}
+
+/// The cluster's error that `error` stands for. There is none if the front has decided by itself.
+pub(crate) fn cause_of(error: &S3Error) -> Option<&Error> {
+    error.source()?.downcast_ref()
+}
+
+pub(crate) fn caused_by(mut error: S3Error, cause: Error) -> S3Error {
+    error.set_source(Box::new(cause));
+    error
+}
+
 pub(crate) fn to_s3(error: Error) -> S3Error {
+    caused_by(translate(&error), error)
+}
+
+fn translate(error: &Error) -> S3Error {
     // S3 answers an If-Match that finds no object with a 404.
     let kind = if error.found_nothing() { ErrorKind::NotFound } else { error.kind() };
     // Some clients go by the wording of the commonest errors.

@@ -119,8 +119,8 @@ impl Handler {
             self.metrics.count(&method, answer.status(), began.elapsed());
             tracing::debug!(id, %method, path, status = answer.status().as_u16());
             let target = (&method, host_bucket.as_deref(), &*path);
-            if let Some(report) = Refusals::describe(&sender, target, &answer) {
-                self.refusals.report(sender, report).await;
+            for report in Refusals::describe(&sender, target, &answer) {
+                self.refusals.report(sender.clone(), report).await;
             }
             Ok(answer)
         };

@@ -5,7 +5,7 @@ use http::header::{
     CONTENT_TYPE, EXPIRES, HOST,
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
-use s3s::dto::{Timestamp, TimestampFormat};
+use s3s::dto::{CopySource, Timestamp, TimestampFormat};
 use s3s::{S3Result, s3_error};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc2822;
@@ -83,6 +83,11 @@ pub(crate) fn text(headers: &HeaderMap, name: impl AsHeaderName) -> Option<Strin
     let lines = headers.get_all(name).into_iter().filter(|line| !line.is_empty());
     let lines: Vec<_> = lines.map(|line| String::from_utf8_lossy(line.as_bytes())).collect();
     Some(lines.join(",")).filter(|text| !text.is_empty())
+}
+
+pub(crate) fn copy_source(headers: &HeaderMap) -> Option<CopySource> {
+    // To S3, a `+` here is a space. `s3s` has left it as it is, and has made `%2B` the same.
+    CopySource::parse(&text(headers, COPY_SOURCE)?.replace('+', "%20")).ok()
 }
 
 /// Text from elsewhere, as the value of the header `name`.

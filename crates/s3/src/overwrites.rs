@@ -11,11 +11,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_client::{Client, Condition, ErrorKind, Key, PutOptions};
+use keelhaul_client::{Client, ErrorKind, Key, PutOptions};
 use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep};
+
+use crate::conditions;
 
 /// The default retry window, after which the cluster itself refuses a put that is still on its way.
 const SETTLING_TIME: Duration = Duration::from_mins(15);
@@ -96,13 +98,12 @@ impl CommitPermit {
         *self.0 = Some(self.1);
     }
 
-    /// Holds later puts back until one whose outcome is unknown can no longer commit after them. A
-    /// put whose condition is false gives its `key` a result, unless that has one (O-17).
+    /// Holds later puts back until one whose outcome is unknown can no longer commit after them.
     pub(crate) async fn settle(self, client: Client, (bucket, name): (String, String), key: Key) {
         use ErrorKind::{BucketNotFound, Forbidden, KeyExpired, StorageFull, Unauthenticated};
         let options = PutOptions {
             key: Some(key),
-            condition: Some(Condition::Version(u64::MAX)),
+            condition: Some(conditions::NEVER),
             ..PutOptions::default()
         };
         let began = Instant::now();

@@ -7,10 +7,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use http::{HeaderMap, Method, Uri};
-use keelhaul_client::{Client, CompleteOptions, ErrorKind, Key, MultipartId};
+use keelhaul_client::{Client, CompleteOptions, Error, ErrorKind, Key, MultipartId};
 use md5::{Digest, Md5};
 use s3s::{S3Error, S3ErrorCode, s3_error};
 
+use crate::error::{cause_of, is_unknown};
 use crate::headers;
 use crate::query::parameters;
 
@@ -54,6 +55,12 @@ impl Attempt {
         Some(self.key_with([&digest[..], &step.to_be_bytes()].concat().into()))
     }
 
+    /// What stands for its key in a change of a bucket's settings (O-125).
+    pub(crate) fn call(&self, access_key: &str) -> Option<u64> {
+        let digest = Md5::new().chain_update(self.id.as_ref()?).chain_update(access_key).finalize();
+        Some(u128::from_be_bytes(digest.into()) as u64)
+    }
+
     fn key_with(&self, id: Bytes) -> Key {
         let key = Key::new(id).begun_at(self.began);
         if self.may_be_repeat { key } else { key.unused() }
@@ -62,15 +69,26 @@ impl Attempt {
     /// For a refusal that an earlier attempt may not have met. Any 4xx would say that none has
     /// taken effect, or can.
     pub(crate) fn unless_resent(&self, error: S3Error) -> S3Error {
-        if !self.may_be_repeat || error.status_code().is_some_and(|it| it.is_server_error()) {
+        if !self.may_be_repeat || is_unknown(&error) {
             return error;
         }
         s3_error!(InternalError, "The outcome is unknown: {}", error.message().unwrap_or_default())
     }
 
-    /// The same for any error that is a want of rights, which may have been withdrawn since.
-    pub(crate) fn unless_denied(&self, error: S3Error) -> S3Error {
-        if *error.code() == S3ErrorCode::AccessDenied { self.unless_resent(error) } else { error }
+    /// The same for any refusal that depends on what may have changed since, or may yet.
+    pub(crate) fn judge(&self, error: S3Error) -> S3Error {
+        use S3ErrorCode::{AccessDenied, InvalidBucketState, NoSuchBucket, NoSuchVersion};
+        let cause = cause_of(&error);
+        let may_differ = match error.code() {
+            AccessDenied | InvalidBucketState => true,
+            // A request that no front has read yet cannot be told from a new one (O-74).
+            NoSuchBucket => !cause.is_some_and(Error::lacks_source_bucket),
+            // Each attempt looks for the version `null` anew.
+            NoSuchVersion => cause.is_none(),
+            // An SDK's key is that of one call, so it is this call that has a result.
+            _ => !self.is_keyed && cause.is_some_and(|it| it.kind() == ErrorKind::KeyReused),
+        };
+        if may_differ { self.unless_resent(error) } else { error }
     }
 
     /// Whether an earlier attempt has given a write of this object its result. The completion of an

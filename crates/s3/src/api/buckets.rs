@@ -36,8 +36,9 @@ pub(super) async fn create_bucket(
         caller.account.require(&[Verb::Delete], &bucket, "")?;
     }
     let key = caller.attempt.key().filter(|_| !is_public && !has_lock);
-    let options = BucketOptions { key, feed: false };
-    caller.client.create_bucket_with(&bucket, options).await.map_err(to_s3)?;
+    let (has_key, options) = (key.is_some(), BucketOptions { key, feed: false });
+    let made = caller.client.create_bucket_with(&bucket, options).await.map_err(to_s3);
+    made.map_err(|error| if has_key { error } else { caller.attempt.unless_resent(error) })?;
     // From here on, any 4xx would say that nothing had happened.
     if has_lock {
         let enable = |it: &mut Versioning| {

@@ -19,6 +19,7 @@ pub(super) struct Caller {
     /// A download keeps it until its body has ended.
     pub(super) client: Arc<ClientLease>,
     pub(super) attempt: Attempt,
+    pub(super) sender: Arc<Sender>,
     /// If not, it has the account's rights only as far as a URL or a bucket's settings lend them.
     pub(super) is_signed: bool,
 }
@@ -27,12 +28,14 @@ impl Caller {
     pub(super) fn of<T>(request: &S3Request<T>) -> S3Result<Self> {
         let account = request.extensions.get::<Arc<Account>>();
         let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
-        let attempt = request.extensions.get().cloned().ok_or_else(|| s3_error!(InternalError))?;
+        let attempt: Attempt =
+            request.extensions.get().cloned().ok_or_else(|| s3_error!(InternalError))?;
         let is_signed = request.extensions.get::<Head>().is_some_and(|it| it.signer.is_some());
         let sender =
             request.extensions.get::<Arc<Sender>>().ok_or_else(|| s3_error!(InternalError))?;
-        let client = Arc::new(account.lease(sender.proxied(&account))?);
-        Ok(Self { client, account, attempt, is_signed })
+        let proxied = sender.proxied(&account, attempt.call(&account.key.access_key));
+        let client = Arc::new(account.lease(proxied)?);
+        Ok(Self { client, account, attempt, sender: sender.clone(), is_signed })
     }
 
     /// For after a read, which may have been delayed until its bucket had become private.

@@ -25,7 +25,7 @@ use crate::conditions::{self, Preconditions, Verdict};
 use crate::detail::{Found, checksum_of};
 use crate::error::{condition_failed, to_s3};
 use crate::etag;
-use crate::headers::{self, COPY_SOURCE};
+use crate::headers;
 use crate::metadata::{metadata_in, timestamp};
 use crate::tags::Tags;
 
@@ -42,11 +42,8 @@ struct Original {
 
 impl Original {
     async fn new(caller: &Caller, headers: &HeaderMap) -> S3Result<Self> {
-        // To S3, a `+` here is a space. `s3s` has left it as it is, and has made `%2B` the same.
-        let header = headers::text(headers, COPY_SOURCE);
-        let source = header.and_then(|it| CopySource::parse(&it.replace('+', "%20")).ok());
-        let source =
-            source.ok_or_else(|| s3_error!(InvalidArgument, "The source is malformed."))?;
+        let source = headers::copy_source(headers)
+            .ok_or_else(|| s3_error!(InvalidArgument, "The source is malformed."))?;
         let CopySource::Bucket { bucket, key, version_id } = source else {
             return Err(s3_error!(NotImplemented, "Access points are not supported."));
         };

@@ -6,12 +6,12 @@ use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, ObjectIdentifier,
 };
-use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::ROUNDS;
 use super::caller::Caller;
 use super::version_id::{self, NULL, Target};
-use crate::error::{condition_failed, to_s3};
+use crate::error::{condition_failed, is_unknown, to_s3};
 use crate::metadata::timestamp;
 use crate::{conditions, etag};
 
@@ -64,6 +64,7 @@ pub(super) async fn delete_objects(
     });
     let mut results = deletes.buffered(PARALLEL_DELETES);
     let (mut deleted, mut errors) = (Vec::new(), Vec::<dto::Error>::new());
+    let mut with_no_bucket = 0;
     while let Some((result, ObjectIdentifier { key, version_id, .. })) = results.next().await {
         let key = Some(key);
         match result {
@@ -75,13 +76,15 @@ pub(super) async fn delete_objects(
                 delete_marker_version_id: marker,
             }),
             Err(error) => {
+                with_no_bucket += usize::from(*error.code() == S3ErrorCode::NoSuchBucket);
+                let error = caller.attempt.judge(error);
                 let (code, message) = (error.code().as_str(), error.message().map(Into::into));
                 errors.push(dto::Error { code: Some(code.into()), message, key, version_id });
             }
         }
     }
     // The whole request may fail only if none of it took effect.
-    if errors.iter().filter(|it| it.code.as_deref() == Some("NoSuchBucket")).count() == count {
+    if with_no_bucket == count {
         return Err(s3_error!(NoSuchBucket, "The specified bucket does not exist"));
     }
     Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
@@ -106,37 +109,91 @@ async fn delete_one(
     index: Option<u64>,
     condition: Option<Condition>,
 ) -> S3Result<Option<String>> {
-    let (attempt, id) = (&caller.attempt, object.version_id.as_deref());
-    let deleted = async {
-        let number = Target::find(caller, (bucket, &object.key), id).await?.id;
-        for round in 0..ROUNDS {
-            let key = match (attempt.is_keyed, index.and(number)) {
-                (true, None) => attempt.key(),
-                (true, Some(number)) => attempt.key_for(number),
-                (false, _) => attempt.key_for(index.unwrap_or(0) * ROUNDS + round),
-            };
-            let result = match number {
-                Some(id) => remove_version(caller, bucket, (object, id), key, condition).await?,
-                None => delete_current(caller, bucket, object, key, condition).await?,
-            };
-            match result.as_ref().map_err(|error| error.kind()) {
-                // The object has changed since it was examined, perhaps only in its tags.
-                Err(ErrorKind::ConditionFailed) if is_described(object) => {}
-                // An earlier attempt has removed what was `null` then.
-                Err(ErrorKind::KeyReused) if !attempt.is_keyed && id == Some(NULL) => {
-                    return Ok(None);
-                }
-                _ => return result.map_err(to_s3),
-            }
+    let attempt = &caller.attempt;
+    let refusal = match send_delete(caller, (bucket, object), index, condition).await {
+        Ok(Ok(marker)) => return Ok(marker),
+        // An earlier attempt has dealt with what was `null` then.
+        Ok(Err(error))
+            if error.kind() == ErrorKind::KeyReused
+                && !attempt.is_keyed
+                && object.version_id.as_deref() == Some(NULL)
+                && condition.is_none()
+                && !is_described(object) =>
+        {
+            return Ok(None);
         }
-        Err(s3_error!(ServiceUnavailable, "The object keeps changing."))
+        Ok(Err(error)) => to_s3(error),
+        Err(error) if !attempt.may_be_repeat || attempt.is_keyed || is_unknown(&error) => error,
+        Err(error) => match bar_other_attempts(caller, (bucket, &object.key), index).await? {
+            Earlier::MayHaveDeleted if !is_absence(&error) => attempt.unless_resent(error),
+            _ => error,
+        },
     };
-    deleted.await.or_else(|error| match error.code() {
-        S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchVersion => Ok(None),
-        // An earlier attempt may have examined another object.
-        _ if is_described(object) => Err(attempt.unless_resent(error)),
-        _ => Err(error),
-    })
+    if is_absence(&refusal) { Ok(None) } else { Err(refusal) }
+}
+
+fn is_absence(error: &S3Error) -> bool {
+    matches!(error.code(), S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchVersion)
+}
+
+/// Fails if the front decides by itself, of which the cluster then has no receipt.
+async fn send_delete(
+    caller: &Caller,
+    (bucket, object): (&str, &ObjectIdentifier),
+    index: Option<u64>,
+    condition: Option<Condition>,
+) -> S3Result<Sent> {
+    let (attempt, id) = (&caller.attempt, object.version_id.as_deref());
+    let number = Target::find(caller, (bucket, &object.key), id).await?.id;
+    for round in 0..ROUNDS {
+        let key = match (attempt.is_keyed, index.and(number)) {
+            (true, None) => attempt.key(),
+            (true, Some(number)) => attempt.key_for(number),
+            (false, _) => key_of_round(caller, index, round),
+        };
+        let sent = match number {
+            Some(id) => remove_version(caller, bucket, (object, id), key, condition).await?,
+            None => delete_current(caller, bucket, object, key, condition).await?,
+        };
+        match &sent {
+            // The object has changed since it was examined, perhaps only in its tags.
+            Err(error) if error.kind() == ErrorKind::ConditionFailed && is_described(object) => {}
+            _ => return Ok(sent),
+        }
+    }
+    Err(s3_error!(ServiceUnavailable, "The object keeps changing."))
+}
+
+fn key_of_round(caller: &Caller, index: Option<u64>, round: u64) -> Option<Key> {
+    caller.attempt.key_for(index.unwrap_or(0) * ROUNDS + round)
+}
+
+/// What the other attempts at an SDK's call have done.
+enum Earlier {
+    Nothing,
+    MayHaveDeleted,
+}
+
+/// Sees that no attempt which is still on its way deletes anything. The first key that has no result
+/// gets that of a false condition, and no attempt goes on past a round whose key is another request's.
+async fn bar_other_attempts(
+    caller: &Caller,
+    (bucket, name): (&str, &str),
+    index: Option<u64>,
+) -> S3Result<Earlier> {
+    for round in 0..ROUNDS {
+        let key = key_of_round(caller, index, round);
+        let options = DeleteOptions { key, condition: Some(conditions::NEVER), always_mark: false };
+        match caller.client.delete_and_describe(bucket, name, options).await {
+            Err(error) if error.kind() == ErrorKind::KeyReused => {}
+            Err(error) if error.kind() != ErrorKind::ConditionFailed => {
+                return Err(to_s3(error));
+            }
+            _ if round == 0 => return Ok(Earlier::Nothing),
+            _ => break,
+        }
+    }
+    Ok(Earlier::MayHaveDeleted)
 }
 
 /// What the cluster made of a delete that the front has let through.

@@ -20,17 +20,33 @@ mod version_id;
 mod versioning;
 mod write;
 
-use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, dto};
+use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, dto};
 
 use self::caller::Caller;
 pub(crate) use self::form::Posted;
 pub(crate) use self::list::VersionRows;
+use crate::error::cause_of;
 use crate::head::Head;
 
 /// How often a write examines an object that keeps changing, before it leaves that to its client.
 const ROUNDS: u64 = 8;
 
+/// Writes that cannot take effect in a bucket that is made later.
+const END_WITH_BUCKET: &[&str] =
+    &["abort_multipart_upload", "complete_multipart_upload", "delete_bucket", "upload_part"];
+
 pub(crate) struct Api;
+
+/// What the client of a failed `operation` is told.
+fn refuse(caller: &Caller, operation: &str, error: S3Error) -> S3Error {
+    if cause_of(&error).is_some() {
+        caller.sender.note_refusal_by_cluster();
+    }
+    match error.code() {
+        S3ErrorCode::NoSuchBucket if END_WITH_BUCKET.contains(&operation) => error,
+        _ => caller.attempt.judge(error),
+    }
+}
 
 /// An operation gives its output, or a whole response if it has more to say than that can hold.
 struct Answer<T>(S3Response<T>);
@@ -63,7 +79,7 @@ macro_rules! operations {
                 let caller = Caller::of(&request)?;
                 Head::restore(&mut request)?;
                 let answer = $module::$served(&caller, request).await;
-                Ok(Answer::from(answer.map_err(|error| caller.attempt.unless_denied(error))?).0)
+                Ok(Answer::from(answer.map_err(|error| refuse(&caller, stringify!($served), error))?).0)
             })*
 
             $(async fn $unset(
@@ -71,7 +87,8 @@ macro_rules! operations {
                 request: S3Request<dto::$question>,
             ) -> S3Result<S3Response<dto::$answer>> {
                 let caller = Caller::of(&request)?;
-                settings::unset(&caller, &request.input.bucket, S3ErrorCode::$code).await
+                let answer = settings::unset(&caller, &request.input.bucket, S3ErrorCode::$code);
+                answer.await.map_err(|error| refuse(&caller, stringify!($unset), error))
             })*
         }
     };

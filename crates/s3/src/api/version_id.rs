@@ -12,7 +12,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use tokio::time::timeout;
 
 use super::caller::Caller;
-use crate::error::to_s3;
+use crate::error::{caused_by, to_s3};
 
 pub(super) const NULL: &str = "null";
 
@@ -96,7 +96,7 @@ impl<'a> Target<'a> {
             Ok(value) => return Ok(value),
             Err(error) => error,
         };
-        Err(match (error.kind(), self.id) {
+        let explained = match (error.kind(), self.id) {
             (ErrorKind::VersionGone, Some(_)) => no_such_version(),
             (ErrorKind::NotFound, Some(id)) => {
                 let error = s3_error!(MethodNotAllowed, "That version is a delete marker.");
@@ -104,13 +104,15 @@ impl<'a> Target<'a> {
                 about_marker(error, &id.to_string(), allow)
             }
             (ErrorKind::NotFound, None) => {
-                match timeout(MARKER_PATIENCE, Box::pin(self.current_marker(caller))).await {
+                let marker = timeout(MARKER_PATIENCE, Box::pin(self.current_marker(caller))).await;
+                return Err(match marker {
                     Ok(Some(it)) => about_marker(to_s3(error), &or_null(&it), HeaderMap::new()),
                     _ => to_s3(error),
-                }
+                });
             }
-            _ => to_s3(error),
-        })
+            _ => return Err(to_s3(error)),
+        };
+        Err(caused_by(explained, error))
     }
 
     /// A caller that may not list is told of none.
