@@ -1,6 +1,6 @@
 # A mirror followed a source that had gone back, and overwrote what others had written
 
-**Status:** fixed, but for objects that others make from copies.
+**Status:** fixed.
 
 **How it showed.** An independent test of the mirror put a `serve` back from a copy of its folder, and ran a mirror with `--part`
 after a restore. Both times the destination lost the only copies of later writes. After a failover, a mirror that returned
@@ -15,8 +15,7 @@ for](../../docs/design/mirror.md#whose-object-it-is). An attribute would not do 
 may have no room for one. Nor would dates alone, since two mirrors may run.
 
 A test of that fix found that an older place adopted everything up to the upgrade, so it now adopts only up to its `complete_ms`. To inherit
-the time of adoption from overlapping places made `--forget` useless, and was taken out. Still open: a mark outlasts an undo and a move
-between buckets, and does not name its source, so such objects are replaced as copies.
+the time of adoption from overlapping places made `--forget` useless, and was taken out. The first mark also [outlasted an undo and a move](mirror-takes-others-writes-for-copies.md).
 
 **Cost.** Four more bytes in a cursor for each range, one more key in each read of a feed, and 18 bytes in each copy's record. The
 protocol gains `Tag.copy_of` and `Failure.went_back`, which older clients ignore.

@@ -5,13 +5,13 @@
 
 use keelhaul_client::{
     Client, CompleteOptions, Condition, DeleteOptions, ErrorKind, Metadata, ObjectInfo,
-    ObjectSource, PutOptions, SetOptions,
+    ObjectSource, PutOptions, SetOptions, Tag,
 };
 use keelhaul_model::limits::SMALL_BYTES;
 
 use crate::error::{Error, Result};
 use crate::lanes::{LARGE_BYTES, Lanes};
-use crate::mark::{self, labels};
+use crate::mark::{End, Marks, labels};
 use crate::metrics::Metrics;
 use crate::route::Route;
 
@@ -32,6 +32,7 @@ pub(crate) struct Copier {
     pub(crate) metrics: Metrics,
     pub(crate) lanes: Lanes,
     pub(crate) source_origin: u64,
+    pub(crate) dest_origin: u64,
     /// As in the place.
     pub(crate) adopted_ms: u64,
     /// The version that a recovery gave the destination's objects, unless they have all been read since.
@@ -44,7 +45,36 @@ struct Pair {
     to: String,
 }
 
+/// What a probe has shown of a name.
+#[derive(Clone, Copy)]
+struct Seen {
+    /// It holds until the name is written.
+    unchanged: Condition,
+    /// Its next version follows this one.
+    last: u64,
+}
+
+async fn probe(
+    client: &Client,
+    bucket: &str,
+    name: &str,
+) -> keelhaul_client::Result<(Option<ObjectInfo>, Seen)> {
+    let (found, unchanged) = client.probe(bucket, name).await?;
+    let (Condition::AbsentSince(last) | Condition::Version(last)) = unchanged else {
+        unreachable!("a probe gives no other condition")
+    };
+    Ok((found, Seen { unchanged, last }))
+}
+
 impl Copier {
+    fn marks<'a>(&'a self, pair: &'a Pair) -> Marks<'a> {
+        let Route { source, dest, .. } = &self.route;
+        Marks {
+            from: End { bucket: &source.bucket, name: &pair.from, origin: self.source_origin },
+            to: End { bucket: &dest.bucket, name: &pair.to, origin: self.dest_origin },
+        }
+    }
+
     /// Gives `name` a state that the source has had since this call. `size` is what it is likely to have.
     pub(crate) async fn update(&self, name: &str, size: u64, rivals: Rivals) -> Result<()> {
         let _turn = self.lanes.enter(size).await;
@@ -64,8 +94,8 @@ impl Copier {
     }
 
     async fn attempt(&self, pair: &Pair, size: u64, rivals: Rivals) -> Result<()> {
-        let probed = self.dest.probe(&self.route.dest.bucket, &pair.to).await;
-        let (found, unchanged) = probed.map_err(Error::Dest)?;
+        let probed = probe(&self.dest, &self.route.dest.bucket, &pair.to).await;
+        let (found, seen) = probed.map_err(Error::Dest)?;
         // A get saves a round trip if the bytes are needed, and wastes the link if they are not.
         let is_small_change = size <= SMALL_BYTES && rivals != Rivals::None;
         let is_new = is_small_change
@@ -90,7 +120,7 @@ impl Copier {
         }
         match (wanted, found) {
             (None, found) if self.route.deletes && (found.is_some() || must_fence) => {
-                self.delete(pair, unchanged).await
+                self.delete(pair, seen).await
             }
             (None, _) => Ok(()),
             (Some(wanted), Some(found))
@@ -98,12 +128,15 @@ impl Copier {
                     && (Some(found.version) != self.unread_version
                         || self.can_be_read(pair).await) =>
             {
-                if labels(&wanted) != labels(&found) || is_rewrite(pair, &wanted, &found) {
-                    self.set(pair, unchanged, relabelling(&pair.to, &wanted)).await?;
+                if labels(&wanted) != labels(&found)
+                    || is_rewrite(self.marks(pair), &wanted, &found)
+                {
+                    let tag = self.marks(pair).tag_for(&wanted, seen.last);
+                    self.set(pair, seen, relabelling(&wanted, tag)).await?;
                     self.metrics.copied.inc();
                 } else if must_fence {
                     let renumber = SetOptions { in_place: true, ..SetOptions::default() };
-                    self.set(pair, unchanged, renumber).await?;
+                    self.set(pair, seen, renumber).await?;
                 }
                 Ok(())
             }
@@ -113,8 +146,8 @@ impl Copier {
                     None => self.open(pair, version).await.map_err(Error::Source)?,
                 };
                 match wanted.size <= LARGE_BYTES {
-                    true => self.put(pair, unchanged, body).await?,
-                    false => Box::pin(self.put_in_parts(pair, unchanged, body)).await?,
+                    true => self.put(pair, seen, body).await?,
+                    false => Box::pin(self.put_in_parts(pair, seen, body)).await?,
                 }
                 self.metrics.copied.inc();
                 self.metrics.copied_bytes.inc_by(wanted.size);
@@ -128,13 +161,12 @@ impl Copier {
         if found.modified_ms <= self.adopted_ms {
             return Ok(());
         }
-        let original = mark::original_of(&pair.to, found).ok_or(Error::NotACopy)?;
+        let original = self.marks(pair).original_of(found).ok_or(Error::NotACopy)?;
         let is_later = match by {
             Some(version) => version > original,
             None => {
-                let probed = self.source.probe(&self.route.source.bucket, &pair.from).await;
-                let (_, state) = probed.map_err(Error::Source)?;
-                matches!(state, Condition::AbsentSince(it) | Condition::Version(it) if it >= original)
+                let probed = probe(&self.source, &self.route.source.bucket, &pair.from).await;
+                probed.map_err(Error::Source)?.1.last >= original
             }
         };
         if is_later { Ok(()) } else { Err(Error::SourceWentBack) }
@@ -169,15 +201,15 @@ impl Copier {
         ObjectSource::open(&self.source, &self.route.source.bucket, &pair.from, version).await
     }
 
-    async fn delete(&self, pair: &Pair, unchanged: Condition) -> Result<()> {
-        let options = DeleteOptions { condition: Some(unchanged), ..DeleteOptions::default() };
+    async fn delete(&self, pair: &Pair, seen: Seen) -> Result<()> {
+        let options = DeleteOptions { condition: Some(seen.unchanged), ..DeleteOptions::default() };
         let deleted = self.dest.delete(&self.route.dest.bucket, &pair.to, options).await;
         self.metrics.deleted.inc_by(deleted.map_err(Error::Dest)?.is_some().into());
         Ok(())
     }
 
-    async fn set(&self, pair: &Pair, unchanged: Condition, options: SetOptions) -> Result<()> {
-        let options = SetOptions { condition: Some(unchanged), ..options };
+    async fn set(&self, pair: &Pair, seen: Seen, options: SetOptions) -> Result<()> {
+        let options = SetOptions { condition: Some(seen.unchanged), ..options };
         self.dest
             .set(&self.route.dest.bucket, &pair.to, options)
             .await
@@ -185,32 +217,31 @@ impl Copier {
             .map_err(Error::Dest)
     }
 
-    async fn put(&self, pair: &Pair, unchanged: Condition, body: ObjectSource) -> Result<()> {
-        let (metadata, tag) = (labels(body.info()).0, mark::tag_for(&pair.to, body.info()));
+    async fn put(&self, pair: &Pair, seen: Seen, body: ObjectSource) -> Result<()> {
+        let (metadata, tag) =
+            (labels(body.info()).0, self.marks(pair).tag_for(body.info(), seen.last));
         let body = body.with_tag(tag);
-        let options = PutOptions { condition: Some(unchanged), metadata, ..PutOptions::default() };
+        let options =
+            PutOptions { condition: Some(seen.unchanged), metadata, ..PutOptions::default() };
         let written = self.dest.put(&self.route.dest.bucket, &pair.to, body, options).await;
         written.map(drop).map_err(Error::Dest)
     }
 
     /// An absent name's condition can become false through other names' deletes. In the hours that a
     /// large object may take it surely would, so the look is repeated without the bytes.
-    async fn put_in_parts(
-        &self,
-        pair: &Pair,
-        mut unchanged: Condition,
-        opened: ObjectSource,
-    ) -> Result<()> {
+    async fn put_in_parts(&self, pair: &Pair, mut seen: Seen, opened: ObjectSource) -> Result<()> {
         // Each part has a download of its own, and a clone has none.
         let (bucket, body) = (&self.route.dest.bucket, opened.clone());
         drop(opened);
         let (upload, parts) =
             self.dest.stage(bucket, &pair.to, &body).await.map_err(Error::Dest)?;
         loop {
-            let (metadata, tag) =
-                (Some(labels(body.info()).0), Some(mark::tag_for(&pair.to, body.info())));
+            let (metadata, tag) = (
+                Some(labels(body.info()).0),
+                Some(self.marks(pair).tag_for(body.info(), seen.last)),
+            );
             let options = CompleteOptions {
-                condition: Some(unchanged),
+                condition: Some(seen.unchanged),
                 metadata,
                 tag,
                 ..CompleteOptions::default()
@@ -220,7 +251,7 @@ impl Copier {
                 result => return result.map(drop).map_err(Error::Dest),
             };
             let found;
-            (found, unchanged) = self.dest.probe(bucket, &pair.to).await.map_err(Error::Dest)?;
+            (found, seen) = probe(&self.dest, bucket, &pair.to).await.map_err(Error::Dest)?;
             if found.is_some()
                 || self.head(pair).await?.is_none_or(|it| it.version != body.info().version)
             {
@@ -233,11 +264,10 @@ impl Copier {
 }
 
 /// Whether the source's object has been written again since `found` was. Expiry and retention count from then.
-fn is_rewrite(pair: &Pair, wanted: &ObjectInfo, found: &ObjectInfo) -> bool {
-    let is_copy = |name, copy, of: &ObjectInfo| mark::original_of(name, copy) == Some(of.version);
+fn is_rewrite(marks: Marks<'_>, wanted: &ObjectInfo, found: &ObjectInfo) -> bool {
     wanted.modified_ms > found.modified_ms
-        && !is_copy(&pair.to, found, wanted)
-        && !is_copy(&pair.from, wanted, found)
+        && marks.original_of(found) != Some(wanted.version)
+        && marks.back().original_of(wanted) != Some(found.version)
 }
 
 fn if_found<T>(read: keelhaul_client::Result<T>) -> Result<Option<T>> {
@@ -247,13 +277,13 @@ fn if_found<T>(read: keelhaul_client::Result<T>) -> Result<Option<T>> {
     }
 }
 
-fn relabelling(name: &str, wanted: &ObjectInfo) -> SetOptions {
+fn relabelling(wanted: &ObjectInfo, tag: Tag) -> SetOptions {
     let Metadata { content_type, attributes } = labels(wanted).0;
     SetOptions {
         clear: true,
         content_type: Some(content_type),
         attributes: attributes.iter().map(|(name, value)| (name.into(), value.into())).collect(),
-        tag: Some(mark::tag_for(name, wanted)),
+        tag: Some(tag),
         ..SetOptions::default()
     }
 }

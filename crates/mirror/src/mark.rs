@@ -9,29 +9,59 @@ pub(crate) fn labels(object: &ObjectInfo) -> (Metadata, Tag) {
     (object.metadata.clone().unwrap_or_default(), tag)
 }
 
-/// The tag for a copy of `original` that is to have `name`.
-pub(crate) fn tag_for(name: &str, original: &ObjectInfo) -> Tag {
-    let copy_of = [original.version, seal(name, original)].map(u64::to_be_bytes).concat();
-    Tag { copy_of, ..labels(original).1 }
+/// A name in its bucket.
+#[derive(Clone, Copy)]
+pub(crate) struct End<'a> {
+    pub(crate) bucket: &'a str,
+    pub(crate) name: &'a str,
+    /// Of its cluster. A recovery gives that to every object as its version.
+    pub(crate) origin: u64,
 }
 
-/// The version that `object` is a copy of, if it is just as a mirror wrote it.
-pub(crate) fn original_of(name: &str, object: &ObjectInfo) -> Option<u64> {
-    let (version, rest) = object.tag.as_ref()?.copy_of.split_first_chunk()?;
-    (rest == seal(name, object).to_be_bytes()).then_some(u64::from_be_bytes(*version))
+/// The marks of the copies from one name to another.
+///
+/// A tag outlasts a move, an undo and a change of metadata, and a mark must not. So it has a digest of
+/// both ends and of the content, and the id of the one version that the mirror wrote.
+#[derive(Clone, Copy)]
+pub(crate) struct Marks<'a> {
+    pub(crate) from: End<'a>,
+    pub(crate) to: End<'a>,
 }
 
-/// A tag outlasts a copy to another name, and a change of metadata. A mark must not.
-fn seal(name: &str, object: &ObjectInfo) -> u64 {
-    let Metadata { content_type, attributes } = labels(object).0;
-    let mut attributes = Vec::from_iter(attributes.iter());
-    attributes.sort_unstable();
-    let mut sum = BodySum { size: object.size, checksum: object.checksum };
-    for text in
-        [name, &content_type].into_iter().chain(attributes.into_iter().flat_map(<[_; 2]>::from))
-    {
-        sum.update(&(text.len() as u64).to_be_bytes());
-        sum.update(text.as_bytes());
+impl Marks<'_> {
+    /// Those of a mirror in the other direction.
+    pub(crate) fn back(self) -> Self {
+        Self { from: self.to, to: self.from }
     }
-    sum.checksum
+
+    /// The tag for a copy of `original` that is written only if `last` is still its name's last version.
+    pub(crate) fn tag_for(self, original: &ObjectInfo, last: u64) -> Tag {
+        let (version, id) = (original.version.to_be_bytes(), short(last + 1));
+        Tag { copy_of: [&version[..], &self.seal(original), &id].concat(), ..labels(original).1 }
+    }
+
+    /// The version that `object` is a copy of, if it is just as such a mirror wrote it.
+    pub(crate) fn original_of(self, object: &ObjectInfo) -> Option<u64> {
+        let (version, rest) = object.tag.as_ref()?.copy_of.split_first_chunk()?;
+        let id = rest.strip_prefix(&self.seal(object))?;
+        (id == short(object.id()) || object.id() == self.to.origin)
+            .then_some(u64::from_be_bytes(*version))
+    }
+
+    fn seal(self, object: &ObjectInfo) -> [u8; 4] {
+        let Metadata { content_type, attributes } = labels(object).0;
+        let mut attributes = Vec::from_iter(attributes.iter());
+        attributes.sort_unstable();
+        let mut sum = BodySum { size: object.size, checksum: object.checksum };
+        let texts = [self.from.bucket, self.from.name, self.to.bucket, self.to.name, &content_type];
+        for text in texts.into_iter().chain(attributes.into_iter().flat_map(<[_; 2]>::from)) {
+            sum.update(&(text.len() as u64).to_be_bytes());
+            sum.update(text.as_bytes());
+        }
+        short(sum.checksum)
+    }
+}
+
+fn short(number: u64) -> [u8; 4] {
+    (number as u32).to_be_bytes()
 }

@@ -107,6 +107,7 @@ impl Mirror {
                 metrics: self.metrics.clone(),
                 lanes: Lanes::new(self.source.connections().min(self.dest.connections())),
                 source_origin: place.source_origin,
+                dest_origin: place.dest_origin,
                 adopted_ms: place.adopted_ms(),
                 unread_version: Some(place.dest_origin).filter(|it| *it != place.read_origin),
             };

@@ -130,6 +130,7 @@ async fn a_restored_destination_is_vouched_for_only_once_its_copies_have_been_re
     let quick = || Cluster::builder().gateways(1).storage(3).set("keeper.grace=1s").start();
     let [east, west] = Site::several([single, quick]);
     east.put("film", 300 * KIB).await;
+    east.put("kept", 1).await;
     east.mirror_once(&west, "");
     let dir = west.cluster.dir().display();
     west.run(&format!(
@@ -137,7 +138,7 @@ async fn a_restored_destination_is_vouched_for_only_once_its_copies_have_been_re
     ));
     west.delete("film").await;
     west.cluster
-        .wait_status("its bytes are freed", |it| it["chunks"] == 0 && it["healthy"] == true);
+        .wait_status("its bytes are freed", |it| it["chunks"] == 1 && it["healthy"] == true);
     west.run("mb kh://later --feed");
     let changes = async |from| west.client.changes("later", "", &from, Duration::ZERO).await;
     let cursor = changes(WatchFrom::Now).await.unwrap().cursor;
@@ -147,6 +148,8 @@ async fn a_restored_destination_is_vouched_for_only_once_its_copies_have_been_re
     east.mirror_once(&west, "");
     let download = west.client.get(BUCKET, "film", Default::default()).await.unwrap();
     assert!(download.bytes().await.unwrap() == body(300 * KIB) && is_vouched_for(&west).await);
+    east.put("kept", 2).await;
+    east.mirror_once(&west, "");
     west.run("mb kh://later --feed");
     assert_eq!(
         changes(WatchFrom::Cursor(cursor)).await.unwrap_err().kind(),
@@ -229,4 +232,33 @@ async fn a_place_from_before_marks_adopts_no_later_write_until_it_is_forgotten()
     assert!(mirror(&east.config(), &west.config(), BUCKET, "--forget").status().unwrap().success());
     east.mirror_once(&west, "");
     assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_others_make_of_copies_is_not_taken_for_a_copy() {
+    let [east, west] = Site::pair();
+    west.run("bucket set kh://masters --keep-old 1d");
+    west.run("mb kh://archive");
+    east.run("mb kh://north --feed");
+    east.client.put("north", "film", body(9), Default::default()).await.unwrap();
+    let from_north = |bucket| {
+        let config = west.config();
+        east.run(&format!(
+            "mirror kh://north kh://{bucket} --once --dest-config {}",
+            config.display()
+        ))
+    };
+    let undo = || west.run("undo kh://masters/film --version 1");
+    let move_in = || from_north("archive") + &west.run("mv kh://archive/film kh://masters/film");
+    for write in [&undo as &dyn Fn() -> String, &move_in, &|| from_north("masters")] {
+        for size in [1, 2] {
+            east.put("film", size).await;
+            east.mirror_once(&west, "");
+        }
+        write();
+        let confirmed = west.contents(BUCKET).await;
+        east.mirror_fails(&west, "--once", 1, "someone else has written");
+        assert_eq!(west.contents(BUCKET).await, confirmed);
+        west.delete("film").await;
+    }
 }
