@@ -11,12 +11,24 @@ impl Client {
     /// Gives a name's object if it has one, and a condition that no longer holds once the name has
     /// been written (O-108). Unlike [`Condition::Absent`], that notices a put and then a delete.
     pub async fn probe(&self, bucket: &str, name: &str) -> Result<(Option<ObjectInfo>, Condition)> {
+        self.probe_with_version(bucket, name)
+            .await
+            .map(|(object, unchanged, _)| (object, unchanged))
+    }
+
+    /// The same, with the version that a write on that condition would follow.
+    pub async fn probe_with_version(
+        &self,
+        bucket: &str,
+        name: &str,
+    ) -> Result<(Option<ObjectInfo>, Condition, u64)> {
         let request = |_| Request::Probe(Probe { bucket: bucket.into(), name: name.into() });
         let version = |it: &Probed| Some(it.object.as_ref()?.version);
         let probed = Operation::read(self).call(request, Reply::Answer, version).await?;
         let absent = Condition::AbsentSince(probed.absent_since);
         let unchanged = version(&probed).map_or(absent, Condition::Version);
-        Ok((probed.object, unchanged))
+        let last = version(&probed).unwrap_or(probed.absent_since.wrapping_sub(probed.raised_by));
+        Ok((probed.object, unchanged, last))
     }
 
     /// The Unix time by a gateway's clock. It takes no request.

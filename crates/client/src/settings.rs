@@ -56,6 +56,14 @@ impl Client {
         self.change(bucket, Change::Feed(true)).await
     }
 
+    /// Stops every write to the bucket that counts on an earlier [probe](Self::probe) of an absent name.
+    pub async fn raise_absences(&self, bucket: &str) -> Result<()> {
+        let (bucket, raise_absences) = (bucket.to_owned(), true);
+        self.configure(ConfigureBucket { bucket, raise_absences, ..Default::default() })
+            .await
+            .map(drop)
+    }
+
     /// Changes how a bucket keeps replaced and deleted versions, and returns once that holds for every
     /// name. `edit` is given the present setting, or the default if there is none, and may run again.
     pub async fn set_versioning(&self, bucket: &str, edit: impl Fn(&mut Versioning)) -> Result<()> {

@@ -55,6 +55,10 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
     let unknown = || Error::new(ErrorKind::Unsupported, "this gateway does not know that change");
     let (changes, catalog) = (changes.ok_or_else(unknown)?, &call.catalog());
     let bucket = authorize(call, &request.bucket, &changes)?;
+    if request.raise_absences {
+        call.session.bucket(Verb::Manage, bucket.name, "")?;
+        catalog.buckets().fence_expiry(bucket).await?;
+    }
     if changes.is_empty() {
         return send_settings(call, catalog, bucket).await;
     }

@@ -59,10 +59,7 @@ async fn probe(
     bucket: &str,
     name: &str,
 ) -> keelhaul_client::Result<(Option<ObjectInfo>, Seen)> {
-    let (found, unchanged) = client.probe(bucket, name).await?;
-    let (Condition::AbsentSince(last) | Condition::Version(last)) = unchanged else {
-        unreachable!("a probe gives no other condition")
-    };
+    let (found, unchanged, last) = client.probe_with_version(bucket, name).await?;
     Ok((found, Seen { unchanged, last }))
 }
 

@@ -76,14 +76,14 @@ impl Start<'_> {
                     return Ok(Some(place));
                 }
                 place.compared_to = compared_to;
-                self.announce_comparison(lacks_deletes || place.complete_ms.is_none(), reason)
+                self.prepare_comparison(lacks_deletes || place.complete_ms.is_none(), reason)
                     .await?;
                 let saves = place::advance(self.dest, self.route, &place).await?;
                 return Ok(saves.map(|saves| Place { saves, ..place }));
             }
             reason = "the destination has been recovered";
         }
-        self.announce_comparison(true, reason).await?;
+        self.prepare_comparison(true, reason).await?;
         // Whoever takes over must read the changes to what this mirror is about to copy.
         place::begin(self.dest, self.route, place.clone()).await?;
         Ok(Some(place))
@@ -108,7 +108,7 @@ impl Start<'_> {
     }
 
     /// A source that is empty before the first copy, or the first with deletes, has probably been misnamed.
-    async fn announce_comparison(&self, is_first: bool, reason: &str) -> Result<()> {
+    async fn prepare_comparison(&self, is_first: bool, reason: &str) -> Result<()> {
         let Route { source, dest, deletes, .. } = self.route;
         if is_first
             && names::list(self.source, source, "", Error::Source).try_next().await?.is_none()
@@ -124,6 +124,7 @@ impl Start<'_> {
             }
         }
         tracing::info!(%source, %dest, reason, "comparing every name");
-        Ok(())
+        // A comparison cannot fence the names that neither side has, and another mirror may yet write one.
+        self.dest.raise_absences(&dest.bucket).await.map_err(Error::Dest)
     }
 }

@@ -9,11 +9,24 @@ use crate::sites::{BUCKET, Running, Site, mirror};
 /// The name has `before`, then a version whose copy is held up, and then each of `after`. A size is a
 /// put, and `None` a delete. The held copy then arrives, from a mirror that can no longer mend anything.
 async fn late_copy_has_no_effect(before: Option<usize>, after: &[Option<usize>]) {
+    late_copy_meets(before, after, false).await;
+}
+
+/// The same, beside another mirror. If that `is_forgetful`, it learns nothing from the feed.
+async fn late_copy_meets(before: Option<usize>, after: &[Option<usize>], is_forgetful: bool) {
     let [east, west] = Site::pair();
     let change = async |size| {
         match size {
             Some(size) => east.put("a", size).await,
             None => east.delete("a").await,
+        }
+        if is_forgetful {
+            assert!(
+                mirror(&east.config(), &west.config(), BUCKET, "--forget")
+                    .status()
+                    .unwrap()
+                    .success()
+            );
         }
         east.mirror_once(&west, "--delete");
     };
@@ -56,6 +69,11 @@ async fn a_late_copy_does_not_bring_back_a_name_that_was_copied_and_deleted() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_copy_does_not_bring_back_a_name_that_was_deleted_before_any_copy() {
     late_copy_has_no_effect(None, &[None]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_copy_does_not_bring_back_a_name_that_a_comparison_has_found_at_neither_end() {
+    late_copy_meets(None, &[None], true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -28,10 +28,14 @@ impl Objects<'_> {
             buckets.current_record(&bucket, retry).await?;
         }
         Ok(match &values[1] {
-            Some(record) => Probed { object: Some(Object::decode(record)?.info), absent_since: 0 },
+            Some(record) => {
+                Probed { object: Some(Object::decode(record)?.info), ..Probed::default() }
+            }
             None => {
-                let absent_since = Tombstone::last_version(&values[2], &values[3], &guard)?;
-                Probed { object: None, absent_since }
+                let last = Tombstone::last_version(&values[2], &values[3], &guard)?;
+                let state = BucketState::decode_or_new(&values[0], &guard, bucket.has_feed)?;
+                let raised_by = state.expiry_fence;
+                Probed { object: None, absent_since: last.wrapping_add(raised_by), raised_by }
             }
         })
     }

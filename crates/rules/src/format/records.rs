@@ -533,7 +533,8 @@ pub struct BucketState {
     /// Of the settings that `versioning` was copied from.
     #[prost(uint64, tag = "7")]
     pub revision: u64,
-    /// Rises after each change of the bucket's expiry rules.
+    /// Rises after each change of the bucket's expiry rules, and on request. Each absent name's number has it
+    /// added (O-108).
     #[prost(uint64, tag = "8")]
     pub expiry_fence: u64,
 }

@@ -190,7 +190,9 @@ fn admit(view: &mut View<'_>, intent: &Intent) -> Result<ControlFlow<Reply, Stat
         return Err(Error::Superseded);
     }
     let is_disturbed = match absent_since(intent) {
-        Some(number) => absence::number(view, position)? != number,
+        Some(number) => {
+            absence::number(view, position)?.wrapping_add(bucket.expiry_fence) != number
+        }
         None => false,
     };
     Ok(Continue(State { bucket, record, progress, is_reserved, is_disturbed }))
