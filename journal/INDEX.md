@@ -536,6 +536,7 @@
 - [`admin revoke` succeeded for a word that was no token's id](bugs/revoke-succeeds-for-any-word.md).
 - [`rm -r --idempotency-key`, run again, deleted newer objects](bugs/rm-r-with-a-key-is-applied-again.md).
 - [A rotation replaced no key, or signed with the wrong one](bugs/rotation-replaces-no-key.md).
+- [A running mirror vouched for copies that had been deleted or replaced](bugs/running-mirror-misses-deletes-at-its-destination.md).
 - [A Rust reader ended cleanly after its error](bugs/rust-reader-ends-cleanly-after-an-error.md).
 - [A call with a short timeout spent all of it at a gateway that lacked a shard](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).
 - [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).

@@ -11,7 +11,7 @@ all that could have changed.
 
 **Fix.** A place has an id and a count of its saves. A recovery voids it, and the next comparison reads every copy that was
 brought back. `--once` always compares, and refuses an empty folder on its first run. A marker whose name would be empty is passed
-over. A mirror that keeps running still does not see a delete at its destination, which need not keep a feed.
+over. A mirror that keeps running [came to watch its destination](running-mirror-misses-deletes-at-its-destination.md) later.
 
 **Cost.** `--once` looks at every name, and the first comparison after a recovery reads the whole destination.
 

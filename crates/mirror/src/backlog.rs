@@ -19,6 +19,14 @@ pub(crate) struct Look {
     pub(crate) rivals: Rivals,
     in_feed: Option<Ticket>,
     in_list: Option<Ticket>,
+    in_dest_feed: Option<Ticket>,
+}
+
+impl Look {
+    /// Whether nothing calls for it but a change at the destination.
+    pub(crate) fn is_only_for_dest(&self) -> bool {
+        self.in_feed.or(self.in_list).is_none()
+    }
 }
 
 type Ticket = u64;
@@ -72,6 +80,7 @@ enum Comparison {
 
 pub(crate) struct Backlog {
     feed: Trail<Mark>,
+    dest_feed: Trail<Mark>,
     list: Trail<String>,
     comparison: Comparison,
     /// The names that are being looked at, each with the look that must follow.
@@ -82,6 +91,7 @@ impl Backlog {
     pub(crate) fn new(cursor: String, compared_to: Option<String>) -> Self {
         Self {
             feed: Trail::at(Mark { cursor, passed: None }),
+            dest_feed: Trail::at(Mark { cursor: String::new(), passed: None }),
             comparison: if compared_to.is_some() { Comparison::Listing } else { Comparison::Over },
             list: Trail::at(compared_to.unwrap_or_default()),
             busy: HashMap::new(),
@@ -90,6 +100,10 @@ impl Backlog {
 
     pub(crate) fn wants_changes(&self) -> bool {
         self.feed.open.len() < MAX_CHANGED
+    }
+
+    pub(crate) fn wants_dest_changes(&self) -> bool {
+        self.dest_mark().is_some() && self.dest_feed.open.len() < MAX_LISTED
     }
 
     pub(crate) fn wants_names(&self) -> bool {
@@ -111,7 +125,7 @@ impl Backlog {
         // A comparison copies versions of which the feed says nothing.
         let rivals = if self.compared_to().is_some() { Rivals::Any } else { Rivals::Only(version) };
         let in_feed = Some(self.feed.begin(Mark { cursor, passed: self.feed.head.passed }));
-        self.add(name, Look { size, rivals, in_feed, in_list: None })
+        self.add(name, Look { size, rivals, in_feed, in_list: None, in_dest_feed: None })
     }
 
     /// Notes the end of a page of changes. If that was the feed's end, it has `passed` a time.
@@ -119,10 +133,28 @@ impl Backlog {
         self.feed.head = Mark { cursor, passed: passed.or(self.feed.head.passed) };
     }
 
+    /// The same as [`Self::changed`], for a change at the destination.
+    pub(crate) fn dest_changed(&mut self, name: &str, cursor: String) -> Option<Look> {
+        let mark = Mark { cursor, passed: self.dest_feed.head.passed };
+        let in_dest_feed = Some(self.dest_feed.begin(mark));
+        self.add(
+            name,
+            Look { size: 0, rivals: Rivals::None, in_feed: None, in_list: None, in_dest_feed },
+        )
+    }
+
+    /// The same as [`Self::reached`], for the destination's feed.
+    pub(crate) fn dest_reached(&mut self, cursor: String, passed: Option<Instant>) {
+        self.dest_feed.head = Mark { cursor, passed: passed.or(self.dest_feed.head.passed) };
+    }
+
     /// The same as [`Self::changed`], for the lists' next name.
     pub(crate) fn listed(&mut self, name: &str, size: u64) -> Option<Look> {
         let in_list = Some(self.list.begin(name.into()));
-        self.add(name, Look { size, rivals: Rivals::None, in_feed: None, in_list })
+        self.add(
+            name,
+            Look { size, rivals: Rivals::None, in_feed: None, in_list, in_dest_feed: None },
+        )
     }
 
     pub(crate) fn listed_all(&mut self) {
@@ -145,6 +177,8 @@ impl Backlog {
                     // The earlier ticket holds the place for both.
                     self.feed.end(next.in_feed.and(new.in_feed));
                     self.list.end(next.in_list.and(new.in_list));
+                    self.dest_feed.end(next.in_dest_feed.and(new.in_dest_feed));
+                    next.in_dest_feed = next.in_dest_feed.or(new.in_dest_feed);
                     next.in_feed = next.in_feed.or(new.in_feed);
                     next.in_list = next.in_list.or(new.in_list);
                 }
@@ -158,6 +192,7 @@ impl Backlog {
     pub(crate) fn done(&mut self, name: &str, look: Look) -> Option<Look> {
         self.feed.end(look.in_feed);
         self.list.end(look.in_list);
+        self.dest_feed.end(look.in_dest_feed);
         let next = self.busy.get_mut(name)?.take();
         if next.is_none() {
             self.busy.remove(name);
@@ -168,6 +203,11 @@ impl Backlog {
     /// Every change before this has been dealt with.
     pub(crate) fn mark(&self) -> &Mark {
         self.feed.tail()
+    }
+
+    /// The same for the destination's feed, if that is followed.
+    pub(crate) fn dest_mark(&self) -> Option<&Mark> {
+        Some(self.dest_feed.tail()).filter(|it| !it.cursor.is_empty())
     }
 
     pub(crate) fn compared_to(&self) -> Option<&String> {

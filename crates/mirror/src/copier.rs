@@ -4,11 +4,12 @@
 //! not changed since. So of two writes that succeed, the later one has read the source later.
 
 use keelhaul_client::{
-    Client, CompleteOptions, Condition, DeleteOptions, ErrorKind, Metadata, ObjectInfo,
+    ChangeKind, Client, CompleteOptions, Condition, DeleteOptions, ErrorKind, Metadata, ObjectInfo,
     ObjectSource, PutOptions, SetOptions, Tag,
 };
 use keelhaul_model::limits::SMALL_BYTES;
 
+use crate::echoes::Echoes;
 use crate::error::{Error, Result};
 use crate::lanes::{LARGE_BYTES, Lanes};
 use crate::mark::{End, Marks, labels};
@@ -31,6 +32,7 @@ pub(crate) struct Copier {
     pub(crate) route: Route,
     pub(crate) metrics: Metrics,
     pub(crate) lanes: Lanes,
+    pub(crate) echoes: Echoes,
     pub(crate) source_origin: u64,
     pub(crate) dest_origin: u64,
     /// As in the place.
@@ -75,8 +77,7 @@ impl Copier {
     /// Gives `name` a state that the source has had since this call. `size` is what it is likely to have.
     pub(crate) async fn update(&self, name: &str, size: u64, rivals: Rivals) -> Result<()> {
         let _turn = self.lanes.enter(size).await;
-        let pair =
-            Pair { from: self.route.source.full_name(name), to: self.route.dest.full_name(name) };
+        let pair = self.pair(name);
         // A folder's own marker has no name at the top of a bucket.
         if pair.to.is_empty() {
             return Ok(());
@@ -88,6 +89,18 @@ impl Copier {
                 result => return result,
             }
         }
+    }
+
+    /// The same, after a change at the destination. A name that the source lacks is none of its writes.
+    pub(crate) async fn restore(&self, name: &str) -> Result<()> {
+        let turn = self.lanes.enter(0).await;
+        let Some(wanted) = Box::pin(self.head(&self.pair(name))).await? else { return Ok(()) };
+        drop(turn);
+        self.update(name, wanted.size, Rivals::None).await
+    }
+
+    fn pair(&self, name: &str) -> Pair {
+        Pair { from: self.route.source.full_name(name), to: self.route.dest.full_name(name) }
     }
 
     async fn attempt(&self, pair: &Pair, size: u64, rivals: Rivals) -> Result<()> {
@@ -200,6 +213,7 @@ impl Copier {
 
     async fn delete(&self, pair: &Pair, seen: Seen) -> Result<()> {
         let options = DeleteOptions { condition: Some(seen.unchanged), ..DeleteOptions::default() };
+        self.echoes.expect(&pair.to, ChangeKind::Delete, seen.last);
         let deleted = self.dest.delete(&self.route.dest.bucket, &pair.to, options).await;
         self.metrics.deleted.inc_by(deleted.map_err(Error::Dest)?.is_some().into());
         Ok(())
@@ -220,6 +234,7 @@ impl Copier {
         let body = body.with_tag(tag);
         let options =
             PutOptions { condition: Some(seen.unchanged), metadata, ..PutOptions::default() };
+        self.echoes.expect(&pair.to, ChangeKind::Put, seen.last + 1);
         let written = self.dest.put(&self.route.dest.bucket, &pair.to, body, options).await;
         written.map(drop).map_err(Error::Dest)
     }

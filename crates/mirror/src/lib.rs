@@ -7,6 +7,7 @@
 mod backlog;
 mod config;
 mod copier;
+mod echoes;
 mod error;
 mod lanes;
 mod mark;

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::copier::Copier;
+use crate::echoes::Echoes;
 use crate::error::{Error, Result};
 use crate::lanes::Lanes;
 use crate::metrics::Metrics;
@@ -106,6 +107,7 @@ impl Mirror {
                 route: self.route.clone(),
                 metrics: self.metrics.clone(),
                 lanes: Lanes::new(self.source.connections().min(self.dest.connections())),
+                echoes: Echoes::default(),
                 source_origin: place.source_origin,
                 dest_origin: place.dest_origin,
                 adopted_ms: place.adopted_ms(),
@@ -123,10 +125,13 @@ impl Mirror {
                 }
             };
             let has_caught_up = tokio::select! {
-                result = session.run(&self.place, goal) => result.map(|()| true)?,
-                result = keep_saving => result.map(|()| false)?,
+                result = session.run(&self.place, goal) => result?,
+                result = keep_saving => {
+                    result?;
+                    continue;
+                }
             };
-            if has_caught_up && self.save().await? {
+            if self.save().await? && has_caught_up {
                 return Ok(());
             }
         }

@@ -16,19 +16,19 @@ const FEED_WAIT: Duration = Duration::from_millis(250);
 /// Names within a folder, in order, each with its size.
 pub(crate) type Names = BoxStream<'static, Result<(String, u64)>>;
 
-/// The pages after `cursor`, each with the time at which it was asked for.
+/// The pages after `cursor`, each with the time at which it was asked for. It goes on after an error.
 pub(crate) fn feed(
     client: Client,
     folder: Folder,
     cursor: String,
 ) -> BoxStream<'static, keelhaul_client::Result<(ChangePage, Instant)>> {
     let next = |(client, folder, cursor): (Client, Folder, String)| async move {
-        let (from, asked) = (WatchFrom::Cursor(cursor), Instant::now());
-        let page = client.changes(&folder.bucket, &folder.prefix, &from, FEED_WAIT).await?;
-        let cursor = page.cursor.clone();
-        Ok(Some(((page, asked), (client, folder, cursor))))
+        let (from, asked) = (WatchFrom::Cursor(cursor.clone()), Instant::now());
+        let page = client.changes(&folder.bucket, &folder.prefix, &from, FEED_WAIT).await;
+        let cursor = page.as_ref().map_or(cursor, |it| it.cursor.clone());
+        Some((page.map(|it| (it, asked)), (client, folder, cursor)))
     };
-    stream::try_unfold((client, folder, cursor), next).boxed()
+    stream::unfold((client, folder, cursor), next).boxed()
 }
 
 /// The names after `after` that a full comparison looks at.

@@ -14,6 +14,10 @@ use crate::route::{Folder, Part, Route};
 /// A document has 7 KiB, and a cursor may take 6. To go on from the start of a name skips nothing.
 const MAX_NAME_BYTES: usize = 512;
 
+/// A place that would pass either does without the destination's cursor, so the next run compares.
+const MAX_BYTES: usize = 6 << 10;
+const MAX_BYTES_OF_ALL_PARTS: usize = 40 << 10;
+
 /// The places that a destination has.
 pub(crate) struct Saved {
     pub(crate) own: Option<Place>,
@@ -48,7 +52,7 @@ fn overlaps(route: &Route, other: &str) -> Option<bool> {
 
 /// For a place that vouches for nothing, and so may replace any other.
 pub(crate) async fn begin(dest: &Client, route: &Route, place: Place) -> Result<()> {
-    store(dest, route, |_| encode(place.clone())).await
+    store(dest, route, |_| encode(route, place.clone())).await
 }
 
 /// Saves it and gives its new count of saves, unless the place that it follows from has gone. So may the
@@ -60,10 +64,10 @@ pub(crate) async fn advance(dest: &Client, route: &Route, place: &Place) -> Resu
         match decode(&content).filter(|it| it.id == place.id) {
             Some(Place { saves, .. }) if saves >= place.saves => {
                 counted.store(saves + 1, Relaxed);
-                encode(Place { saves: saves + 1, ..place.clone() })
+                encode(route, Place { saves: saves + 1, ..place.clone() })
             }
             // Or its count would rise again, and another mirror would not notice.
-            Some(older) => encode(Place { id: rand::random(), ..older }),
+            Some(older) => encode(route, Place { id: rand::random(), ..older }),
             None => content,
         }
     };
@@ -75,9 +79,12 @@ fn decode(content: &[u8]) -> Option<Place> {
     Place::decode(content).ok().filter(|it| !it.cursor.is_empty())
 }
 
-fn encode(mut place: Place) -> Vec<u8> {
+fn encode(route: &Route, mut place: Place) -> Vec<u8> {
     if let Some(name) = &mut place.compared_to {
         name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+    }
+    if place.encoded_len() > MAX_BYTES.min(route.part.share_of(MAX_BYTES_OF_ALL_PARTS)) {
+        place.dest_cursor.clear();
     }
     place.encode_to_vec()
 }

@@ -88,6 +88,10 @@ impl Part {
         self.of != other.of || self.number == other.number
     }
 
+    pub(crate) fn share_of(self, bytes: usize) -> usize {
+        bytes / self.of as usize
+    }
+
     /// Saved places depend on this, so it must never change.
     pub(crate) fn has(self, name: &str) -> bool {
         crc32c(name.as_bytes()) % self.of == self.number - 1

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_client::{ChangeKind, ChangePage};
+use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
 use tokio::sync::watch;
@@ -43,19 +44,23 @@ struct Job {
 
 impl Session {
     pub(crate) fn new(copier: Arc<Copier>, place: &Place, max_failures: u32) -> Self {
-        let backlog = Backlog::new(place.cursor.clone(), place.compared_to.clone());
+        let mut backlog = Backlog::new(place.cursor.clone(), place.compared_to.clone());
+        backlog.dest_reached(place.dest_cursor.clone(), None);
         Self { copier, backlog, jobs: JoinSet::new(), max_failures, warned: None }
     }
 
-    /// Keeps `place` up to date. It returns once every write from before `goal` has been dealt with.
+    /// Keeps `place` up to date. It gives true once every write from before `goal` has been dealt with, and
+    /// false if it has lost track of the destination.
     pub(crate) async fn run(
         mut self,
         place: &watch::Sender<Place>,
         goal: Option<Instant>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let Copier { source, dest, route, .. } = &*self.copier.clone();
         let mut feed =
             names::feed(source.clone(), route.source.clone(), self.backlog.mark().cursor.clone());
+        let dest_cursor = place.borrow().dest_cursor.clone();
+        let mut dest_feed = names::feed(dest.clone(), route.dest.clone(), dest_cursor);
         let mut names =
             names::all(source, dest, route, self.backlog.compared_to().map_or("", |it| it));
         let mut reviews = interval(REVIEW_EVERY);
@@ -66,6 +71,15 @@ impl Session {
                     let (page, asked) = page.map_err(Error::of_feed)?;
                     self.take_page(page, asked);
                 }
+                Some(page) = dest_feed.next(), if self.backlog.wants_dest_changes() => match page {
+                    Ok((page, asked)) => self.take_dest_page(page, asked),
+                    Err(error) if error.is_lasting() => {
+                        place.send_modify(|place| place.dest_cursor.clear());
+                        return Ok(false);
+                    }
+                    // One shard may be down, and the others still take copies.
+                    Err(error) => tracing::warn!(%error, "cannot read the destination's feed"),
+                },
                 name = names.try_next(), if self.backlog.wants_names() => self.take_name(name?),
                 Some(ended) = self.jobs.join_next() => {
                     let (job, result) = ended.unwrap_or_else(|it| resume_unwind(it.into_panic()));
@@ -74,7 +88,7 @@ impl Session {
                 _ = reviews.tick() => {
                     let passed = self.review(place);
                     if goal.is_some() && passed >= goal {
-                        return Ok(());
+                        return Ok(true);
                     }
                 }
             }
@@ -96,6 +110,21 @@ impl Session {
         self.backlog.reached(cursor, (!more).then_some(asked));
     }
 
+    fn take_dest_page(&mut self, ChangePage { changes, cursor, more }: ChangePage, asked: Instant) {
+        let Copier { route, echoes, .. } = &*self.copier.clone();
+        for change in changes {
+            if let Some(name) = change.name.strip_prefix(&route.dest.prefix)
+                && route.part.has(name)
+                && (1..=MAX_NAME_BYTES).contains(&(route.source.prefix.len() + name.len()))
+                && !echoes.take(&change.name, change.kind(), change.version)
+                && let Some(look) = self.backlog.dest_changed(name, change.cursor)
+            {
+                self.begin(Job { name: name.into(), look, failures: 0 });
+            }
+        }
+        self.backlog.dest_reached(cursor, (!more).then_some(asked));
+    }
+
     fn take_name(&mut self, next: Option<(String, u64)>) {
         let Some((name, size)) = next else { return self.backlog.listed_all() };
         if self.copier.route.part.has(&name)
@@ -111,7 +140,10 @@ impl Session {
             if job.failures > 0 {
                 sleep(Duration::from_secs(job.failures.into()).min(MAX_PAUSE)).await;
             }
-            let result = copier.update(&job.name, job.look.size, job.look.rivals).await;
+            let result = match job.look.is_only_for_dest() {
+                true => copier.restore(&job.name).await,
+                false => copier.update(&job.name, job.look.size, job.look.rivals).await,
+            };
             (job, result)
         });
     }
@@ -143,11 +175,14 @@ impl Session {
         self.backlog.review(Instant::now());
         self.copier.metrics.pending.set(self.backlog.names() as i64);
         let (mark, compared_to) = (self.backlog.mark(), self.backlog.compared_to());
-        let passed = mark.passed.filter(|_| compared_to.is_none());
+        let dest_mark = self.backlog.dest_mark();
+        let passed =
+            mark.passed.min(dest_mark.unwrap_or(mark).passed).filter(|_| compared_to.is_none());
         let passed_ms =
             passed.map(|it| now_ms().saturating_sub(it.elapsed().as_millis() as u64 + 1));
         place.send_modify(|place| {
             place.cursor.clone_from(&mark.cursor);
+            dest_mark.inspect(|it| place.dest_cursor.clone_from(&it.cursor));
             place.compared_to = compared_to.cloned();
             if passed_ms.is_some() {
                 (place.complete_ms, place.read_origin) = (passed_ms, place.dest_origin);

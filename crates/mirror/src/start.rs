@@ -10,7 +10,7 @@ use keelhaul_model::now_ms;
 use crate::error::{Error, Result};
 use crate::names;
 use crate::place::{self, Saved};
-use crate::route::Route;
+use crate::route::{Folder, Route};
 
 /// For so long a mirror goes on copying between two saves of its place.
 const LAST_COPIES_MS: u64 = 2500;
@@ -69,21 +69,22 @@ impl Start<'_> {
                     (reason, place.cursor) = ("the cursor has expired", cursor);
                 } else if lacks_deletes {
                     (reason, place.cursor) = ("earlier deletes were not copied", cursor);
-                } else if self.is_once {
-                    reason = "the feed says nothing of the destination";
+                } else if self.is_once || place.dest_cursor.is_empty() {
+                    reason = "anything may have changed at the destination";
                 } else {
                     tracing::info!(%source, %dest, "going on from the saved place");
                     return Ok(Some(place));
                 }
                 place.compared_to = compared_to;
-                self.prepare_comparison(lacks_deletes || place.complete_ms.is_none(), reason)
+                place.dest_cursor = self
+                    .prepare_comparison(lacks_deletes || place.complete_ms.is_none(), reason)
                     .await?;
                 let saves = place::advance(self.dest, self.route, &place).await?;
                 return Ok(saves.map(|saves| Place { saves, ..place }));
             }
             reason = "the destination has been recovered";
         }
-        self.prepare_comparison(true, reason).await?;
+        place.dest_cursor = self.prepare_comparison(true, reason).await?;
         // Whoever takes over must read the changes to what this mirror is about to copy.
         place::begin(self.dest, self.route, place.clone()).await?;
         Ok(Some(place))
@@ -103,12 +104,13 @@ impl Start<'_> {
     }
 
     async fn cursor_after(&self, from: WatchFrom) -> keelhaul_client::Result<String> {
-        let folder = &self.route.source;
-        Ok(self.source.changes(&folder.bucket, &folder.prefix, &from, Duration::ZERO).await?.cursor)
+        cursor_in(self.source, &self.route.source, from).await
     }
 
+    /// Gives the cursor from which to follow the destination.
+    ///
     /// A source that is empty before the first copy, or the first with deletes, has probably been misnamed.
-    async fn prepare_comparison(&self, is_first: bool, reason: &str) -> Result<()> {
+    async fn prepare_comparison(&self, is_first: bool, reason: &str) -> Result<String> {
         let Route { source, dest, deletes, .. } = self.route;
         if is_first
             && names::list(self.source, source, "", Error::Source).try_next().await?.is_none()
@@ -125,6 +127,22 @@ impl Start<'_> {
         }
         tracing::info!(%source, %dest, reason, "comparing every name");
         // A comparison cannot fence the names that neither side has, and another mirror may yet write one.
-        self.dest.raise_absences(&dest.bucket).await.map_err(Error::Dest)
+        self.dest.raise_absences(&dest.bucket).await.map_err(Error::Dest)?;
+        loop {
+            match cursor_in(self.dest, dest, WatchFrom::Now).await {
+                Err(error) if error.kind() != ErrorKind::NoFeed => return Err(Error::Dest(error)),
+                Err(_) if self.is_once => return Ok(String::new()),
+                Err(_) => self.dest.add_feed(&dest.bucket).await.map_err(Error::Dest)?,
+                Ok(cursor) => return Ok(cursor),
+            }
+        }
     }
+}
+
+async fn cursor_in(
+    client: &Client,
+    folder: &Folder,
+    from: WatchFrom,
+) -> keelhaul_client::Result<String> {
+    Ok(client.changes(&folder.bucket, &folder.prefix, &from, Duration::ZERO).await?.cursor)
 }

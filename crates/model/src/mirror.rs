@@ -44,6 +44,9 @@ pub struct Place {
     /// The `dest_origin` under which a comparison has read every copy that a recovery had brought back.
     #[prost(uint64, tag = "11")]
     pub read_origin: u64,
+    /// Like `cursor`, in the destination's own feed. If it is empty, anything may have changed there.
+    #[prost(string, tag = "12")]
+    pub dest_cursor: String,
 }
 
 impl Place {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use keelhaul_client::{ErrorKind, WatchFrom};
 use keelhaul_lab::{Cluster, KIB, eventually, keelhaul};
 use keelhaul_model::mirror::{Place, Report};
+use keelhaul_model::now_ms;
 use prost::Message;
 use rustix::process::Signal;
 
@@ -261,4 +262,47 @@ async fn what_others_make_of_copies_is_not_taken_for_a_copy() {
         assert_eq!(west.contents(BUCKET).await, confirmed);
         west.delete("film").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_deleted_at_the_destination_is_sent_again_though_the_mirror_was_stopped_then() {
+    let forgetful = || Cluster::builder().set("keeper.feed_retention=2s").serve();
+    let [east, west] = Site::several([single, forgetful]);
+    west.run("rb kh://masters");
+    west.run("mb kh://masters");
+    east.put("film", 1).await;
+    let start = || Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
+    let running = start();
+    eventually("the first copy has ended", async || is_vouched_for(&west).await).await;
+    west.delete("film").await;
+    east.await_equal(&west).await;
+
+    drop(running);
+    west.delete("film").await;
+    let changes = async || west.client.changes(BUCKET, "", &WatchFrom::Start, Duration::ZERO).await;
+    eventually("the feed has lost that", async || changes().await.unwrap().changes.is_empty())
+        .await;
+    let _running = start();
+    east.await_equal(&west).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_mirror_vouches_beside_others_names_but_not_for_a_copy_that_they_have_replaced() {
+    let [east, west] = Site::pair();
+    east.put("film", 1).await;
+    let _running = Running::start(mirror(&east.config(), &west.config(), BUCKET, "--delete"));
+    eventually("the first copy has ended", async || is_vouched_for(&west).await).await;
+    let place = async || {
+        let documents = west.client.bucket_settings(BUCKET).await.unwrap().documents;
+        Place::decode(&documents.into_values().next().unwrap()[..]).unwrap()
+    };
+    west.put("notes", 2).await;
+    let written_ms = now_ms();
+    eventually("it goes on", async || place().await.complete_ms() > written_ms).await;
+
+    west.put("film", 2).await;
+    let (written_ms, saves) = (now_ms(), place().await.saves);
+    eventually("it has saved its place", async || place().await.saves > saves + 2).await;
+    assert!(place().await.complete_ms() <= written_ms);
+    assert!(west.contents(BUCKET).await.into_values().map(|it| it.0).eq([2, 2]));
 }

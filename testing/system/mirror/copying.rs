@@ -60,9 +60,11 @@ async fn parts_share_the_names_and_each_keeps_its_place() {
     east.mirror_once(&west, "--part 2/2 --delete");
     assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
 
-    west.delete(&first[0]).await;
+    east.delete(&first[0]).await;
+    east.mirror_once(&west, "--part 1/2 --delete");
+    west.put(&first[0], 1).await;
     east.put(&first[1], 100).await;
-    // Only a comparison would notice that delete, so this one has gone on from its place.
+    // A comparison would never get past that foreign name, so this one has gone on from its place.
     let (began_ms, options) = (keelhaul_model::now_ms(), "--part 1/2 --delete");
     let running = Running::start(mirror(&east.config(), &west.config(), BUCKET, options));
     eventually("it has caught up", async || {
@@ -73,10 +75,12 @@ async fn parts_share_the_names_and_each_keeps_its_place() {
     })
     .await;
     drop(running);
-    let mut expected = east.contents(BUCKET).await;
-    expected.remove(&first[0]);
-    assert_eq!(west.contents(BUCKET).await, expected);
+    let mut found = west.contents(BUCKET).await;
+    found.remove(&first[0]).unwrap();
+    assert_eq!(found, east.contents(BUCKET).await);
 
+    west.delete(&first[0]).await;
+    west.delete(&first[1]).await;
     east.mirror_once(&west, "--part 1/2 --delete");
     assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
     assert_eq!(west.run("bucket show kh://masters").matches(", part ").count(), 2);
