@@ -336,6 +336,7 @@
 
 ### In the catalog
 
+- [A backup forgot the key of a put whose object changed meanwhile](bugs/backup-forgets-the-key-of-a-changing-object.md).
 - [One member's bad sector stopped the shard's clock](bugs/bad-sector-stops-the-shards-clock.md).
 - [A gateway that was cut off confirmed puts into a bucket that an override had lost](bugs/cut-off-gateway-writes-to-a-lost-bucket.md).
 - [An override forgot a new shard, or the move of a range](bugs/cut-off-gateway-writes-to-a-lost-shard.md).

@@ -10,7 +10,7 @@ was dated ahead.
 
 **Fix.** Both have deleted buckets, and every new range is told that those are closed. A backup copies the receipts of chosen
 keys, before the objects. A restore also refuses the dates of all keys in its salvage. A put whose object is tagged or replaced
-while the backup runs can still be forgotten.
+while the backup runs [took a further fix](backup-forgets-the-key-of-a-changing-object.md).
 
 **Cost.** A backup grows by the receipts of a day's chosen keys.
 

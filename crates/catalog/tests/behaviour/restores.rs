@@ -152,3 +152,27 @@ async fn o_73_no_clock_lets_a_key_or_an_upload_from_before_a_restore_take_effect
     assert!(upload.finish().await.is_err());
     assert_eq!(fresh.version("a").await, Some(later.version));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_remembers_the_key_of_a_put_that_is_replaced_while_it_runs() {
+    let world = World::start().await;
+    let (gateway, copier) = (world.gateway(), world.gateway());
+    let first = gateway.put("a", key("job"), "first").await.unwrap();
+    let mut before_receipts = copier.tap.pause_at_scan_of(b'r');
+    let backup = tokio::spawn({
+        let copier = copier.clone();
+        async move {
+            let mut backup = Vec::new();
+            copier.back_up(&mut backup).await.map(|_| backup).unwrap()
+        }
+    });
+    before_receipts.reached().await;
+    let mut before_objects = copier.tap.pause_at_scan_of(b'o');
+    before_receipts.wake();
+    before_objects.reached().await;
+    gateway.put("a", new_key(), "newer").await.unwrap();
+    before_objects.wake();
+
+    let (fresh, _) = world.restore(backup.await.unwrap()).await;
+    assert_eq!(fresh.put("a", key("job"), "first").await.unwrap(), first);
+}

@@ -29,7 +29,7 @@ pub use self::salvage::Salvage;
 use self::versions::VersionRows;
 use super::history::History;
 use super::router::{Bounds, Router, Scan};
-use crate::format::keys::{MAP, Space};
+use crate::format::keys::{MAP, NamePosition, Space};
 use crate::format::records::{Kept, Receipt, Record};
 use crate::{Error, Referrer, format};
 
@@ -97,18 +97,24 @@ async fn copy_receipts(
     router: &Router,
     writer: &mut Writer<impl Write>,
 ) -> Result<(), BackupError> {
-    each_row(router, Space::Receipt, |scan, key, value| {
-        let receipt: Receipt = format::decode(&value)?;
+    let mut add = |scan: &Scan, key, receipt: Receipt| {
         if receipt.key_date().is_none() && receipt.multipart.is_none() {
-            writer.add(Row {
-                key,
-                value,
-                age_ms: scan.age(receipt.stamp_ms).as_millis() as u64,
-            })?;
+            let age_ms = scan.age(receipt.stamp_ms).as_millis() as u64;
+            writer.add(Row { key, value: format::encode(&receipt), age_ms })?;
         }
         Ok(())
+    };
+    // A put's receipt moves from its record to a row of its own, and never back. So this order misses none.
+    each_row(router, Space::Object, |scan, key, value| {
+        let record: Record = format::decode(&value)?;
+        match Some(record.receipt()).filter(|it| !record.key.is_empty() && !scan.guard.covers(it)) {
+            Some(it) => add(scan, NamePosition::within(&key.slice(1..)).receipt(&record.key), it),
+            None => Ok(()),
+        }
     })
-    .await
+    .await?;
+    each_row(router, Space::Receipt, |scan, key, value| add(scan, key, format::decode(&value)?))
+        .await
 }
 
 /// Gives `take` each key and value.
