@@ -475,6 +475,7 @@
 - [An fsspec transaction saved some writes at once, and others over them](bugs/fsspec-transaction-saves-some-writes-at-once.md).
 - [An fsspec write went on after its call had ended](bugs/fsspec-write-outlasts-its-call.md).
 - [One call of `get_ranges` gave bytes of two versions](bugs/get-ranges-mixes-two-versions.md).
+- [Giving up a dead node also gave up what other nodes' true disks had](bugs/give-up-covers-old-copies-of-other-disks.md).
 - [The Go CDK's `Open` took an error for an absence](bugs/go-cdk-open-takes-an-error-for-an-absence.md).
 - [The Go CDK's `Open` took an object for the folder of its name](bugs/go-cdk-open-takes-an-object-for-a-folder.md).
 - [One Go CDK reader gave bytes of two versions](bugs/go-cdk-reader-mixes-two-versions.md).

@@ -14,7 +14,7 @@ node whose disk's id changes counts as left out.
 
 A test of that fix got round it in three ways. It changed the port and then changed it back, so the ledger now has the folder
 of each address. It moved two members at once, so `apply` now waits for those that it has moved. And it gave up a sound node while others ran on
-old copies of their disks, so a node that stays with its disk now waives nothing. One that is really gone still covers such a loss.
+old copies of their disks, so a node that stays with its disk now waives nothing. One that is really gone [took a further fix](give-up-covers-old-copies-of-other-disks.md).
 
 **Cost.** To mount a disk elsewhere, its node needs another port. With `--new-catalog` the refusal is only a warning, since that
 is also how a cluster that has never run is corrected.

@@ -48,6 +48,8 @@ pub struct Applied {
     /// So many chunks may be lost or unreachable at the end.
     may_miss: u64,
     gives_up: bool,
+    /// All that `--give-up` has named.
+    named: Vec<String>,
     /// The names of the members that it has moved, by their new addresses.
     new_members: BTreeMap<String, String>,
     dir: PathBuf,
@@ -62,7 +64,7 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
         confirm(&narrowing)?;
     }
     let mut json = serde_json::to_value(&roster)?;
-    let (told, mut gives_up) = (dir.join(TOLD), false);
+    let (told, mut gives_up, mut named) = (dir.join(TOLD), false, Vec::new());
     let may_miss = match losses {
         Losses::None => 0,
         Losses::Known => missing(&before),
@@ -78,6 +80,7 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
                     "there is no node {name:?} among the storage nodes, and no other can be given up"
                 );
             }
+            named = names.to_vec();
             let gone = note_gone(dir, names, (&before, &roster))?;
             gives_up = names.is_empty() || !gone.is_empty();
             json[Roster::GIVE_UP] = gone.into();
@@ -92,7 +95,14 @@ pub async fn apply(client: &Client, dir: &Path, losses: Losses<'_>) -> anyhow::R
     new_members.retain(|address, _| {
         of_old_shards.contains(&address) && before.nodes.iter().all(|node| node.address != *address)
     });
-    Ok(Applied { revision: roster.revision, may_miss, gives_up, new_members, dir: dir.to_owned() })
+    Ok(Applied {
+        revision: roster.revision,
+        may_miss,
+        gives_up,
+        named,
+        new_members,
+        dir: dir.to_owned(),
+    })
 }
 
 /// Those of `names` whose disks the cluster lacks, or is to do without. No other can account for a loss.
@@ -205,6 +215,9 @@ impl Applied {
             "{missing} chunks cannot be found, of {} and any others that `admin status` lists",
             objects.join(", ")
         );
+        let mut others = report.left_out.clone();
+        others.retain(|name| !self.named.contains(name));
+        others.sort();
         match (self.gives_up, missing > may_miss) {
             (false, true) => bail!(
                 "keep every disk: {loss}. Put the disks that storage nodes had before back under their \
@@ -214,10 +227,12 @@ impl Applied {
                 "keep every disk: {loss}. That is more than the {may_miss} that were reported before. \
                  To lose them all the same, run this again"
             ),
-            (true, false) if !report.left_out.is_empty() => bail!(
+            (true, false) if !others.is_empty() => bail!(
                 "keep every disk: {loss}. They may be on the disks of {}, which were left out and not \
-                 given up. Put those back under their names, or name them too with `apply --give-up`",
-                report.left_out.join(", ")
+                 given up, or have restarted and may be on old copies. Put their latest disks back under \
+                 their names. If there are no others, name them too: `apply --give-up {}`",
+                others.join(", "),
+                others.join(",")
             ),
             (_, false) => eprintln!("warning: {loss}"),
         }

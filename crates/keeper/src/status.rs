@@ -58,7 +58,7 @@ pub struct Report {
     pub changes: Vec<String>,
     /// Why those changes cannot end without losing data, or without an operator.
     pub obstacles: Vec<String>,
-    /// The storage nodes that were drained or removed, and whose disks may have what is missing. No
+    /// The storage nodes that were drained, removed or restarted, and whose disks may have what is missing. No
     /// operator has given them up, and no audit has found every chunk without them.
     pub left_out: Vec<String>,
     /// Something has happened that could have lost chunks, and `lost_chunks` does not yet cover it.

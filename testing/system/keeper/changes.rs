@@ -353,6 +353,14 @@ fn p1_b_giving_up_a_sound_node_does_not_cover_what_old_copies_of_other_disks_lac
     cluster.wait_status("some are lost", |it| it["lost_chunks"].as_u64() > Some(0));
     let said = change(&cluster, "apply", &["--give-up=storage-3"]).unwrap_err();
     assert!(said.contains("keep every disk"), "{said}");
+
+    // Nor does it once that node is gone.
+    cluster.kill("storage-3");
+    edit_nodes(&cluster, |nodes| nodes.retain(|node| !is_among(node, &["storage-3"])));
+    let [_, said] =
+        [(); 2].map(|()| change(&cluster, "apply", &["--give-up=storage-3"]).unwrap_err());
+    assert!(said.contains(&format!("--give-up {}`", OLD.join(","))), "{said}");
+    change(&cluster, "apply", &["--give-up=storage-3", "--give-up", &OLD.join(",")]).unwrap();
 }
 
 #[test]

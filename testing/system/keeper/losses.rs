@@ -100,8 +100,8 @@ fn p1_h_objects_lost_to_a_wiped_disk_and_a_removed_node_are_named() {
     cluster.run(&["cluster", "add", dir, "storage", "--no-wait"]);
     let remove = ["cluster", "remove", dir, "storage-2", "--give-up"];
     let said = String::from_utf8(cluster.command().args(remove).output().unwrap().stderr).unwrap();
-    assert!(said.contains("on the disks of storage-1"), "{said}");
-    cluster.run(&["cluster", "apply", dir, "--give-up=storage-1"]);
+    assert!(said.contains("on the disks of storage-0, storage-1,"), "{said}");
+    cluster.run(&["cluster", "apply", dir, "--give-up=storage-0,storage-1"]);
     cluster.run(&remove);
     wait_lost(&cluster, numbered("lost", 200));
 }

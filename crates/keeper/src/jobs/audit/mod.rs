@@ -96,6 +96,7 @@ impl Job for Audit {
                 removed
                     .iter()
                     .for_each(|node| _ = next.keeper.audited_incarnations.remove(&node.0));
+                suspect_restarted_nodes(next, &incarnations);
                 next.keeper.audited_incarnations.extend(&incarnations);
             }
             next.keeper.unaudited_gateways.clone_from(&pass.unaudited_gateways);
@@ -207,6 +208,20 @@ fn incarnations(map: &ClusterMap, survey: &Survey) -> BTreeMap<u32, u64> {
         (node.id.0, now.or(map.keeper.audited_incarnations.get(&node.id.0).copied()).unwrap_or(0))
     };
     map.storage_nodes.iter().map(incarnation).collect()
+}
+
+/// A node that has restarted may run on an old copy of its disk, and the true one may have what is missing.
+fn suspect_restarted_nodes(map: &mut ClusterMap, incarnations: &BTreeMap<u32, u64>) {
+    let state = &mut map.keeper;
+    for StorageNode { id, name, .. } in &map.topology.storage_nodes {
+        let before = state.audited_incarnations.get(&id.0).filter(|it| **it != 0);
+        if state.lost_chunks + state.unreachable_chunks > 0
+            && before.zip(incarnations.get(&id.0)).is_some_and(|(before, now)| before != now)
+            && !state.left_out.contains(name)
+        {
+            state.left_out.push(name.clone());
+        }
+    }
 }
 
 /// Tries until it succeeds. A pass is too long to begin again for one failure, and may not skip
