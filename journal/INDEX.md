@@ -497,6 +497,7 @@
 - [A mirror took others' writes for its own copies](bugs/mirror-takes-others-writes-for-copies.md).
 - [A mirror vouched for objects that its destination lacked, or could not read](bugs/mirror-vouches-for-what-is-not-there.md).
 - [A mirror's parts starved each other of their places](bugs/mirrors-parts-starve-each-other.md).
+- [A roster with mistyped keepers could not be undone](bugs/mistyped-keepers-cannot-be-undone.md).
 - [`mv` to a pipe removed its source](bugs/mv-into-a-pipe.md).
 - [`mv` of two objects kept only one, if one name in DEST was a link to the other](bugs/mv-lands-two-objects-on-one-file.md).
 - [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).

@@ -74,7 +74,17 @@ pub(crate) async fn apply(call: Call<'_>, request: AdminApply) -> Answer {
     if roster.is_empty() {
         return Err(Error::new(ErrorKind::Invalid, "there is no roster"));
     }
-    ask_any_keeper(call, &roster, |_| true).await.map(|_| Bytes::new())
+    ask_any_keeper(call, (&roster, &keepers_in(&roster)), |_| true).await.map(|_| Bytes::new())
+}
+
+/// The roster may be what mends the addresses that the map has for them.
+fn keepers_in(roster: &[u8]) -> Vec<Keeper> {
+    #[derive(Default, serde::Deserialize)]
+    struct Roster {
+        keepers: std::collections::BTreeMap<String, String>,
+    }
+    let Roster { keepers } = serde_json::from_slice(roster).unwrap_or_default();
+    keepers.into_iter().map(|(name, address)| Keeper { name, address }).collect()
 }
 
 pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
@@ -165,14 +175,14 @@ async fn best_report(call: Call<'_>) -> Result<Vec<u8>, Error> {
     tokio::select! {
         biased;
         never = read => never,
-        report = ask_any_keeper(call, &[], is_credible) => report,
+        report = ask_any_keeper(call, (&[], &[]), is_credible) => report,
     }
 }
 
-/// Gives the first answer that `is_credible`, or else the first of all.
+/// Gives the first answer that `is_credible`, or else the first of all. The map's keepers are asked before `others`.
 async fn ask_any_keeper(
     call: Call<'_>,
-    request: &[u8],
+    (request, others): (&[u8], &[Keeper]),
     is_credible: impl Fn(&[u8]) -> bool,
 ) -> Result<Vec<u8>, Error> {
     let (budget, _turn) = call.gateway.memory.for_a_keeper().await;
@@ -180,7 +190,7 @@ async fn ask_any_keeper(
     let dialer = Dialer { budget: budget.clone(), ..dialer };
     let map = call.gateway.maps.borrow().clone();
     let (mut reason, mut first) = ("no keeper answers".to_owned(), None);
-    for keeper in &map.keepers {
+    for keeper in map.keepers.iter().chain(others.iter().filter(|it| !map.keepers.contains(it))) {
         match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, request)).await {
             Ok(Ok(answer)) if is_credible(&answer) => return Ok(answer),
             Ok(Ok(answer)) => _ = first.get_or_insert(answer),

@@ -315,6 +315,26 @@ fn a_change_has_not_ended_while_a_new_node_has_never_answered() {
 }
 
 #[test]
+fn a_roster_with_wrong_addresses_for_all_keepers_can_be_undone() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let (dir, file) = (cluster.dir().to_str().unwrap(), cluster.dir().join("topology.toml"));
+    let right = fs::read(&file).unwrap();
+    let apply = || {
+        cluster.run(&["generate", file.to_str().unwrap(), dir]);
+        cluster.run(&["admin", "apply", dir, "--no-wait"]);
+    };
+    edit_nodes(&cluster, |nodes| {
+        let keepers = nodes.iter_mut().filter(|node| is_among(node, &["keeper-0", "keeper-1"]));
+        keepers.zip([3, 5]).for_each(|(node, port)| node["port"] = port.into());
+    });
+    apply();
+    cluster.wait_status("none is found", |it| it.to_string().contains("no keeper answers"));
+    fs::write(&file, right).unwrap();
+    apply();
+    cluster.wait_healthy();
+}
+
+#[test]
 fn p1_b_a_member_with_a_new_folder_is_waited_for_and_cannot_take_its_old_port_back() {
     let cluster = Cluster::builder().gateways(2).storage(3).start();
     let (dir, file) = (cluster.dir().to_str().unwrap(), cluster.dir().join("topology.toml"));
