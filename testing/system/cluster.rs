@@ -6,7 +6,9 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use keelhaul_lab::harness::Harness;
-use keelhaul_lab::{Builder, Cluster, files_under, first_panic, isolated, keelhaul, wait_until};
+use keelhaul_lab::{
+    Builder, Cluster, StartJob, files_under, first_panic, isolated, keelhaul, wait_until,
+};
 
 fn is_running(pid: i32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
@@ -86,8 +88,7 @@ fn p1_h_a_sound_cluster_is_healthy_as_soon_as_it_says_that_it_serves() {
 fn in_the_foreground_it_restarts_nodes_and_stops_them_on_ctrl_c() {
     let cluster = Cluster::builder().gateways(1).storage(3).start();
     let mut up = cluster.command();
-    let mut up =
-        up.args(["cluster", "up"]).arg(cluster.dir()).stdout(Stdio::null()).spawn().unwrap();
+    let mut up = up.args(["cluster", "up"]).arg(cluster.dir()).stdout(Stdio::null()).job();
     wait_until("it supervises", || cluster.dir().join("pid").exists());
 
     let first = cluster.node("gateway-0").pid;
@@ -334,7 +335,7 @@ fn p1_h_changes_that_are_made_at_once_take_turns_and_a_refused_one_leaves_no_tra
     let cluster = Cluster::builder().gateways(1).storage(7).start();
     let remove = |name| {
         let mut command = cluster.command();
-        command.args(["cluster", "remove"]).arg(cluster.dir()).arg(name).spawn().unwrap()
+        command.args(["cluster", "remove"]).arg(cluster.dir()).arg(name).job()
     };
     // The coded groups need six of the seven.
     let removals = ["storage-0", "storage-1", "storage-2"].map(remove);
@@ -453,7 +454,7 @@ fn three_machines() -> (Machines, impl Fn(&Machines, &[Edit])) {
 fn a_machine_that_restarts_its_nodes_follows_its_bundle() {
     let (machines, generate) = three_machines();
     generate(&machines, &[]);
-    let mut supervisor = machines.command("machine up bundles/m2 --create").spawn().unwrap();
+    let mut supervisor = machines.command("machine up bundles/m2 --create").job();
     wait_until("it supervises", || machines.0.path().join("bundles/m2/pid").exists());
     generate(&machines, &[("gateway-{0..1}", "gateway-0"), ("m{1..2}", "m1")]);
     machines.run("machine down bundles/m2 --removed --force");

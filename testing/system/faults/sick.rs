@@ -5,7 +5,7 @@ use std::fs;
 use std::time::Duration;
 
 use keelhaul_lab::harness::{has_problem, is_whole};
-use keelhaul_lab::{Cluster, Lab, Loss, random_bytes, wait_until};
+use keelhaul_lab::{Cluster, Lab, Loss, StartJob, random_bytes, wait_until};
 use serde_json::Value;
 
 pub(crate) const SICK: &str = "storage-0";
@@ -46,8 +46,7 @@ fn change(lab: &Lab, verb: &str, arguments: &[&str]) {
 /// Drains a node. The command would wait for ever, so this gives up in its place.
 pub(crate) fn drain(lab: &Lab, name: &str) {
     let mut command = lab.command();
-    let mut draining =
-        command.args(["cluster", "drain"]).arg(lab.dir()).arg(name).spawn().expect("keelhaul");
+    let mut draining = command.args(["cluster", "drain"]).arg(lab.dir()).arg(name).job();
     lab.wait_status("the drain has ended", |_| draining.try_wait().is_ok_and(|it| it.is_some()));
     assert!(draining.wait().is_ok_and(|status| status.success()), "the drain failed");
 }

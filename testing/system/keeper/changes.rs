@@ -4,8 +4,8 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use keelhaul_lab::Cluster;
 use keelhaul_lab::harness::Harness;
+use keelhaul_lab::{Cluster, StartJob};
 
 const OLD: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 
@@ -236,7 +236,7 @@ fn a_change_is_waited_for_though_a_request_for_the_status_times_out() {
     cluster.run(&["generate", &format!("{dir}/topology.toml"), dir]);
     let mut apply = cluster.command();
     apply.args(["admin", "apply", dir, "--timeout=10s"]).stderr(Stdio::piped());
-    let mut apply = apply.spawn().unwrap();
+    let mut apply = apply.job();
     let mut lines = BufReader::new(apply.stderr.take().unwrap()).lines().map(Result::unwrap);
     lines.find(|line| line.starts_with("waiting: ")).expect("it waits");
 
@@ -259,7 +259,7 @@ fn p1_b_a_removal_that_is_called_off_fails_and_deletes_nothing() {
     members.iter().for_each(|name| cluster.pause(name));
     let mut remove = cluster.command();
     remove.args(["cluster", "remove", dir, "shard-1"]).stderr(Stdio::piped());
-    let mut remove = remove.spawn().unwrap();
+    let mut remove = remove.job();
     let mut lines = BufReader::new(remove.stderr.take().unwrap()).lines().map(Result::unwrap);
     lines.find(|line| line.starts_with("waiting: ")).expect("it waits");
 
@@ -354,7 +354,7 @@ fn p1_b_a_member_with_a_new_folder_is_waited_for_and_cannot_take_its_old_port_ba
     assert!(generate(toml::toml! { data_dir = "new" port = 3 }));
     assert!(!generate(toml::toml! { data_dir = "new" }));
     let mut apply = cluster.command();
-    let mut apply = apply.args(["admin", "apply", dir]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut apply = apply.args(["admin", "apply", dir]).stderr(Stdio::piped()).job();
     let mut lines = BufReader::new(apply.stderr.take().unwrap()).lines().map(Result::unwrap);
     let waits = lines.any(|line| line.contains("catalog-0-2 has yet to catch up"));
     _ = (apply.kill(), apply.wait());

@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use keelhaul_lab::farm::Gated;
 use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
-use keelhaul_lab::{Cluster, KIB, random_bytes, wait_until};
+use keelhaul_lab::{Cluster, KIB, StartJob, random_bytes, wait_until};
 use serde_json::Value;
 
 #[test]
@@ -65,7 +65,7 @@ fn p1_c_chunks_that_were_open_when_their_groups_began_to_move_do_not_wait_for_th
     let fetched = || cluster.names("storage").iter().map(fetched).sum::<f64>();
     let before = fetched();
     let drain = ["cluster", "drain", cluster.dir().to_str().unwrap(), "storage-0"];
-    let mut drain = cluster.command().args(drain).spawn().unwrap();
+    let mut drain = cluster.command().args(drain).job();
     cluster.wait_status("the groups move", |status| status["moving_groups"] != 0);
     wait_until("their chunks have been listed", || fetched() - before > held / 20.0);
     drain.kill().and_then(|()| drain.wait()).unwrap();

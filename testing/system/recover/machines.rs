@@ -86,7 +86,7 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
     ]);
 
     let mut command = recover(cluster, &owners, &["--yes", "--abandon=shard-1"]);
-    let (began, child) = (Instant::now(), run_until(&mut command, "Install the new configs"));
+    let (began, mut child) = (Instant::now(), run_until(&mut command, "Install the new configs"));
     // Retiring outlasts a restart with the old config.
     for name in ["catalog-0-0", "storage-0"] {
         cluster.kill(name);
@@ -101,9 +101,8 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
     std::thread::scope(|scope| {
         within_reach.iter().for_each(|name| drop(scope.spawn(|| install(cluster, &owners, name))));
     });
-    let output = child.wait_with_output().unwrap();
-    let plan = String::from_utf8(output.stdout).unwrap();
-    assert!(output.status.success() && began.elapsed() > Duration::from_secs(20), "{plan}");
+    let plan = std::io::read_to_string(child.stdout.take().unwrap()).unwrap();
+    assert!(child.wait().unwrap().success() && began.elapsed() > Duration::from_secs(20), "{plan}");
     assert!(plan.contains("shard 1: no copy is left") && plan.contains("token key"), "{plan}");
 
     island.iter().for_each(|name| cluster.resume(name));

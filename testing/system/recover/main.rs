@@ -10,12 +10,12 @@ mod versions;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use futures::StreamExt;
 use keelhaul_client::ErrorKind;
 use keelhaul_lab::farm::{Farm, connect};
-use keelhaul_lab::{Cluster, random_bytes};
+use keelhaul_lab::{Cluster, Job, StartJob, random_bytes};
 
 fn recover(cluster: &Cluster, dir: &Path, options: &[&str]) -> Command {
     let mut command = cluster.command();
@@ -32,8 +32,8 @@ fn refusal(command: &mut Command) -> String {
 }
 
 /// Runs `command` until it reports a step with these `words`.
-fn run_until(command: &mut Command, words: &str) -> Child {
-    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+fn run_until(command: &mut Command, words: &str) -> Job {
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).job();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);
     assert!(
         lines.by_ref().inspect(|line| eprintln!("{line}")).any(|line| line.contains(words)),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_lab::folders::{change_folders, exchange};
 use keelhaul_lab::harness::Harness;
-use keelhaul_lab::{Cluster, random_bytes, wait_until};
+use keelhaul_lab::{Cluster, StartJob, random_bytes, wait_until};
 
 use crate::scene::{
     OTHER, chunk_copies, copy_while_paused, dir, expect_no_denial, expect_stop, kill,
@@ -182,7 +182,7 @@ fn p1_h_resuming_collection_covers_no_loss_whenever_it_is_heard() {
 
     // The second is under way when the shard returns on the copy, and its sender has given up.
     kill(&cluster, &OTHER);
-    let mut command = cluster.command().args(resume).spawn().unwrap();
+    let mut command = cluster.command().args(resume).job();
     std::thread::sleep(Duration::from_secs(1));
     cluster.pause("gateway-0");
     command.wait().unwrap();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelhaul_catalog::Step;
 use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
 use keelhaul_lab::harness::{Harness, has_problem};
-use keelhaul_lab::wait_until;
+use keelhaul_lab::{StartJob, wait_until};
 
 use crate::by_hand::Deployment;
 use crate::scene::{
@@ -181,8 +181,7 @@ fn p1_h_the_keys_of_a_shard_that_has_left_outlive_an_override_of_the_root() {
     cluster.launch(&["keeper-0"]);
     cluster.excuse_exit("keeper-0");
     let mut removal = cluster.command();
-    let mut removal =
-        removal.args(["cluster", "remove", dir(&cluster), "shard-1"]).spawn().unwrap();
+    let mut removal = removal.args(["cluster", "remove", dir(&cluster), "shard-1"]).job();
     wait_until("the range is frozen", || !points.path().join("Frozen").exists());
     cluster.wait_stopped("keeper-0");
     removal.kill().unwrap();
