@@ -512,6 +512,7 @@
 - [`rm --dry-run` deleted, and `cp --part --live` replaced the whole object](bugs/one-flag-voids-anothers-requirement.md).
 - [After one gateway's pause, clients were slow to leave the next](bugs/one-pause-spoils-the-next.md). A detour, an ejection and a mean round trip each remembered too much.
 - [Only the pinned fsspec worked](bugs/only-one-fsspec-worked.md).
+- [Operators' commands panicked if their output could not be written](bugs/operators-commands-panic-on-a-closed-output.md).
 - [Some patterns chose other names than they said](bugs/patterns-choose-other-names.md).
 - [A paused download that had no stream lost its version](bugs/paused-download-with-no-stream-loses-its-version.md).
 - [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).

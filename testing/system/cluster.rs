@@ -609,3 +609,21 @@ fn the_harness_fails_a_test_in_which_a_node_has_given_up_unless_that_was_expecte
 fn the_harness_passes_a_test_in_which_all_is_well() {
     assert!(!harness_objects(Cluster::builder(), |cluster| cluster.fill("objects", 200)));
 }
+
+#[test]
+fn an_output_that_cannot_be_written_fails_only_the_commands_whose_result_it_is() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    for (line, code) in [
+        ("generate topology.toml .", 0),
+        ("cluster add . gateway", 0),
+        ("cluster up . --detach", 0),
+        ("cluster status .", 1),
+        ("token . --subject=job --grant=all:*", 1),
+        ("recover . --yes", 1),
+    ] {
+        let (full, mut command) = (|| fs::File::create("/dev/full").unwrap(), cluster.command());
+        command.current_dir(cluster.dir()).args(line.split(' ')).stdout(full()).stderr(full());
+        assert_eq!(command.status().unwrap().code(), Some(code), "{line}");
+    }
+    cluster.wait_healthy();
+}

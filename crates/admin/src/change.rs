@@ -11,6 +11,7 @@ use keelhaul_node::{Role, files};
 
 use crate::deploy::{self, Node, Topology};
 use crate::ledger::Ledger;
+use crate::note;
 use crate::timers::REFRESH;
 
 /// Which missing objects a change may end with.
@@ -136,7 +137,7 @@ fn missing(report: &Report) -> u64 {
 
 /// Gives a warning, and at a terminal asks whether to go on. A script goes on.
 fn confirm(warning: &str) -> anyhow::Result<()> {
-    eprintln!("warning: {warning}");
+    note!("warning: {warning}");
     ensure!(
         crate::ask("Go on?")? != Some(false),
         "the cluster is unchanged, but its topology file has the change: undo it there"
@@ -176,7 +177,7 @@ pub async fn await_settled(client: &Client, applied: &Applied) -> anyhow::Result
         (applied.judge(&report), missing(&report), applied.dir.join(TOLD));
     if verdict.is_err() && missing > 0 {
         if let Err(error) = files::write(&told, &missing.to_string()) {
-            eprintln!("warning: {error}");
+            note!("warning: {error}");
         }
     } else if missing == 0 || applied.gives_up {
         // If it stays, it costs no more than one needless refusal.
@@ -234,7 +235,7 @@ impl Applied {
                 others.join(", "),
                 others.join(",")
             ),
-            (_, false) => eprintln!("warning: {loss}"),
+            (_, false) => note!("warning: {loss}"),
         }
         Ok(())
     }
@@ -285,7 +286,7 @@ async fn await_nothing(
             Err(error) => return Err(error.context("gave up waiting, since there is no status")),
         };
         if obstacles != shown {
-            eprintln!("waiting: {}", obstacles.join("; "));
+            note!("waiting: {}", obstacles.join("; "));
             shown = obstacles;
         }
         tokio::time::sleep(REFRESH / 4).await;
@@ -320,7 +321,7 @@ pub async fn restart_in_turn(
     for batch in &batches[first..] {
         await_healthy(client, topology).await?;
         let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();
-        eprintln!("restarting {}", names.join(" "));
+        note!("restarting {}", names.join(" "));
         restart(batch)?;
     }
     await_healthy(client, topology).await

@@ -1,23 +1,26 @@
 //! What an operator's commands do: describing a cluster, running one on this machine, changing a
 //! running one, and watching it.
 
+#![warn(clippy::print_stdout, clippy::print_stderr, reason = "those panic if the output is closed")]
+
 pub mod change;
 pub mod deploy;
 mod ledger;
 pub mod local;
 pub mod recovery;
+mod speech;
 mod timers;
 pub mod watch;
 
 use std::borrow::Cow;
-use std::io::{self, IsTerminal, stderr, stdin};
+use std::io::{self, IsTerminal, Write, stderr, stdin};
 
 /// Asks a question whose answer is yes or no. There is no answer without a terminal.
 pub fn ask(question: &str) -> io::Result<Option<bool>> {
     if !(stdin().is_terminal() && stderr().is_terminal()) {
         return Ok(None);
     }
-    eprint!("{question} [y/N] ");
+    write!(stderr(), "{question} [y/N] ")?;
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;
     Ok(Some(matches!(&*answer.trim().to_lowercase(), "y" | "yes")))

@@ -1,5 +1,7 @@
 //! The `keelhaul` binary: every server, the local cluster launcher, and the client's commands.
 
+#![warn(clippy::print_stdout, clippy::print_stderr, reason = "those panic if the output is closed")]
+
 mod allocator;
 mod commands;
 mod exit;

@@ -10,6 +10,7 @@ use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use keelhaul_admin::note;
 use libc::{EAGAIN, ENOMEM, pthread_attr_t, pthread_t};
 
 type Start = extern "C" fn(*mut c_void) -> *mut c_void;
@@ -56,7 +57,7 @@ unsafe extern "C" fn pthread_create(
 /// For a command that has failed. Whatever its own error says, this may well be the cause.
 pub(crate) fn explain_failure() {
     if IS_EXHAUSTED.load(SeqCst) {
-        eprint!("{GIVING_UP}");
+        note!("{}", GIVING_UP.trim_end());
     }
 }
 

@@ -30,6 +30,7 @@ use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Peer, Pem, Role, files};
 
 use crate::ledger::Ledger;
+use crate::note;
 pub use bundle::write_bundles;
 pub(crate) use bundle::{ELSEWHERE, MACHINE};
 pub use front::{add_next_pair, keys_path, remove_former_pairs};
@@ -108,7 +109,7 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
     ledger.add(&roster);
     for (node, config) in topology.nodes.iter().zip(&configs).filter(|_| !topology.single_process) {
         match disks::assign(&mut ledger, &topology.address(node), config) {
-            Err(error) if shards == Shards::MadeAnew => eprintln!("warning: {error}"),
+            Err(error) if shards == Shards::MadeAnew => note!("warning: {error}"),
             Err(error) => bail!("{error}. If the cluster has never run, add `--new-catalog`"),
             Ok(()) => {}
         }

@@ -17,6 +17,7 @@ use rustix::process::Signal;
 use super::{Cluster, TOPOLOGY, Unit, lock, plan, ports, stop};
 use crate::change::{self, Applied, Losses};
 use crate::deploy::{self, Node, Shards, Topology};
+use crate::note;
 
 /// What can be added.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -40,7 +41,7 @@ const TURN: &str = "change.lock";
 pub(crate) fn take_turn(dir: &Path) -> anyhow::Result<File> {
     let turn = File::create(dir.join(TURN)).context(TURN)?;
     if turn.try_lock().is_err() {
-        eprintln!("waiting: another command is changing this cluster");
+        note!("waiting: another command is changing this cluster");
         turn.lock().context(TURN)?;
     }
     Ok(turn)
@@ -149,7 +150,7 @@ impl Cluster {
         for folder in folders {
             // Its disk may well be the reason for its removal.
             if let Err(error) = fs::remove_dir_all(&folder) {
-                eprintln!(
+                note!(
                     "warning: {} is not needed, and cannot be deleted: {error}",
                     folder.display()
                 );

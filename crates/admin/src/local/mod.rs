@@ -31,6 +31,7 @@ use stuck::Stuck;
 pub use unit::{Status, Unit};
 
 use crate::deploy::{self, Setting, Shards, Topology};
+use crate::note;
 use crate::timers::{ANSWER_TIMEOUT, DRAIN_TIMEOUT, POLL, PROCESS_TIMEOUT, REFRESH};
 
 const TOPOLOGY: &str = "topology.toml";
@@ -237,8 +238,8 @@ impl Cluster {
             for unit in self.units.iter().filter(|unit| unit.pid.state() == State::Gone) {
                 match self.spawn(unit) {
                     Ok(false) => {}
-                    Ok(true) => eprintln!("{} had stopped, and is restarted", unit.name),
-                    Err(error) => eprintln!("cannot restart {}: {error:#}", unit.name),
+                    Ok(true) => note!("{} had stopped, and is restarted", unit.name),
+                    Err(error) => note!("cannot restart {}: {error:#}", unit.name),
                 }
             }
             wait(REFRESH / 2, || shutdown.is_cancelled());
@@ -283,9 +284,9 @@ impl Cluster {
         let elsewhere = fs::read_to_string(self.dir.join(deploy::ELSEWHERE)).unwrap_or_default();
         for unit in self.draining().filter(|unit| elsewhere.lines().all(|name| name != unit.name)) {
             if !unit.has_data() {
-                eprintln!("{} has been removed, and is not started: its disk is empty", unit.name);
+                note!("{} has been removed, and is not started: its disk is empty", unit.name);
             } else if self.spawn(&unit)? {
-                eprintln!("{} has been removed, and is started in case it still drains", unit.name);
+                note!("{} has been removed, and is started in case it still drains", unit.name);
             }
         }
         Ok(())

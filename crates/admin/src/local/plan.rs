@@ -9,6 +9,7 @@ use keelhaul_node::{Role, machine};
 
 use super::ports;
 use crate::deploy::{Machine, Node, Topology};
+use crate::note;
 
 const MACHINE: &str = "local";
 const DEFAULT_GATEWAYS: usize = 2;
@@ -100,7 +101,7 @@ impl Shape {
             }),
         };
         if too_late {
-            eprintln!("keelhaul: the cluster exists, and stays as its topology.toml describes it");
+            note!("keelhaul: the cluster exists, and stays as its topology.toml describes it");
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 
 use super::{Cluster, TOPOLOGY, Unit, lock, stop};
 use crate::deploy::{self, Shards};
+use crate::note;
 use crate::timers::ANSWER_TIMEOUT;
 
 /// The nodes that were started only to be salvaged. They are stopped when it is dropped.
@@ -17,7 +18,7 @@ pub(crate) struct Salvaging(Vec<Unit>);
 impl Drop for Salvaging {
     fn drop(&mut self) {
         let nodes = Vec::from_iter(self.0.iter().map(|unit| &unit.pid));
-        stop(&nodes, Signal::TERM).unwrap_or_else(|error| eprintln!("warning: {error}"));
+        stop(&nodes, Signal::TERM).unwrap_or_else(|error| note!("warning: {error}"));
     }
 }
 
@@ -64,8 +65,7 @@ impl Cluster {
             }
             let runs =
                 |it| unit.await_its_folder().and_then(|()| unit.expect_running()).map(|()| it);
-            let is_started =
-                is_started.and_then(runs).inspect_err(|it| eprintln!("warning: {it:#}"));
+            let is_started = is_started.and_then(runs).inspect_err(|it| note!("warning: {it:#}"));
             is_started.unwrap_or(false).then_some(unit)
         };
         spawned.into_iter().filter_map(listens).collect()

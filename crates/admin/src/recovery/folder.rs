@@ -17,6 +17,7 @@ use super::pending::{Pending, Stage};
 use super::{Ledger, Plan, Recovery, Restraints, open};
 use crate::deploy;
 use crate::local::{self, Cluster};
+use crate::note;
 
 const DRAFT: &str = "salvage.draft";
 
@@ -49,7 +50,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         abandon: wishes.abandon.clone(),
         stopped: Default::default(),
         backup: None,
-        report: |line| eprintln!("{line}"),
+        report: |line| note!("{line}"),
     };
 
     let (mut pending, retired) = resume(dir, &mut recovery, cluster.as_ref(), &wishes).await?;
@@ -64,7 +65,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     }
     match &cluster {
         Some(cluster) => cluster.start_for_load(),
-        None => eprintln!(
+        None => note!(
             "Install the new configs. On every machine, stop the nodes, copy their folders from {} again, \
              run each catalog member once with --create, and start the nodes.",
             dir.join("nodes").display()
@@ -99,7 +100,7 @@ async fn resume(
     if let Some(pending) = earlier.take_if(|it| it.done == Stage::Installed) {
         cluster.into_iter().for_each(Cluster::start_for_load);
         if recovery.is_loaded(pending.generation).await? {
-            eprintln!("the recovery that was interrupted had done its work, so this is another");
+            note!("the recovery that was interrupted had done its work, so this is another");
             pending.end(dir)?;
         } else {
             earlier = Some(pending);
@@ -122,7 +123,7 @@ async fn resume(
     }
     match earlier {
         Some(pending) if pending.checksum == recovery.backup.as_ref().map(|it| it.checksum) => {
-            eprintln!("going on with the recovery that was interrupted");
+            note!("going on with the recovery that was interrupted");
             Ok((Pending { backup, ..pending }, Instant::now()))
         }
         earlier => {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use crate::say;
 use anyhow::Context;
 use keelhaul_node::files;
 use serde::{Deserialize, Serialize};
@@ -57,19 +58,19 @@ impl Pending {
         fs::remove_file(dir.join(FILE))?;
         files::sync_folder(dir)?;
         let salvage = self.salvage(dir);
-        println!("The cluster is in generation {}.", self.generation);
+        say!("The cluster is in generation {}.", self.generation);
         if salvage.exists() {
-            println!("What survived of the one before is in {}.", salvage.display());
+            say!("What survived of the one before is in {}.", salvage.display());
         }
         if self.begins_closed {
-            println!(
+            say!(
                 "Every bucket is private. Repeat the latest locks, and revocations of subjects and URLs."
             );
         }
         if self.replaces_token_key {
-            println!("Give every client a new token. The one in client.toml is new already.");
+            say!("Give every client a new token. The one in client.toml is new already.");
         }
-        println!("No space is freed until `keelhaul admin resume-collection`.");
+        say!("No space is freed until `keelhaul admin resume-collection`.");
         Ok(())
     }
 }

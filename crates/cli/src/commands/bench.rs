@@ -4,10 +4,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
+use keelhaul_admin::note;
 use keelhaul_load::{Adjustments, Gathered, Options, Part, Report, S3Config, Target, Workload};
 use keelhaul_model::units::Time;
 
 use crate::remote::Cluster;
+use crate::remote::output;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("task").required(true))]
@@ -112,7 +114,7 @@ fn run_workload(file: &Path, args: &Args) -> anyhow::Result<()> {
         bucket: args.bucket.clone(),
         history: args.history.clone(),
         listen: args.listen,
-        progress: |phase| eprintln!("{phase}"),
+        progress: |phase| note!("{phase}"),
     };
     let (report, history) =
         (keelhaul_load::run(workload, target(args)?, &options)?, args.history.as_deref());
@@ -142,15 +144,16 @@ fn gather(bucket: &str, out: &Path, args: &Args) -> anyhow::Result<()> {
 fn publish(report: &Report, args: &Args) -> anyhow::Result<()> {
     // Each is kept even if the other cannot be written.
     let saved = args.json.as_deref().map_or(Ok(()), |path| report.save(path));
-    print!("{report}");
+    let shown = output::line(report.to_string().trim_end());
     saved?;
+    shown?;
     ensure!(report.wrong() == 0, "{} answers were wrong", report.wrong());
     Ok(())
 }
 
 fn read_back(histories: &[PathBuf], record: Option<&Path>, args: &Args) -> anyhow::Result<()> {
     let summary = keelhaul_load::read_back(histories, &target(args)?, record)?;
-    println!("{summary}");
+    output::line(&summary)?;
     if let Some(problem) = summary.first_problem {
         bail!("not every key reads back: {problem}");
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use keelhaul_admin::recovery::{Plan, Wishes, recover};
+use keelhaul_admin::say;
 use keelhaul_catalog::{Catalog, Options, transport};
 use keelhaul_keeper::Config;
 use keelhaul_mux::tls;
@@ -15,6 +16,7 @@ use keelhaul_node::{Pem, config};
 
 use super::rotate::replace_token_key;
 use super::server;
+use crate::remote::output;
 use crate::runtime;
 
 #[derive(clap::Args)]
@@ -61,7 +63,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         Some(Command::Backup(BackupArgs { file, keeper_config })) => {
             runtime::block_on(Some(1), async {
                 let catalog = connect(&config::load(&keeper_config, &[])?)?;
-                println!("saved {} objects' records", back_up(&catalog, &file).await?);
+                say!("saved {} objects' records", back_up(&catalog, &file).await?);
                 Ok(())
             })
         }
@@ -80,7 +82,7 @@ async fn restore(BackupArgs { file, keeper_config }: BackupArgs) -> anyhow::Resu
     })?;
     let agree = &|plan: &Plan| {
         ensure!(!plan.has_catalog, "the shards are not empty; to replace what they have, {advice}");
-        println!("{plan}");
+        output::line(plan)?;
         Ok(())
     };
     recover(

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use keelhaul_admin::say;
 use keelhaul_catalog::transport::{AttemptContext, Proof, Remote, ShardSet};
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::note::{Order, Phase};
@@ -55,6 +56,6 @@ pub(super) async fn run(Args { config, without }: Args) -> anyhow::Result<()> {
         sleep(Duration::from_millis(100)).await;
         ensure!(Instant::now() < deadline, problem);
     }
-    println!("shard {id} is open");
+    say!("shard {id} is open");
     Ok(())
 }

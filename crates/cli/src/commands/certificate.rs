@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use keelhaul_admin::say;
 use keelhaul_node::Role;
 
 use keelhaul_admin::deploy;
@@ -28,7 +29,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     let pem = deploy::authority(&args.dir)?.issue(args.role, &args.name, &args.host)?;
     let out = args.out.unwrap_or_else(|| deploy::node_dir(&args.dir, &args.name));
     pem.save(&out, "node")?;
-    println!("{}", out.join("node.pem").display());
+    say!("{}", out.join("node.pem").display());
     Ok(())
 }
 

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use keelhaul_admin::say;
 use keelhaul_model::units::Size;
 use keelhaul_node::Role;
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_s3::AccessKey;
 
+use crate::remote::output;
 use crate::runtime;
 use keelhaul_admin::change::Losses;
 use keelhaul_admin::deploy::{self, Setting};
@@ -120,7 +122,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Start { dir, name } => Cluster::open(&dir)?.start(&name),
         Command::Down { dir, force } => Cluster::open(&dir)?.down(force),
         Command::Add { dir, part, count, no_wait } => change(&dir, async |cluster| {
-            cluster.add(part, count)?.iter().for_each(|name| println!("{name}"));
+            cluster.add(part, count)?.iter().for_each(|name| say!("{name}"));
             cluster.apply(!no_wait, Losses::Known).await.map(drop)
         }),
         Command::Drain { dir, name, give_up } => {
@@ -162,15 +164,12 @@ fn up(mut args: Up) -> anyhow::Result<()> {
         cluster.add(Part::S3, 1)?;
     }
     cluster.up(&shutdown)?;
-    println!("{} nodes are serving. To use them:", cluster.units().len());
-    println!("    export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());
+    say!("{} nodes are serving. To use them:", cluster.units().len());
+    say!("    export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());
     let fronts = cluster.topology().s3_endpoints();
     if let Some((front, endpoint)) = fronts.min_by_key(|it| (it.0.role == Role::S3) != args.s3) {
         let keys = AccessKey::load(&deploy::keys_path(cluster.dir(), &front.name))?;
-        keys.iter()
-            .take(1)
-            .flat_map(|key| key.exports(&endpoint))
-            .for_each(|it| println!("    {it}"));
+        keys.iter().take(1).flat_map(|key| key.exports(&endpoint)).for_each(|it| say!("    {it}"));
     }
     if args.detach { Ok(()) } else { cluster.supervise(&shutdown) }
 }
@@ -182,22 +181,23 @@ pub(super) fn print_status(cluster: &Cluster, json: bool) -> anyhow::Result<()> 
         let (fronts, nodes): (Vec<_>, Vec<_>) = nodes.iter().partition(|it| it.role == Role::S3);
         let s3 = cluster.topology().s3_endpoints().map(|(node, url)| (&node.name, url));
         let s3 = BTreeMap::from_iter(s3);
-        println!("{}", serde_json::json!({ "nodes": nodes, "fronts": fronts, "s3": s3 }));
+        output::line(serde_json::json!({ "nodes": nodes, "fronts": fronts, "s3": s3 }))?;
     } else {
-        print_table(&nodes);
-        cluster
-            .removed()
-            .iter()
-            .for_each(|name| println!("{name} has been removed, and still runs"));
+        print_table(&nodes)?;
+        cluster.removed().iter().for_each(|name| say!("{name} has been removed, and still runs"));
     }
     Ok(())
 }
 
-fn print_table(nodes: &[Status]) {
+fn print_table(nodes: &[Status]) -> std::io::Result<()> {
     let width = nodes.iter().map(|node| node.name.len()).max().unwrap_or(0);
-    println!("{:width$}  {:7}  {:7}  {:21}  METRICS", "NAME", "ROLE", "PID", "ADDRESS");
+    output::line(format!(
+        "{:width$}  {:7}  {:7}  {:21}  METRICS",
+        "NAME", "ROLE", "PID", "ADDRESS"
+    ))?;
     for Status { name, role, pid, address, metrics, .. } in nodes {
         let pid = pid.map_or_else(|| "down".into(), |pid| pid.to_string());
-        println!("{name:width$}  {role:7}  {pid:7}  {address:21}  {metrics}");
+        output::line(format!("{name:width$}  {role:7}  {pid:7}  {address:21}  {metrics}"))?;
     }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
+use keelhaul_admin::say;
 use keelhaul_node::{Role, config};
 
 use keelhaul_admin::deploy::{self, Node, Setting, Shards, Topology};
@@ -37,35 +38,32 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let shards = if args.new_catalog { Shards::MadeAnew } else { Shards::Kept };
     deploy::generate(&topology, &args.dir, shards)?;
 
-    println!("Keep ca.key and token.key off the machines. Clients need client.toml and ca.pem.");
-    println!(
-        "If the cluster runs already, finish with `keelhaul admin apply {}`.",
-        args.dir.display()
-    );
+    say!("Keep ca.key and token.key off the machines. Clients need client.toml and ca.pem.");
+    say!("If the cluster runs already, finish with `keelhaul admin apply {}`.", args.dir.display());
     if let Some(out) = &args.bundles {
         deploy::write_bundles(&topology, &args.dir, out)?;
-        println!("Copy each folder in {} to its machine, and there run", out.display());
+        say!("Copy each folder in {} to its machine, and there run", out.display());
         let create = if known_shards == 0 { " --create    # --create only this once" } else { "" };
-        println!("    keelhaul machine up FOLDER{create}");
+        say!("    keelhaul machine up FOLDER{create}");
         let hosts =
             BTreeSet::from_iter(topology.nodes.iter().filter(is_new).map(|it| &*it.machine));
         if known_shards > 0 && !hosts.is_empty() {
             let hosts = Vec::from_iter(hosts).join(", ");
-            println!("Add --create, only this once, where a new shard has members: {hosts}");
+            say!("Add --create, only this once, where a new shard has members: {hosts}");
         }
         return Ok(());
     }
-    println!("Copy each node's folder to its machine, and start the nodes in any order.");
-    println!("When a shard is first made, and never again, run each member once with --create.");
+    say!("Copy each node's folder to its machine, and start the nodes in any order.");
+    say!("When a shard is first made, and never again, run each member once with --create.");
     for (name, machine) in &topology.machines {
-        println!("\n{name} ({}):", machine.host);
+        say!("\n{name} ({}):", machine.host);
         for node in topology.nodes.iter().filter(|node| node.machine == *name) {
             let config = deploy::config_path(&args.dir, &node.name);
             let command = format!("keelhaul {} --config {}", node.role, config.display());
             if is_new(&node) {
-                println!("    {command} --create    # only this once");
+                say!("    {command} --create    # only this once");
             }
-            println!("    {command}");
+            say!("    {command}");
         }
     }
     Ok(())

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use keelhaul_admin::local::Cluster;
+use keelhaul_admin::say;
 use keelhaul_node::process::shutdown_on_signal;
 
 use super::cluster::print_status;
@@ -51,7 +52,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
                 machine.create_members()?;
             }
             machine.launch()?;
-            println!("{} nodes are running.", machine.units().len());
+            say!("{} nodes are running.", machine.units().len());
             if detach { Ok(()) } else { machine.supervise(&shutdown) }
         }),
         Command::Status { bundle, json } => print_status(&Cluster::open_bundle(&bundle)?, json),

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use clap::builder::NonEmptyStringValueParser;
+use keelhaul_admin::note;
 use keelhaul_client::{Client, ErrorKind, Quota};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{
@@ -162,7 +163,7 @@ fn check_removal(
     };
     for other in others.iter().filter(|it| removed == 0 || overlaps(it)) {
         let whose = if other.id.is_empty() { "" } else { ", by a lifecycle rule of its owner's" };
-        eprintln!("keelhaul: it still expires {}{whose}", describe(other));
+        note!("keelhaul: it still expires {}{whose}", describe(other));
     }
     ensure!(
         removed > 0,

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use keelhaul_admin::recovery::{self, Plan, Wishes};
 
 use super::rotate::replace_token_key;
+use crate::remote::output;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -24,7 +25,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(Args { dir, yes, abandon, backup }: Args) -> anyhow::Result<()> {
     let agree = &|plan: &Plan| {
-        println!("{plan}");
+        output::line(plan)?;
         let is_agreed = yes || keelhaul_admin::ask("Recover?")? == Some(true);
         ensure!(is_agreed, "nothing has been changed; to go ahead without being asked, add --yes");
         Ok(())

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use keelhaul_admin::say;
 use keelhaul_node::pki::Authority;
 use keelhaul_node::token::{Claims, Signer};
 use keelhaul_node::{Pem, files};
@@ -83,7 +84,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::TokenKey { step, .. } => TOKEN_KEY.take(*step, dir)?,
     }
     let nodes = dir.join("nodes");
-    println!("Copy the folders in {} to their machines. No node needs a restart.", nodes.display());
+    say!("Copy the folders in {} to their machines. No node needs a restart.", nodes.display());
     Ok(())
 }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use keelhaul_admin::say;
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::{Node, Role, Shutdown, config};
 use serde::de::DeserializeOwned;
@@ -53,7 +54,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         "this server keeps one copy of each object, and does not survive losing its disk; \
          `keelhaul cluster up` and `keelhaul generate` make clusters that keep three"
     );
-    println!("export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());
+    say!("export KEELHAUL_CONFIG={}", cluster.dir().join("client.toml").display());
 
     runtime::block_on(gateway.node.threads, async {
         // Each part stops only after those that need it in order to drain.
@@ -68,7 +69,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
                 let starting =
                     Front::start(config, node.clone(), gateway.node.threads, shutdown.clone());
                 let endpoint = &front.insert(starting.await?).endpoint;
-                key.iter().flat_map(|it| it.exports(endpoint)).for_each(|it| println!("{it}"));
+                key.iter().flat_map(|it| it.exports(endpoint)).for_each(|it| say!("{it}"));
             }
             shutdown.run_until_cancelled(until_ready(&storage_node)).await;
             hosting::run_gateway(gateway, (node, catalog), front, shutdown.clone()).await?;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use crate::remote::output;
 use anyhow::{Context, ensure};
 use keelhaul_model::cluster::Revocation;
 use keelhaul_model::units::Time;
@@ -37,7 +38,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         admin: args.admin,
         ..Claims::new(&args.tenant, &args.subject, args.lifetime.0)
     };
-    println!("{}", Signer::load(&key)?.sign(&claims)?);
+    output::line(Signer::load(&key)?.sign(&claims)?)?;
     Ok(())
 }
 
