@@ -18,6 +18,9 @@ pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// for which a gateway goes on without them, so no clock's drift matters.
 pub(crate) const RETIREMENT: Duration = Duration::from_secs(20);
 
+/// The same, if abandoned members may still serve. It outlasts a gateway's leases by more than any drift.
+pub(crate) const ISLANDS_RETIREMENT: Duration = Duration::from_secs(100);
+
 /// How long a process may take to become ready, or to die, on a loaded machine. Longer only delays
 /// the news that it never will.
 pub(crate) const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);

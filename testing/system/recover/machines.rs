@@ -102,7 +102,10 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
         within_reach.iter().for_each(|name| drop(scope.spawn(|| install(cluster, &owners, name))));
     });
     let plan = std::io::read_to_string(child.stdout.take().unwrap()).unwrap();
-    assert!(child.wait().unwrap().success() && began.elapsed() > Duration::from_secs(20), "{plan}");
+    assert!(
+        child.wait().unwrap().success() && began.elapsed() > Duration::from_secs(100),
+        "{plan}"
+    );
     assert!(plan.contains("shard 1: no copy is left") && plan.contains("token key"), "{plan}");
 
     island.iter().for_each(|name| cluster.resume(name));

@@ -74,7 +74,11 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     let (roster, salvage) = (deploy::roster(dir)?.unwrap_or(roster), pending.salvage(dir));
     let file = open(pending.backup.as_ref().unwrap_or(&salvage))?;
     let salvage = Some(salvage).filter(|it| pending.backup.is_some() && it.exists());
-    let restraints = Restraints { salvage, begins_closed: pending.begins_closed };
+    let restraints = Restraints {
+        salvage,
+        begins_closed: pending.begins_closed,
+        leaves_island: pending.leaves_island,
+    };
     recovery.load(pending.generation, &roster, file, &restraints, retired).await?;
     Ledger::edit(dir, |ledger| ledger.confirm_members(&roster))?;
     cluster.iter().try_for_each(Cluster::release_members)?;
@@ -183,6 +187,7 @@ async fn begin(
             || begins_closed
             || was(|it| it.replaces_token_key),
         begins_closed,
+        leaves_island: plan.replaces_token_key || was(|it| it.leaves_island),
         done: Stage::Salvaged,
     };
     if let Some(saved) = earlier.map(|it| it.salvage(dir)).filter(|it| it.exists()) {

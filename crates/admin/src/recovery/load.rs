@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::survey::{Errand, Survey, hear_of_map};
 use super::{Recovery, open};
 use crate::ledger::{Duty, Ledger, Post};
-use crate::timers::{PROCESS_TIMEOUT, REFRESH, RETIREMENT};
+use crate::timers::{ISLANDS_RETIREMENT, PROCESS_TIMEOUT, REFRESH, RETIREMENT};
 
 /// What keeps a load from giving back access that has been withdrawn.
 #[derive(Default)]
@@ -27,6 +27,8 @@ pub struct Restraints {
     pub(super) salvage: Option<PathBuf>,
     /// No bucket is to be public.
     pub(super) begins_closed: bool,
+    /// Abandoned members may still serve.
+    pub(super) leaves_island: bool,
 }
 
 impl Recovery {
@@ -44,7 +46,7 @@ impl Recovery {
     /// If that has been done, it does nothing.
     ///
     /// A gateway that could not be reached stops by itself once it has missed the retired nodes for
-    /// long enough. So nothing is loaded until 20 seconds after `retired`.
+    /// long enough. So nothing is loaded until 20 seconds after `retired`, or beside an island, 100.
     pub async fn load(
         &self,
         generation: u64,
@@ -60,6 +62,7 @@ impl Recovery {
             Arc::new(shards),
             Options { timeout: PROCESS_TIMEOUT / 2, ..Options::default() },
         );
+        let wait = if restraints.leaves_island { ISLANDS_RETIREMENT } else { RETIREMENT };
         loop {
             file.rewind()?;
             let (mut backup, mut known) = (Backup::inspect(&mut file)?, self.ledger.clone());
@@ -83,9 +86,9 @@ impl Recovery {
                 .storage_nodes
                 .iter_mut()
                 .for_each(|it| it.down = absent.contains(&it.address));
-            if Instant::now() < retired + RETIREMENT {
+            if Instant::now() < retired + wait {
                 (self.report)("waiting until a gateway that is cut off must have stopped");
-                sleep_until(retired + RETIREMENT).await;
+                sleep_until(retired + wait).await;
             }
             let progress = Progress::default();
             let restore = catalog.restore(backup, generation, &progress);

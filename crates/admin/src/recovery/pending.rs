@@ -23,6 +23,8 @@ pub(super) struct Pending {
     pub(super) replaces_token_key: bool,
     #[serde(default)]
     pub(super) begins_closed: bool,
+    #[serde(default)]
+    pub(super) leaves_island: bool,
     pub(super) done: Stage,
 }
 
