@@ -531,6 +531,7 @@
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
+- [A repeated `cp` to another cluster failed once its source had changed](bugs/repeated-cp-to-another-cluster-fails.md).
 - [A repeated `finish` failed for certain, though it was saved](bugs/repeated-finish-is-called-a-failure.md).
 - [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).

@@ -5,7 +5,7 @@ use keelhaul_model::object::{Probe, Probed};
 
 use crate::operation::Operation;
 use crate::requests::Reply;
-use crate::{Client, Condition, ObjectInfo, Result};
+use crate::{Client, Condition, Key, ObjectInfo, Result};
 
 impl Client {
     /// Gives a name's object if it has one, and a condition that no longer holds once the name has
@@ -22,13 +22,21 @@ impl Client {
         bucket: &str,
         name: &str,
     ) -> Result<(Option<ObjectInfo>, Condition, u64)> {
-        let request = |_| Request::Probe(Probe { bucket: bucket.into(), name: name.into() });
+        let request =
+            |_| Request::Probe(Probe { bucket: bucket.into(), name: name.into(), key: None });
         let version = |it: &Probed| Some(it.object.as_ref()?.version);
         let probed = Operation::read(self).call(request, Reply::Answer, version).await?;
         let absent = Condition::AbsentSince(probed.absent_since);
         let unchanged = version(&probed).map_or(absent, Condition::Version);
         let last = version(&probed).unwrap_or(probed.absent_since.wrapping_sub(probed.raised_by));
         Ok((probed.object, unchanged, last))
+    }
+
+    /// What a write of this name with `key` has saved, with its tag, if the key is still remembered (O-109).
+    pub async fn recall(&self, bucket: &str, name: &str, key: &Key) -> Result<Option<ObjectInfo>> {
+        let probe = Probe { bucket: bucket.into(), name: name.into(), key: Some(key.to_wire()) };
+        let request = |_| Request::Probe(probe.clone());
+        Ok(Operation::read(self).call(request, Reply::Answer, |_: &Probed| None).await?.saved)
     }
 
     /// The Unix time by a gateway's clock. It takes no request.

@@ -1,8 +1,11 @@
 //! The operations that need only the catalog.
 
 use bytes::Bytes;
+use keelhaul_catalog::WriteRequest;
 use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
-use keelhaul_model::object::{CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets, Probe};
+use keelhaul_model::object::{
+    CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets, Probe, Probed,
+};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
 use prost::Message;
@@ -27,8 +30,28 @@ pub(crate) async fn head(call: Call<'_>, head: Head) -> Answer {
 }
 
 pub(crate) async fn probe(call: Call<'_>, probe: Probe) -> Answer {
+    if probe.key.is_some() {
+        return Box::pin(recall(call, probe)).await;
+    }
     let bucket = call.session.object(Verb::Read, &probe.bucket, &probe.name)?;
     Ok(encode(&call.catalog().objects().probe(bucket, &probe.name).await?))
+}
+
+/// What a write with the probe's key has saved (O-109).
+async fn recall(call: Call<'_>, probe: Probe) -> Answer {
+    let request = WriteRequest {
+        bucket: call.session.object(Verb::Write, &probe.bucket, &probe.name)?,
+        name: &probe.name,
+        key: call.key(probe.key.as_ref())?,
+        condition: None,
+        metadata: None,
+        source: None,
+        based_on: None,
+        retention: None,
+        upload: call.new_upload_id(),
+    };
+    let saved = call.catalog().objects().begin(request).await?.recall().await?;
+    Ok(encode(&Probed { saved, ..Probed::default() }))
 }
 
 pub(crate) async fn delete(call: Call<'_>, delete: Delete) -> Answer {

@@ -99,3 +99,25 @@ async fn a_copy_that_fails_says_in_which_cluster() {
     west.run("rb kh://masters");
     assert!(copy().contains("to the destination"), "{}", copy());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_109_a_repeated_copy_gets_its_first_result_whatever_has_become_of_its_source() {
+    let [east, west] = Site::pair();
+    east.put("other", 5).await;
+    for size in [1, 70 * MIB] {
+        let line = format!(
+            "cp kh://masters/film kh://masters/copy --json --idempotency-key={size} --dest-config {}",
+            west.config().display()
+        );
+        east.put("film", size).await;
+        let first = east.run(&line);
+        east.put("film", 2).await;
+        west.put("copy", 3).await;
+        assert_eq!(east.run(&line), first);
+        east.delete("film").await;
+        assert_eq!(east.run(&line), first);
+        let reuse =
+            east.cluster.command().args(line.replacen("film", "other", 1).split(' ')).status();
+        assert_eq!((reuse.unwrap().code(), west.contents(BUCKET).await["copy"].0), (Some(4), 3));
+    }
+}

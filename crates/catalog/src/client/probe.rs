@@ -35,7 +35,12 @@ impl Objects<'_> {
                 let last = Tombstone::last_version(&values[2], &values[3], &guard)?;
                 let state = BucketState::decode_or_new(&values[0], &guard, bucket.has_feed)?;
                 let raised_by = state.expiry_fence;
-                Probed { object: None, absent_since: last.wrapping_add(raised_by), raised_by }
+                Probed {
+                    object: None,
+                    absent_since: last.wrapping_add(raised_by),
+                    raised_by,
+                    saved: None,
+                }
             }
         })
     }

@@ -175,6 +175,23 @@ impl Write {
         }
     }
 
+    /// What the key has saved, whichever request had it.
+    pub async fn recall(&self) -> Result<Option<ObjectInfo>> {
+        Ok(match self.step(WriteStep::Lookup(())).await? {
+            Reply::Decided(receipt) if receipt.outcome() == Outcome::Done => {
+                let Receipt { version, size, checksum, modified_ms, versioned, .. } = receipt;
+                Some(self.describe(Written {
+                    version: version.0,
+                    size,
+                    checksum,
+                    modified_ms,
+                    versioned,
+                }))
+            }
+            _ => None,
+        })
+    }
+
     /// Goes on from what earlier attempts achieved, and fences the one that held the checkpoint.
     pub async fn resume(&self) -> Result<Resume> {
         match self.step(WriteStep::Resume(())).await? {

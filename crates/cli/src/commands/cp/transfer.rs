@@ -1,5 +1,6 @@
 //! Copies one file or object.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
@@ -10,7 +11,9 @@ use keelhaul_client::{
     Client, Condition, CopyOptions, FileSource, GetOptions, Metadata, ObjectInfo, ObjectSource,
     Pages, PutOptions, Source, Tag,
 };
+use keelhaul_model::checksum::BodySum;
 use keelhaul_s3::content_type_of;
+use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio_util::task::TaskTracker;
 
@@ -116,10 +119,23 @@ impl Copier {
     async fn copy_object(&self, from: &Url, to: &Url) -> anyhow::Result<ObjectInfo> {
         ensure!(self.extras.size.is_none(), "--size is for uploads");
         if let Some(other) = &self.other {
+            let key = self.extras.key.as_ref().filter(|_| matches!(self.mode, Mode::Copy));
+            let mark = self.mark_of(from);
+            if let Some(key) = key
+                && let Some(saved) =
+                    other.recall(&to.bucket, &to.name, key).await.or_else(no_answer)?
+                && saved.tag.as_ref().is_some_and(|tag| tag.copy_of == mark)
+            {
+                return Ok(saved);
+            }
             let source =
                 ObjectSource::open(&self.client, &from.bucket, &from.name, self.extras.version);
             let source = source.await.context("at the source");
-            let source = source.map_err(|it| unless_resent(it, self.extras.key.is_some()))?;
+            let mut source = source.map_err(|it| unless_resent(it, self.extras.key.is_some()))?;
+            if key.is_some() {
+                let tag = Tag { copy_of: mark, ..source.tag().unwrap_or_default() };
+                source = source.with_tag(tag);
+            }
             let kept = (!self.replaces_metadata)
                 .then(|| source.info().metadata.clone().unwrap_or_default());
             let stored = match &self.metadata {
@@ -148,6 +164,27 @@ impl Copier {
         self.bar.inc_length(copied.size);
         self.bar.inc(copied.size);
         Ok(output::written(copied))
+    }
+
+    /// To another cluster a copy is a put, whose key goes by its bytes. This tells a repeat, whatever the
+    /// source has by then.
+    fn mark_of(&self, from: &Url) -> Vec<u8> {
+        let metadata = self
+            .metadata
+            .as_ref()
+            .map(|it| (&it.content_type, it.attributes.to_map::<BTreeMap<_, _>>()));
+        let condition = self.condition.map(|it| format!("{it:?}"));
+        let request = json!([
+            from.bucket,
+            from.name,
+            self.extras.version,
+            condition,
+            metadata,
+            self.replaces_metadata
+        ]);
+        let mut sum = BodySum::default();
+        sum.update(request.to_string().as_bytes());
+        sum.checksum.to_be_bytes().into()
     }
 
     async fn download(&self, url: &Url, dest: &Location) -> anyhow::Result<ObjectInfo> {
@@ -239,6 +276,11 @@ impl Copier {
         };
         (Metered { source, size, bar: &self.bar, shown: 0 }, options)
     }
+}
+
+/// For a key whose result cannot be asked for. The put meets any lasting error too, and knows what it means.
+fn no_answer(error: keelhaul_client::Error) -> anyhow::Result<Option<ObjectInfo>> {
+    if error.is_lasting() { Ok(None) } else { Err(unless_resent(error.into(), true)) }
 }
 
 /// Whether `file` has no size to go by. What is in /proc says that it is empty even after it has given
