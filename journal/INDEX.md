@@ -510,6 +510,7 @@
 - [`object_store`'s lists left names out, and its puts dropped tags](bugs/object-store-drops-names-and-tags.md).
 - [One failed call on its data folder stopped `keelhaul serve`](bugs/one-failed-mkdir-stops-serve.md).
 - [`rm --dry-run` deleted, and `cp --part --live` replaced the whole object](bugs/one-flag-voids-anothers-requirement.md).
+- [One machine under two names counted as two failure domains](bugs/one-machine-counts-as-two-domains.md).
 - [After one gateway's pause, clients were slow to leave the next](bugs/one-pause-spoils-the-next.md). A detour, an ejection and a mean round trip each remembered too much.
 - [Only the pinned fsspec worked](bugs/only-one-fsspec-worked.md).
 - [Operators' commands panicked if their output could not be written](bugs/operators-commands-panic-on-a-closed-output.md).

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use keelhaul_model::units::Size;
 
@@ -27,6 +28,13 @@ pub fn memory() -> Size {
 /// The cores that this process may use, its affinity and its control group's quota considered.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// The same for all processes under this kernel, in any container, and empty if it does not say.
+pub fn boot_id() -> &'static str {
+    static ID: LazyLock<String> =
+        LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+    ID.trim()
 }
 
 /// The tightest limit on the groups in `membership`, or on any group above them.

@@ -7,6 +7,7 @@
 
 mod agreement;
 mod capacity;
+mod machines;
 mod moves;
 mod obstacles;
 mod short;
@@ -156,6 +157,7 @@ fn check_nodes(
 ) -> Vec<NodeReport> {
     nodes.extend(members.into_iter().map(member_report));
     nodes.extend(survey.map.storage_nodes.iter().map(|node| storage_report(node, survey)));
+    problems.extend(machines::problems(survey));
     problems
         .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
     let has_forgotten = |id| survey.status(id).is_some_and(|it| it.has_forgotten_damage);

@@ -95,7 +95,8 @@ impl StorageService {
                 .await?;
         }
         let (incarnation, load) = (self.incarnation, self.metrics.load());
-        let status = NodeStatus { incarnation, load, ..self.store.upkeep().status() };
+        let boot_id = keelhaul_node::machine::boot_id().into();
+        let status = NodeStatus { incarnation, load, boot_id, ..self.store.upkeep().status() };
         let (number, kept) = &mut *self.kept_digests.lock();
         let are_digests_changes = request.known_digests == *number && *number != 0;
         let sent = if are_digests_changes {
