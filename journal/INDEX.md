@@ -270,15 +270,19 @@
 - [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
 - [An S3 copy onto itself erased tags, or cut a newer put short](bugs/copy-onto-itself-undoes-a-write.md).
+- [AWS's CRT client could not upload in parts with a condition or a checksum](bugs/crt-upload-in-parts-is-refused.md).
 - [A gateway that was cut off took a revoked token for ever](bugs/cut-off-gateway-took-a-revoked-token.md).
 - [A download that had to be decoded waited for credit that was never given back](bugs/decoding-waits-for-unanswered-take-backs.md).
+- [The early 200 of a long copy hid its failure, and its version id](bugs/early-answer-to-a-copy-misleads.md).
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
 - [A follow was told that its upload was not saved, and it was](bugs/follow-is-aborted-though-its-upload-is-saved.md).
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
+- [A forked worker's S3 write was answered from another's receipt](bugs/forked-workers-share-invocation-ids.md).
 - [A front's gauge showed more connections than its limit](bugs/front-counts-a-connection-too-many.md).
+- [A front stalled at a gateway with a lower `max_streams`](bugs/front-counts-on-128-streams.md).
 - [The front closed connections that had work, and kept those whose viewers had left](bugs/front-ends-the-wrong-connections.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
@@ -314,6 +318,7 @@
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 - [A revoked URL went on feeding followers, and following](bugs/revoked-url-stays-live.md).
+- [S3 lists outgrew a gateway's memory](bugs/s3-lists-outgrow-memory.md).
 - [An S3 write ignored a parameter, and a list was returned as a part's bytes](bugs/s3-parameter-is-passed-over.md).
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
 - [The front saved a version, and then its retention](bugs/s3-retention-is-a-second-commit.md).
@@ -328,9 +333,11 @@
 - [A stranger could ask a gateway which nodes it could not reach](bugs/strangers-can-question-a-gateway.md).
 - [Credit that was never given back starved its own tenant](bugs/unanswered-take-backs-starve-their-own-tenant.md).
 - [Downloads on sockets that were never read starved their own tenant](bugs/unread-sockets-starve-their-own-tenant.md).
+- [After the upgrade, a keyed multi-delete was applied again](bugs/upgrade-applies-a-multi-delete-again.md).
 - [A resumed upload was confirmed though its bytes were known to be lost](bugs/upload-is-confirmed-with-lost-bytes.md).
 - [Uploads that ended during a pause of the catalog deadlocked their gateway](bugs/uploads-deadlock-on-working-memory.md).
 - [A URL for a put could lock its object for 100 years](bugs/url-for-a-put-locks-its-object.md).
+- [A revoked URL streamed on at a front that could not read its bucket's settings](bugs/url-streams-on-while-it-cannot-be-checked.md).
 - [A list of versions had all its markers first](bugs/versions-are-listed-out-of-order.md).
 - [A revoked token's writes committed after the revocation had succeeded](bugs/write-committed-after-its-revocation.md).
 

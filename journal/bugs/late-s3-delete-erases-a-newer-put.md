@@ -8,7 +8,7 @@ saved copy or tagging from `null` got 400 or 404.
 
 **Fix.** Before the front answers a retried delete by itself, it gives the call's key a result, by a delete whose condition is false.
 If the key has another, it goes on to that of the next round. For all writes, `Attempt::judge` makes a retry's `KeyReused` or missing
-`null` an unknown outcome.
+`null` an unknown outcome. So is the retry that finds a locked or public bucket made, whose 409 could hide a missing lock.
 
 **What is left.** That copy's retry gets 500, and not its first answer. A receipt is given only to the very same request, and the front
 no longer knows which version was `null`.

@@ -1,14 +1,35 @@
 """Strangers, and keys that are revoked or idle, take nothing that signed clients need."""
 
 import json
+import os
+import signal
 import socket
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from .harness import MIB, TIMEOUT_S, RawCase, answer_on, form_body, key_entry, noise
+from .harness import (
+    MIB,
+    TIMEOUT_S,
+    GatewayFront,
+    RawCase,
+    answer_on,
+    form_body,
+    key_entry,
+    noise,
+    run,
+)
 
 
 class Crowding(RawCase):
+    def own_cluster(self, *options: str) -> Path:
+        folder = self.folder / "cluster"
+        self.addCleanup(run, "keelhaul", "cluster", "down", folder)
+        run(
+            "keelhaul", "cluster", "up", folder, "--gateways=1", "--storage=3", "--detach", *options
+        )
+        return folder
+
     def test_a_key_whose_token_has_ended_keeps_no_connection(self):
         keys = self.folder / "keys.toml"
         ended = key_entry("ended", "--grant=all:*", "--lifetime=0s")
@@ -61,3 +82,35 @@ class Crowding(RawCase):
             self.s3 = self.front.client((name, "secret"))
             self.put(name, noise(MIB))
             self.assert_holds(name, noise(MIB))
+
+    def test_p5_stalled_uploads_stop_no_download_at_a_gateway_with_few_streams(self):
+        folder = self.own_cluster("--set=gateway.max_streams=16")
+        self.use_front("--config", folder / "client.toml", "--connections=1")
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.put("film", noise(2 * MIB))
+        for number in range(40):
+            headers = {"Content-Length": str(MIB), "Expect": "100-continue"}
+            stalled = self.start_signed("PUT", f"/{number}", headers)
+            self.assertEqual(stalled.recv(12), b"HTTP/1.1 100")
+            stalled.sendall(bytes(100_000))
+        self.assert_holds("film", noise(2 * MIB))
+
+    def test_long_lists_take_turns_for_memory(self):
+        shape = ["--gateway-s3", "--gateway-memory=256MiB", "--set=gateway.s3.memory=192MiB"]
+        self.front = GatewayFront(self.own_cluster(*shape))
+        self.s3 = self.front.client()
+        self.s3.create_bucket(Bucket=self.bucket)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda number: self.put(f"{number:01000}"), range(1000)))
+        pid = self.front.node["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            asked = [self.start_signed("GET", "?list-type=2") for _ in range(370)]
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        with ThreadPoolExecutor(len(asked)) as pool:
+            counts = set(pool.map(lambda it: answer_on(it).read().count(b"<Key>"), asked))
+        # Those that find no room for their answers are told to slow down.
+        self.assertEqual(counts - {0}, {1000})
+        peak_kib = Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]
+        self.assertLess(int(peak_kib) * 1024, (256 + 64) * MIB)

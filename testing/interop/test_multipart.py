@@ -127,3 +127,26 @@ class Multipart(Case):
         self.assertEqual(found(), (begun, None))
         self.assertEqual(found(Prefix="b/"), (begun[2:4], None))
         self.assertEqual(found(Delimiter="/"), (begun[:2] + begun[4:], [{"Prefix": "b/"}]))
+
+    def test_an_upload_as_the_crt_client_sends_it(self):
+        etag = self.put("a", b"old")["ETag"]
+        condition = {"If-Match": etag}
+
+        def add_condition(params, **_):
+            params["headers"].update(condition)
+
+        self.s3.meta.events.register("before-call.s3", add_condition)
+        begun = self.s3.create_multipart_upload(
+            **self.at("a"), ChecksumAlgorithm="CRC32", ChecksumType="full_object"
+        )
+        upload = self.at("a") | {"UploadId": begun["UploadId"]}
+        part = self.s3.upload_part(**upload, PartNumber=1, Body=b"new")
+        condition["If-Match"] = '"another"'
+        with self.refused(501, "NotImplemented"):
+            self.s3.upload_part(**upload, PartNumber=1, Body=b"other")
+        condition.clear()
+        parts = {"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+        self.s3.complete_multipart_upload(
+            **upload, MultipartUpload=parts, ChecksumType="full_object"
+        )
+        self.assert_holds("a", b"new")

@@ -15,9 +15,9 @@ from .harness import Front, RawCase, cluster, run
 
 
 @contextmanager
-def gateways_paused():
+def paused(role: str):
     nodes = json.loads(run("keelhaul", "cluster", "status", cluster(), "--json"))["nodes"]
-    pids = [it["pid"] for it in nodes if it["role"] == "gateway"]
+    pids = [it["pid"] for it in nodes if it["role"] == role]
     try:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
@@ -37,7 +37,13 @@ class PassingTime(RawCase):
         part["UploadId"] = self.s3.create_multipart_upload(**self.at("joined"))["UploadId"]
         s3, tags = self.front.client(read_timeout=14), [{"Key": "k", "Value": "v"}]
         source = {"CopySource": self.at("a")}
-        with ThreadPoolExecutor(8) as pool, gateways_paused():
+        kept = {"Bucket": f"{self.bucket}-versions", "Key": "a"}
+        self.s3.create_bucket(Bucket=kept["Bucket"], ObjectLockEnabledForBucket=True)
+        # Behind a proxy, a copy is answered early.
+        s3.meta.events.register("before-send", lambda request, **_: request.headers.update(Via="a"))
+        direct = self.front.client(read_timeout=14)
+        with ThreadPoolExecutor(8) as pool, paused("gateway"):
+            version = pool.submit(direct.copy_object, **kept, **source)
             copied = pool.submit(s3.copy_object, **self.at("b"), **source)
             others = [
                 pool.submit(s3.upload_part_copy, **part, **source),
@@ -56,6 +62,9 @@ class PassingTime(RawCase):
         found = [s3.get_object_tagging(**self.at(it))["TagSet"] for it in ["tagged", "untagged"]]
         self.assertEqual(found, [tags, []])
         self.assertRaisesRegex(ClientError, "PreconditionFailed", refused.result)
+        # Without this word, `object_store` takes the copy for saved, and its rename loses the source.
+        self.assertRaisesRegex(ClientError, "InternalError", refused.result)
+        self.assertEqual(version.result().get("VersionId"), s3.head_object(**kept)["VersionId"])
         # Some clients take any 200 for the success of a change of tags.
         self.assert_error(missing.result(), 404, "NoSuchKey")
 

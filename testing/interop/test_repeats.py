@@ -195,3 +195,17 @@ class Repeats(RawCase):
         answer = self.signed("DELETE", target, headers={"Idempotency-Key": "/a"})
         self.assert_error(answer, 400, "IdempotencyParameterMismatch")
         self.first(501, "PUT", "/old?tagging&versionId=null", tagging("queued"))
+
+    def test_p3_a_a_multi_delete_finds_its_receipt_under_the_label_of_195dfb0a(self):
+        self.use_front()
+        config = cluster() / "former-label.toml"
+        usual = (cluster() / "client.toml").read_text()
+        config.write_text(f'label = "/s3/{self.front.keys[0]}"\n{usual}')
+        self.put("a")
+        self.tool(
+            "keelhaul", "rm", f"kh://{self.bucket}/a", "--idempotency-key=job", "--config", config
+        )
+        self.put("a", b"newer")
+        names = b"<Delete><Object><Key>a</Key></Object></Delete>"
+        self.assertEqual(self.signed("POST", "?delete", names, {"Idempotency-Key": "job"})[0], 200)
+        self.assert_holds("a", b"newer")

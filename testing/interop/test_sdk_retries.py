@@ -170,3 +170,17 @@ class SdkRetries(RawCase):
                 {"amz-sdk-invocation-id": "call"},
             )
             self.assertEqual(self.signed("PUT", target, bytes(number), marks)[0], 200)
+
+    def test_p1_forked_users_of_the_sdk_for_cpp_do_not_get_each_others_results(self):
+        marks = attempt(1, "inherited") | {"User-Agent": "aws-sdk-cpp/1.11.594 ua/2.1"}
+        for _ in range(2):
+            self.put("lock")
+            self.assertEqual(
+                (self.signed("DELETE", "/lock", b"", marks)[0], self.names()), (204, [])
+            )
+
+    def test_the_retry_that_makes_a_locked_bucket_is_not_told_that_it_was_there_before(self):
+        self.bucket += "-locked"
+        for number, status in [(1, 200), (2, 500)]:
+            headers = attempt(number, "call") | {"x-amz-bucket-object-lock-enabled": "true"}
+            self.assertEqual(self.signed("PUT", "", b"", headers)[0], status)

@@ -1,9 +1,11 @@
 """Access that ends while it is being used."""
 
+import select
 import time
 
 from .harness import MIB, Front, answer_on, exchange, fetch
 from .relay import Relay
+from .test_passing_time import paused
 from .test_prefix_urls import PrefixCase
 from .test_service import eventually
 
@@ -18,6 +20,23 @@ class Withdrawals(PrefixCase):
             while answer.read(MIB):
                 time.sleep(0.5)
             self.assertGreater(answer.length, 0)
+
+    def test_a_stream_is_held_back_while_its_url_cannot_be_checked(self):
+        self.put("a", bytes(96 * MIB))
+        viewer = self.start(self.prefix_url("") + "a", "GET", "Connection: close\r\n")
+        received = len(viewer.recv(12))
+        with paused("catalog"):
+            # A download that stalled would need the catalog to go on.
+            for _ in range(250):
+                if not select.select([viewer], [], [], 3)[0]:
+                    break
+                received += len(viewer.recv(65536))
+                time.sleep(0.02)
+            while select.select([viewer], [], [], 3)[0] and (piece := viewer.recv(MIB)):
+                received += len(piece)
+        self.assertLess(received, 64 * MIB)
+        with viewer.makefile("rb") as rest:
+            self.assertGreater(received + len(rest.read()), 96 * MIB)
 
     def test_a_live_upload_ends_with_its_url(self):
         url = self.prefix_url("", "PUT", "--live", "--expires=3s")

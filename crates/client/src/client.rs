@@ -199,6 +199,11 @@ impl Client {
         self.pool().size()
     }
 
+    /// The lowest limit on a connection's streams that any gateway has named, if one has.
+    pub fn streams_per_connection(&self) -> Option<u32> {
+        Some(self.pool().max_streams()).filter(|it| *it < u32::MAX)
+    }
+
     /// Drops every connection with no GOAWAY, as a failing network would. The pool dials again
     /// at once, and operations carry on.
     pub fn drop_connections(&self) {

@@ -154,6 +154,7 @@ pub async fn run_with(
         next_report: NextReport::default(),
         pins: pins::Pins::new(config.max_pinned.0),
         encrypted_disks: config.encrypted_disks,
+        max_streams: config.max_streams,
         lifecycle_changes: FairQueue::new([1]),
         observer: Observer::new(config.stall_after.0),
         access,

@@ -197,6 +197,7 @@ impl Gateway {
             stripe_bytes,
             cut_off,
             origin: Some(session.began.origin),
+            max_streams: self.max_streams,
         })
     }
 }

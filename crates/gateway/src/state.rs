@@ -39,6 +39,7 @@ pub(crate) struct Gateway {
     pub(crate) pins: Pins,
     pub(crate) relays: Relays,
     pub(crate) encrypted_disks: bool,
+    pub(crate) max_streams: u32,
     pub(crate) lifecycle_changes: FairQueue,
     pub(crate) catalog: Catalog,
     pub(crate) maps: watch::Receiver<Arc<ClusterMap>>,

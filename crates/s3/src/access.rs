@@ -1,6 +1,7 @@
 //! Decides whose rights a request has: those of the key that signed it, those of its URL for a
 //! prefix, or those that a bucket gives to anyone. The cluster then checks that account's token.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +15,14 @@ use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::{ListObjectsInput, ListObjectsV2Input, PostObjectInput};
 use s3s::path::S3Path;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::accounts::{Account, Accounts};
 use crate::delivery::Delivery;
 use crate::encryption;
-use crate::error::custom;
+use crate::error::{custom, is_unknown};
 use crate::head::Head;
 use crate::intake::{INTAKE, Intake};
 use crate::keep_alive::KeepAlive;
@@ -35,6 +37,9 @@ const BY_PREFIX_URL: &[&str] = &["GetObject", "HeadObject", "PutObject", "Delete
 
 /// How often the URL of a live upload or a download is checked again. Longer lets a revoked one last longer.
 const RECHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// How long such a transfer moves on while its URL cannot be checked. It covers an election.
+const UNCHECKED_TIME: Duration = Duration::from_secs(4);
 
 /// Marks a request whose URL for a prefix has been verified.
 #[derive(Clone)]
@@ -70,14 +75,24 @@ impl ByPrefixUrl {
     }
 
     /// Makes a body fail once the URL has expired or is revoked. It could otherwise go on for ever.
-    pub(crate) fn until_revoked<E: 'static>(
+    pub(crate) fn until_revoked<E: Send + 'static>(
         &self,
         pieces: BoxStream<'static, Result<Bytes, E>>,
         convert: fn(S3Error) -> E,
     ) -> BoxStream<'static, Result<Bytes, E>> {
         // In a task, or a body that stalled could leave others waiting for its read of the settings.
-        let revocation = AbortOnDropHandle::new(tokio::spawn(self.clone().revocation()));
-        let mut pieces = pieces.take_until(revocation.unwrap_or_else(S3Error::internal_error));
+        let (check, checked) = watch::channel(Instant::now());
+        let revocation = AbortOnDropHandle::new(tokio::spawn(self.clone().revocation(check)));
+        let pieces = stream::unfold((pieces, checked), |(mut pieces, mut checked)| async move {
+            let piece = pieces.next().await?;
+            if checked.wait_for(|it| it.elapsed() < UNCHECKED_TIME).await.is_err() {
+                // The body must end with the revocation, and not as if it were whole.
+                pending::<()>().await;
+            }
+            Some((piece, (pieces, checked)))
+        });
+        let mut pieces =
+            pieces.boxed().take_until(revocation.unwrap_or_else(S3Error::internal_error));
         stream::poll_fn(move |cx| {
             let next = pieces.poll_next_unpin(cx);
             next.map(|piece| piece.or_else(|| pieces.take_result().map(convert).map(Err)))
@@ -85,14 +100,16 @@ impl ByPrefixUrl {
         .boxed()
     }
 
-    /// Settings that cannot be read end no stream.
-    async fn revocation(self) -> S3Error {
+    /// Notes when each `check` that has passed began. Settings that cannot be read only hold a body back.
+    async fn revocation(self, check: watch::Sender<Instant>) -> S3Error {
         loop {
-            sleep(RECHECK_PERIOD).await;
-            if let Err(error) = Box::pin(self.check_in_force()).await
-                && error.status_code() == Some(StatusCode::FORBIDDEN)
-            {
-                return error;
+            let next = *check.borrow() + RECHECK_PERIOD;
+            sleep_until(next).await;
+            let began = Instant::now();
+            match Box::pin(self.check_in_force()).await {
+                Err(error) if error.status_code() == Some(StatusCode::FORBIDDEN) => return error,
+                Err(error) if is_unknown(&error) => sleep(RECHECK_PERIOD).await,
+                _ => _ = check.send_replace(began),
             }
         }
     }
@@ -253,8 +270,7 @@ impl S3Access for Access {
             read_document(request, &head, &account).await?;
         }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
-            let interim = request.extensions_mut().remove();
-            keep_alive.note_operation(request.s3_op().name(), interim);
+            keep_alive.note_operation(request, &head.headers, &account);
         }
         request.extensions_mut().insert(account);
         request.extensions_mut().insert(head);

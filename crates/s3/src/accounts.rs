@@ -13,8 +13,9 @@ use parking_lot::{Mutex, RwLock};
 use s3s::{S3Result, s3_error};
 use tokio::sync::Semaphore;
 
-use crate::clients::{ClientLease, Clients};
+use crate::clients::{ClientLease, Clients, Common};
 use crate::error::to_s3;
+use crate::gathering::Room;
 use crate::hashing::Hashers;
 use crate::keys::AccessKey;
 use crate::retries::Attempt;
@@ -31,7 +32,7 @@ type Acceptance = keelhaul_client::Result<()>;
 /// The keys that a front accepts. They can be replaced while it serves.
 pub(crate) struct Accounts {
     config: keelhaul_client::Config,
-    budget: Budget,
+    common: Arc<Common>,
     by_key: RwLock<HashMap<String, Arc<Account>>>,
     /// Reads what is public, with the front's own token.
     anonymous: Arc<Account>,
@@ -42,6 +43,7 @@ pub(crate) struct Account {
     pub(crate) key: AccessKey,
     /// Bytes, for its share of the memory for bodies that are read whole.
     pub(crate) allowance: Arc<Semaphore>,
+    pub(crate) lists: Room,
     /// That of its token, as a URL for a prefix names it.
     pub(crate) tenant: u64,
     /// All accounts have the same.
@@ -49,7 +51,7 @@ pub(crate) struct Account {
     clients: Clients,
     settings: SettingsCache,
     /// Of a derived pair: the same under the label of its own name, which its keys had up to `195dfb0a`.
-    by_name: Option<Arc<Self>>,
+    pub(crate) by_name: Option<Arc<Self>>,
     checked: Mutex<Option<(Instant, Acceptance)>>,
 }
 
@@ -60,8 +62,9 @@ impl Accounts {
         drop(Client::builder(config.clone()).budget(budget.clone()).build()?);
         let nobody =
             AccessKey { access_key: String::new(), secret_key: String::new(), token: None };
-        let anonymous = Account::new(nobody, &config, &budget, Hashers::new(budget.clone()));
-        Ok(Self { config, budget, by_key: RwLock::default(), anonymous })
+        let common = Common::new(budget.clone());
+        let anonymous = Account::new(nobody, &config, &common, Hashers::new(budget));
+        Ok(Self { config, common, by_key: RwLock::default(), anonymous })
     }
 
     /// Accepts these keys from now on, and no others. Requests that are under way run to their end,
@@ -76,7 +79,7 @@ impl Accounts {
                 Account::new(
                     key.clone(),
                     &self.config,
-                    &self.budget,
+                    &self.common,
                     self.anonymous.hashers.clone(),
                 )
             });
@@ -117,7 +120,7 @@ impl Accounts {
     }
 
     pub(crate) fn budget(&self) -> &Budget {
-        &self.budget
+        &self.common.budget
     }
 
     pub(crate) fn get(&self, access_key: &str) -> S3Result<Arc<Account>> {
@@ -134,13 +137,13 @@ impl Account {
     fn new(
         key: AccessKey,
         config: &keelhaul_client::Config,
-        budget: &Budget,
+        common: &Arc<Common>,
         hashers: Arc<Hashers>,
     ) -> Arc<Self> {
         // Access keys that share a token must not see each other's idempotency keys (P3.f). The
         // config's own label is left out, because every front must know a key's earlier writes.
         let labelled = |name| {
-            Self::labelled(format!("/s3/{name}"), key.clone(), config, budget, hashers.clone())
+            Self::labelled(format!("/s3/{name}"), key.clone(), config, common, hashers.clone())
         };
         let by_name = Arc::new(labelled(&*key.access_key));
         // A derived pair gets another name whenever its token is renewed.
@@ -154,7 +157,7 @@ impl Account {
         label: String,
         key: AccessKey,
         config: &keelhaul_client::Config,
-        budget: &Budget,
+        common: &Arc<Common>,
         hashers: Arc<Hashers>,
     ) -> Self {
         let mut config = keelhaul_client::Config { label, ..config.clone() };
@@ -168,10 +171,11 @@ impl Account {
         };
         let allowance = Arc::new(Semaphore::new(share(config.memory)));
         let tenant = prefix_url::tenant_of(&config.token);
-        let clients = Clients::new(config, budget.clone());
+        let clients = Clients::new(config, common.clone());
         Self {
             key,
             allowance,
+            lists: Room::within(common.room_for_lists.clone()),
             tenant,
             hashers,
             clients,

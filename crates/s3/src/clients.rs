@@ -1,18 +1,22 @@
 //! As many connections to the cluster as one access key's requests need (P5.j).
 //!
-//! A request holds a stream for as long as its HTTP client takes, and a connection has 128 of them.
+//! A request holds a stream for as long as its HTTP client takes, and a connection has up to 128 of them.
 //! With a fixed number of connections, clients that stall would take them all. So a key has several
 //! [`Client`]s, each with the configured number of connections, and gets another when all are full.
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use keelhaul_client::{Budget, Client, Config, Proxied, Result};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
-/// The other 32 streams are for requests that use several at once: copies and multi-deletes.
-const REQUESTS_PER_CONNECTION: usize = 96;
+use crate::gathering::Room;
+
+/// Unless a gateway names fewer.
+const STREAMS_PER_CONNECTION: u32 = 128;
 
 /// A transfer gives up its pages when its HTTP client has not moved for this long, or up to twice as
 /// long. With less, a player that pauses has the same bytes fetched more often, and an encoder's
@@ -23,9 +27,34 @@ const STALL_TIME: Duration = Duration::from_secs(2);
 /// the memory of keys that nobody uses.
 const IDLE_TIME: Duration = Duration::from_secs(5);
 
+/// What all of a front's keys have in common.
+pub(crate) struct Common {
+    pub(crate) budget: Budget,
+    pub(crate) room_for_lists: Arc<Semaphore>,
+    streams_per_connection: AtomicU32,
+}
+
+impl Common {
+    pub(crate) fn new(budget: Budget) -> Arc<Self> {
+        Arc::new(Self {
+            budget,
+            room_for_lists: Room::of_a_front(),
+            streams_per_connection: STREAMS_PER_CONNECTION.into(),
+        })
+    }
+
+    /// A quarter of the streams are for requests that use several at once: copies and multi-deletes.
+    fn requests_per_connection(&self, clients: &[Arc<Client>]) -> usize {
+        if let Some(named) = clients.iter().filter_map(|it| it.streams_per_connection()).min() {
+            self.streams_per_connection.fetch_min(named, Relaxed);
+        }
+        (self.streams_per_connection.load(Relaxed) as usize * 3 / 4).max(1)
+    }
+}
+
 pub(crate) struct Clients {
     pub(crate) config: Config,
-    budget: Budget,
+    common: Arc<Common>,
     /// Every reference to one, but this, is a request that uses it.
     clients: Mutex<Vec<Arc<Client>>>,
     last_used: Mutex<Option<Instant>>,
@@ -38,8 +67,8 @@ pub(crate) struct ClientLease {
 }
 
 impl Clients {
-    pub(crate) fn new(config: Config, budget: Budget) -> Self {
-        Self { config, budget, clients: Mutex::default(), last_used: Mutex::default() }
+    pub(crate) fn new(config: Config, common: Arc<Common>) -> Self {
+        Self { config, common, clients: Mutex::default(), last_used: Mutex::default() }
     }
 
     pub(crate) fn lease(&self) -> Result<ClientLease> {
@@ -56,9 +85,9 @@ impl Clients {
     /// A lease that does not keep the key from counting as idle. It is of the first client with room,
     /// so that the last ones fall idle when they are not needed.
     pub(crate) fn lease_in_passing(&self) -> Result<ClientLease> {
-        let capacity = self.config.connections * REQUESTS_PER_CONNECTION;
         let requests = |client: &Arc<Client>| Arc::strong_count(client) - 1;
         let mut clients = self.clients.lock();
+        let capacity = self.config.connections * self.common.requests_per_connection(&clients);
         while let [.., previous, last] = &clients[..]
             && requests(last) == 0
             && requests(previous) < capacity / 2
@@ -68,7 +97,7 @@ impl Clients {
         if let Some(client) = clients.iter().find(|client| requests(client) < capacity) {
             return Ok(ClientLease { counted: client.clone(), view: None });
         }
-        let builder = Client::builder(self.config.clone()).budget(self.budget.clone());
+        let builder = Client::builder(self.config.clone()).budget(self.common.budget.clone());
         let client = Arc::new(builder.release_stalled_after(STALL_TIME).build()?);
         clients.push(client.clone());
         Ok(ClientLease { counted: client, view: None })

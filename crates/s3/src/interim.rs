@@ -9,11 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
-use http::header::USER_AGENT;
 use http::{Request, Version};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::headers;
+use crate::agent::Agent;
 
 const ANSWER: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -22,11 +21,10 @@ const ANSWER: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 pub(crate) struct Interim(Arc<AtomicBool>);
 
 impl Interim {
-    /// The Netty client of AWS's SDK for Java takes one for the final answer, and the final answer
-    /// for that of its next request.
     pub(crate) fn suits<B>(request: &Request<B>) -> bool {
-        let agent = headers::text(request.headers(), USER_AGENT).unwrap_or_default();
-        request.version() == Version::HTTP_11 && !agent.contains("Netty")
+        request.version() == Version::HTTP_11
+            && !request.method().is_safe()
+            && !Agent::of(request.headers()).misreads_interim_answers()
     }
 
     /// For the request's own future to call. hyper flushes its socket after each poll of that.

@@ -12,17 +12,30 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use http::HeaderValue;
 use http::header::CONTENT_TYPE;
+use http::{HeaderMap, HeaderValue};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
+use s3s::access::S3AccessContext;
 use s3s::{Body, HttpError, HttpResponse};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::accounts::Account;
+use crate::agent::Agent;
 use crate::interim::Interim;
 
 /// The longest silence. With less, more errors lose their status. Java's SDK waits for 30 s.
 const SILENCE: Duration = Duration::from_secs(10);
+
+/// How much longer a silence may be, to learn whether a bucket has versions.
+const SETTINGS_PATIENCE: Duration = Duration::from_millis(500);
+
+/// They show that a request has passed a proxy, which may not pass interim answers on.
+const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
+
+/// Rust's `object_store` takes a 200 for success unless it finds this word or `SlowDown` in the body.
+const LATE_ERROR: &str =
+    " (The status of 200 was sent early, as S3 does before an InternalError.)</Message>";
 
 /// Spaces may follow it, and may not come before it.
 const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
@@ -37,12 +50,26 @@ pub(crate) struct KeepAlive(Arc<OnceLock<Sign>>);
 enum Sign {
     EarlyAnswer,
     Interim(Interim),
+    /// An early answer cannot have the id of the new version, so it is only for a bucket that gives none.
+    ByBucket(Interim, Arc<Account>, String),
 }
 
 impl KeepAlive {
-    /// A client of HTTP/1.0 can be sent no `interim` answer.
-    pub(crate) fn note_operation(&self, operation: &str, interim: Option<Interim>) {
-        _ = self.0.set(match (operation, interim) {
+    pub(crate) fn note_operation(
+        &self,
+        request: &mut S3AccessContext<'_>,
+        headers: &HeaderMap,
+        account: &Arc<Account>,
+    ) {
+        let interim = request.extensions_mut().remove::<Interim>();
+        let is_direct = || !PROXY_HEADERS.iter().any(|it| headers.contains_key(*it));
+        _ = self.0.set(match (request.s3_op().name(), interim) {
+            ("CopyObject", Some(interim))
+                if is_direct() && Agent::of(headers).takes_many_interim_answers() =>
+            {
+                let bucket = request.s3_path().get_bucket_name().unwrap_or_default();
+                Sign::ByBucket(interim, account.clone(), bucket.to_owned())
+            }
             ("CopyObject" | "UploadPartCopy", _) => Sign::EarlyAnswer,
             ("DeleteObjects" | "DeleteObjectTagging" | "PutObjectTagging", Some(interim)) => {
                 Sign::Interim(interim)
@@ -53,12 +80,26 @@ impl KeepAlive {
 
     /// The answer that `outcome` comes to, or one that stands for it if that takes too long.
     pub(crate) async fn answer(&self, mut outcome: Outcome) -> Result<HttpResponse, HttpError> {
+        tokio::select! {
+            biased;
+            answer = &mut outcome => answer,
+            () = self.until_early_answer() => Ok(early_answer(outcome)),
+        }
+    }
+
+    async fn until_early_answer(&self) {
         loop {
-            match (timeout(SILENCE, &mut outcome).await, self.0.get()) {
-                (Ok(answer), _) => return answer,
-                (Err(_), Some(Sign::EarlyAnswer)) => return Ok(early_answer(outcome)),
-                (Err(_), Some(Sign::Interim(interim))) => interim.send(),
-                (Err(_), None) => {}
+            sleep(SILENCE).await;
+            match self.0.get() {
+                None => {}
+                Some(Sign::EarlyAnswer) => return,
+                Some(Sign::Interim(interim)) => interim.send(),
+                Some(Sign::ByBucket(interim, account, bucket)) => {
+                    match Box::pin(timeout(SETTINGS_PATIENCE, account.settings(bucket))).await {
+                        Ok(Ok(settings)) if !settings.has_versions => return,
+                        _ => interim.send(),
+                    }
+                }
             }
         }
     }
@@ -83,21 +124,21 @@ fn early_answer(outcome: Outcome) -> HttpResponse {
 
 fn root_of(answer: &HttpResponse) -> Bytes {
     let xml = answer.body().bytes().unwrap_or_default();
-    xml.slice_ref(xml.strip_prefix(DECLARATION.as_bytes()).unwrap_or(&xml))
+    let xml = String::from_utf8_lossy(&xml);
+    xml.trim_start_matches(DECLARATION).replace("</Message>", LATE_ERROR).into()
 }
 
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
     use http_body_util::BodyExt;
-    use tokio::time::sleep;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn a_copy_of_an_hour_is_never_silent_for_long() {
         let (keep_alive, patience) = (KeepAlive::default(), Duration::from_secs(30));
-        keep_alive.note_operation("CopyObject", None);
+        _ = keep_alive.0.set(Sign::EarlyAnswer);
         let done = HttpResponse::new(format!("{DECLARATION}<Done/>").into());
         let outcome = sleep(Duration::from_hours(1)).map(|()| Ok(done)).boxed();
         let mut answer = timeout(patience, keep_alive.answer(outcome)).await.unwrap().unwrap();

@@ -10,6 +10,7 @@
 mod access;
 mod access_log;
 mod accounts;
+mod agent;
 mod api;
 mod aws_chunked;
 mod body;
@@ -28,6 +29,7 @@ mod encryption;
 mod error;
 mod etag;
 mod ffmpeg;
+mod gathering;
 mod handler;
 mod hashing;
 mod head;

@@ -11,6 +11,7 @@ use keelhaul_client::{Client, CompleteOptions, Error, ErrorKind, Key, MultipartI
 use md5::{Digest, Md5};
 use s3s::{S3Error, S3ErrorCode, s3_error};
 
+use crate::agent::Agent;
 use crate::error::{cause_of, is_unknown};
 use crate::headers;
 use crate::query::parameters;
@@ -37,6 +38,9 @@ impl Attempt {
             return Self { id, is_keyed: true, may_be_repeat: true, began };
         }
         let Some(call) = headers::text(headers, "amz-sdk-invocation-id") else { return unmarked };
+        if Agent::of(headers).repeats_invocation_ids() {
+            return unmarked;
+        }
         // A library that splits a call into parts may give them all its headers.
         let part = parameters(uri).find(|it| it.0 == "partnumber").unwrap_or_default().1;
         let id = Some(Md5::digest(format!("{call} {method} {part}")).to_vec().into());

@@ -69,7 +69,13 @@ const HEEDED: &[(&[&str], &[&str])] = &[
     ),
     (
         &["if-match", "if-none-match"],
-        &["CompleteMultipartUpload", "CopyObject", "CreateMultipartUpload", "PutObject"],
+        &[
+            "CompleteMultipartUpload",
+            "CopyObject",
+            "CreateMultipartUpload",
+            "PutObject",
+            "UploadPart",
+        ],
     ),
     (&["if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"], &["DeleteObject"]),
     (

@@ -2,6 +2,7 @@
 
 Promise: versioning works through S3 (guide/s3), where that header names the new version.
 The server stands still for 12 s, in place of a master of many gigabytes. In the control it is 1 s.
+boto3 is spared unless it comes through a proxy, so here it adds a proxy's header.
 Right: boto3's answer has the `VersionId` that a head then shows.
 """
 
@@ -13,9 +14,12 @@ def reproduce(scene, control):
     keep_versions(s3)
     scene.put("master.mov", "frames")
     at = {"Bucket": "films", "Key": "copy.mov"}
-    answer = scene.while_paused(
-        1 if control else 12, lambda s3: s3.copy_object(**at, CopySource="films/master.mov")
-    )
+
+    def copy(s3):
+        s3.meta.events.register("before-send", lambda request, **_: request.headers.update(Via="a"))
+        return s3.copy_object(**at, CopySource="films/master.mov")
+
+    answer = scene.while_paused(1 if control else 12, copy)
     given, real = answer.get("VersionId"), s3.head_object(**at)["VersionId"]
     return given == real, f"the copy's answer has the VersionId {given}, and the object has {real}"
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub(super) struct Directory {
     pub(super) discover: bool,
     pub(super) credentials: Credentials,
     pub(super) stripe_size: StripeSize,
+    /// The least that any gateway has named.
+    pub(super) max_streams: AtomicU32,
     budget: Budget,
     label: String,
     for_operator: bool,
@@ -57,6 +60,7 @@ impl Directory {
             discover: config.discover,
             credentials: Credentials::new(config)?,
             stripe_size: StripeSize::default(),
+            max_streams: u32::MAX.into(),
             budget,
             label: config.label.clone(),
             for_operator: config.for_operator,
@@ -119,6 +123,9 @@ impl Directory {
             Ok((connection, welcome)) => {
                 gateways.answered(&address);
                 self.stripe_size.update(welcome.stripe_bytes);
+                if welcome.max_streams > 0 {
+                    self.max_streams.fetch_min(welcome.max_streams, Relaxed);
+                }
                 if self.discover {
                     gateways.learn(&address, welcome.gateways.clone());
                 }

@@ -141,6 +141,10 @@ impl Pool {
         &self.directory.stripe_size
     }
 
+    pub(crate) fn max_streams(&self) -> u32 {
+        self.directory.max_streams.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub(crate) fn size(&self) -> usize {
         self.subchannels.len()
     }

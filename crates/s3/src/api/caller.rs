@@ -28,14 +28,28 @@ impl Caller {
     pub(super) fn of<T>(request: &S3Request<T>) -> S3Result<Self> {
         let account = request.extensions.get::<Arc<Account>>();
         let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
-        let attempt: Attempt =
-            request.extensions.get().cloned().ok_or_else(|| s3_error!(InternalError))?;
+        let attempt = request.extensions.get().cloned().ok_or_else(|| s3_error!(InternalError))?;
         let is_signed = request.extensions.get::<Head>().is_some_and(|it| it.signer.is_some());
         let sender =
             request.extensions.get::<Arc<Sender>>().ok_or_else(|| s3_error!(InternalError))?;
+        Self::new(account, attempt, sender.clone(), is_signed)
+    }
+
+    /// The same under the label that its keys had up to `195dfb0a`, if that was another.
+    pub(super) fn formerly(&self) -> S3Result<Option<Self>> {
+        let new = |it| Self::new(it, self.attempt.clone(), self.sender.clone(), self.is_signed);
+        self.account.by_name.clone().map(new).transpose()
+    }
+
+    fn new(
+        account: Arc<Account>,
+        attempt: Attempt,
+        sender: Arc<Sender>,
+        is_signed: bool,
+    ) -> S3Result<Self> {
         let proxied = sender.proxied(&account, attempt.call(&account.key.access_key));
         let client = Arc::new(account.lease(proxied)?);
-        Ok(Self { client, account, attempt, sender: sender.clone(), is_signed })
+        Ok(Self { client, account, attempt, sender, is_signed })
     }
 
     /// For after a read, which may have been delayed until its bucket had become private.

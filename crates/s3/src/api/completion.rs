@@ -69,12 +69,15 @@ pub(super) async fn complete_multipart_upload(
             }
         }
         Err(error) if has_ended(&error) => {
-            let earlier = match (upload.earlier_result(options(own_key)).await, given_key) {
-                (Err(error), Some(key)) if has_ended(&error) => {
-                    upload.earlier_result(options(key)).await
-                }
-                (earlier, _) => earlier,
-            };
+            let keys = Vec::from_iter([own_key].into_iter().chain(given_key).map(options));
+            let mut earlier = first_result(&upload, &keys).await;
+            if earlier.is_none()
+                && let Some(former) = caller.formerly()?
+            {
+                let upload = former.client.multipart(&input.bucket, &input.key, upload.id());
+                earlier = first_result(&upload, &keys).await;
+            }
+            let earlier = earlier.unwrap_or(Err(error));
             let earlier = earlier.map_err(to_s3)?;
             if earlier.etag() != etag {
                 return Err(key_reused("The key has saved other parts.".into()));
@@ -95,6 +98,20 @@ pub(super) async fn complete_multipart_upload(
         ..CompleteMultipartUploadOutput::default()
     };
     Ok(with_checksum!(output, Some(checksum)))
+}
+
+/// The result of the first of these `completions` of an upload that has ended, if any has one.
+async fn first_result(
+    upload: &Multipart,
+    completions: &[CompleteOptions],
+) -> Option<keelhaul_client::Result<ObjectInfo>> {
+    for options in completions {
+        match upload.earlier_result(options.clone()).await {
+            Err(error) if has_ended(&error) => {}
+            result => return Some(result),
+        }
+    }
+    None
 }
 
 /// Completes an upload that is still open, and which `page` describes.
@@ -208,7 +225,11 @@ fn check_whole(
     if input.mpu_object_size.is_some_and(|claimed| claimed != size as i64) {
         return Err(s3_error!(InvalidRequest, "The parts come to {size} bytes."));
     }
-    if input.checksum_type.as_ref().is_some_and(|kind| *kind != checksum.kind()) {
+    if input
+        .checksum_type
+        .as_ref()
+        .is_some_and(|kind| !kind.as_str().eq_ignore_ascii_case(checksum.kind().as_str()))
+    {
         return Err(s3_error!(BadDigest, "The upload was begun with another type of checksum."));
     }
     checksum.verify(checksum_in!(input)?.as_ref())

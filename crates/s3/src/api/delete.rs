@@ -110,6 +110,11 @@ async fn delete_one(
     condition: Option<Condition>,
 ) -> S3Result<Option<String>> {
     let attempt = &caller.attempt;
+    let former = if attempt.is_keyed && index.is_some() { caller.formerly()? } else { None };
+    let caller = match &former {
+        Some(former) if attempt.has_result(&former.client, (bucket, &object.key)).await => former,
+        _ => caller,
+    };
     let refusal = match send_delete(caller, (bucket, object), index, condition).await {
         Ok(Ok(marker)) => return Ok(marker),
         // An earlier attempt has dealt with what was `null` then.

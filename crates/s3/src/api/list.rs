@@ -1,6 +1,8 @@
 //! The four lists of a bucket. S3 clients expect every page but the last to be full, so a page here
 //! may take several of the cluster's.
 
+use std::pin::pin;
+
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_client::{
     Entry, ListOptions, MultipartId, MultipartInfo, VersionEntry, VersionOptions,
@@ -19,13 +21,14 @@ use super::arguments::page_size;
 use super::caller::Caller;
 use super::multipart::algorithm_name;
 use super::version_id::{self, NULL};
+use crate::agent::Agent;
 use crate::checksum::Checksum;
 use crate::detail::{Detail, checksum_of};
 use crate::error::to_s3;
 use crate::keys::hex;
 use crate::metadata::timestamp;
 use crate::presign::IN_PATH;
-use crate::{etag, headers, upload_id};
+use crate::{etag, upload_id};
 
 /// What all the lists ask for.
 struct Query {
@@ -98,7 +101,6 @@ pub(super) async fn list_objects(
     let input = request.input;
     let (query, marker) = (query!(input, max_keys)?, input.marker.unwrap_or_default());
     let page = page(caller, &query, &marker, true).await?;
-    let agent = headers::text(&request.headers, "user-agent").unwrap_or_default();
     Ok(ListObjectsOutput {
         marker: Some(query.show(&marker)),
         max_keys: Some(query.limit as i32),
@@ -107,8 +109,7 @@ pub(super) async fn list_objects(
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         delimiter: query.show_delimiter(),
-        // In this one list, boto3 does not decode it. Others do, and ask for the next page by it.
-        prefix: Some(if agent.to_lowercase().contains("botocore") {
+        prefix: Some(if Agent::of(&request.headers).leaves_prefix_encoded() {
             query.prefix.clone()
         } else {
             query.show(&query.prefix)
@@ -269,8 +270,14 @@ async fn versions(
         limit: query.limit as u32 + 1,
         ..VersionOptions::default()
     };
-    let entries = caller.client.list_versions(&query.bucket, options).take(query.limit + 1);
-    entries.try_collect().await.map_err(to_s3)
+    let mut listed =
+        pin!(caller.client.list_versions(&query.bucket, options).take(query.limit + 1));
+    let (mut entries, mut gathering) = (Vec::new(), caller.account.lists.begin(query.limit));
+    while let Some(entry) = listed.try_next().await.map_err(to_s3)? {
+        gathering.count(&entry).await;
+        entries.push(entry);
+    }
+    Ok(entries)
 }
 
 async fn page(caller: &Caller, query: &Query, after: &str, with_owner: bool) -> S3Result<Page> {
@@ -281,11 +288,14 @@ async fn page(caller: &Caller, query: &Query, after: &str, with_owner: bool) -> 
         ..ListOptions::default()
     };
     // One more than is wanted shows whether this page is the last.
-    let mut entries = Vec::new();
+    let (mut entries, mut gathering) = (Vec::new(), caller.account.lists.begin(query.limit));
     while entries.len() <= query.limit {
         options.limit = (query.limit + 1 - entries.len()) as u32;
         let page = caller.client.list_page(&query.bucket, &options).await.map_err(to_s3)?;
-        entries.extend(page.entries);
+        for entry in page.entries {
+            gathering.count(&entry).await;
+            entries.push(entry);
+        }
         options.cursor = page.next.into();
         if options.cursor.is_empty() {
             break;
@@ -372,11 +382,12 @@ async fn uploads(
     mut after: (String, Option<MultipartId>),
 ) -> S3Result<Vec<MultipartInfo>> {
     let mut last_folder = query.folder_of(&after.0).map(str::to_owned);
-    let mut found = Vec::new();
+    let (mut found, mut gathering) = (Vec::new(), caller.account.lists.begin(query.limit));
     while found.len() <= query.limit {
         let page = caller.client.list_multiparts(&query.bucket, &query.prefix, (&after.0, after.1));
         let page = page.await.map_err(to_s3)?;
         for upload in page.uploads {
+            gathering.count(&upload).await;
             match query.folder_of(&upload.name).map(str::to_owned) {
                 None => found.push(upload),
                 folder if folder == last_folder => {}

@@ -56,6 +56,11 @@ pub(super) async fn upload_part(
     let content = (request.input.body.take(), request.input.content_length);
     let input = &request.input;
     let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
+    // AWS's CRT client repeats the condition of a put on each of its parts.
+    let (_, begun_with) = upload_id::parse(&input.upload_id)?;
+    if conditions::for_write(&request.headers)?.is_some_and(|it| Some(it) != begun_with) {
+        return Err(s3_error!(NotImplemented, "A part takes no condition but its upload's."));
+    }
     let (number, mut claims) = (input.part_number, Claims::new(&request, checksum_in!(input)?)?);
     prepare_part(caller, &upload, number, &mut claims).await?;
     let mut body = Body::received(&request, content, claims)?;
@@ -157,13 +162,13 @@ pub(super) fn upload(caller: &Caller, bucket: &str, name: &str, id: &str) -> S3R
 
 /// The kind of checksum that an upload's object is to have. It has no digest yet.
 fn plan_checksum(input: &CreateMultipartUploadInput) -> S3Result<Option<Checksum>> {
-    let kind = input.checksum_type.as_ref().map(|kind| kind.as_str());
+    let kind = input.checksum_type.as_ref().map(|kind| kind.as_str().to_ascii_uppercase());
     let invalid = || s3_error!(InvalidRequest, "The checksum type does not go with the algorithm.");
     let Some(name) = &input.checksum_algorithm else {
         return kind.map_or(Ok(None), |_| Err(invalid()));
     };
     let algorithm = Algorithm::parse(name.as_str())?;
-    let composite = match (kind, algorithm) {
+    let composite = match (kind.as_deref(), algorithm) {
         (None | Some("FULL_OBJECT"), Algorithm::Crc64Nvme) => false,
         (Some("FULL_OBJECT"), Algorithm::Crc32 | Algorithm::Crc32c) => false,
         (None | Some("COMPOSITE"), other) if other != Algorithm::Crc64Nvme => true,

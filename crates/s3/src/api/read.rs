@@ -79,7 +79,7 @@ pub(super) async fn get_object(
         Err(error) => return target.explain(caller, Err(error)).await,
         Ok(download) => download,
     };
-    if let Some(url) = url.filter(|_| !wait.is_zero()) {
+    if let Some(url) = url {
         // The object may be newer than the URL's revocation.
         url.check_in_force().await?;
     }

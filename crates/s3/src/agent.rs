@@ -1,0 +1,35 @@
+//! What particular clients need, or cannot be trusted with. ffmpeg has [its own module](crate::ffmpeg).
+
+use http::HeaderMap;
+use http::header::USER_AGENT;
+
+use crate::headers;
+
+/// A request's `User-Agent`, in lower case.
+pub(crate) struct Agent(String);
+
+impl Agent {
+    pub(crate) fn of(headers: &HeaderMap) -> Self {
+        Self(headers::text(headers, USER_AGENT).unwrap_or_default().to_ascii_lowercase())
+    }
+
+    /// Processes that are forked from one user of AWS's SDK for C++ all send the same series of ids.
+    pub(crate) fn repeats_invocation_ids(&self) -> bool {
+        self.0.contains("aws-sdk-cpp")
+    }
+
+    /// Java's Netty client takes one for the final answer, and that for the answer to its next request.
+    pub(crate) fn misreads_interim_answers(&self) -> bool {
+        self.0.contains("netty")
+    }
+
+    /// Others may give up after a few, as Go's older libraries do after five.
+    pub(crate) fn takes_many_interim_answers(&self) -> bool {
+        self.0.contains("botocore") || self.0.contains("aws-sdk-java")
+    }
+
+    /// That of `ListObjects`, which other clients decode, and by which they ask for the next page.
+    pub(crate) fn leaves_prefix_encoded(&self) -> bool {
+        self.0.contains("botocore")
+    }
+}
