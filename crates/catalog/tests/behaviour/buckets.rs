@@ -299,3 +299,13 @@ async fn o_74_refusals_in_one_bucket_stop_no_call_in_another() {
         assert_eq!(ask(gateway, BUCKET.name, id, SECOND_QUESTION).await, Ok(None));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_120_a_first_change_of_settings_does_not_fit_a_later_bucket_of_the_name() {
+    let world = World::start().await;
+    let gateway = world.gateway();
+    let (buckets, first) = (gateway.buckets(), gateway.buckets().settings(BUCKET).await.unwrap());
+    buckets.delete(BUCKET, new_key()).await.unwrap();
+    buckets.create(BUCKET, new_key()).await.unwrap();
+    assert_eq!(buckets.replace_settings(BUCKET, first).await, Err(Error::ConditionFailed));
+}

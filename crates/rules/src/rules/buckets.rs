@@ -122,14 +122,13 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     }
     decide(view, &name, &key, DELETE_BUCKET, Outcome::Done);
     view.remove(Space::Bucket.key(&name));
-    let mut unpublished_ms = None;
-    // A later bucket of this name has none of these settings, but revoked URLs stay so.
-    if let Some(old) = view.get::<BucketSettings>(&Space::Settings.key(&name))? {
-        unpublished_ms = (!old.documents.is_empty()).then(|| view.stamp_ms().0);
-        let (revision, revoked_urls) = (old.revision.saturating_add(1), old.revoked_urls);
-        let settings = BucketSettings { revision, revoked_urls, ..BucketSettings::default() };
-        view.put(Space::Settings.key(&name), &settings);
-    }
+    // A later bucket of this name has none of these settings, but revoked URLs stay so. Nor has it this
+    // revision, or a change that is still on its way would fit it.
+    let old = view.get::<BucketSettings>(&Space::Settings.key(&name))?.unwrap_or_default();
+    let unpublished_ms = (!old.documents.is_empty()).then(|| view.stamp_ms().0);
+    let (revision, revoked_urls) = (old.revision.saturating_add(1), old.revoked_urls);
+    let settings = BucketSettings { revision, revoked_urls, ..BucketSettings::default() };
+    view.put(Space::Settings.key(&name), &settings);
     let generation = marked.generation.saturating_add(1);
     view.put(Space::FormerBucket.key(&name), &Bucket { generation, unpublished_ms, ..unmarked });
     Ok(Reply::DONE)
