@@ -11,6 +11,8 @@ after the revocation, new connections with the token read and replaced objects o
 no longer counts as contact. Comparing the maps' epochs would have stopped every gateway that missed the last change before an
 outage of the root.
 
+It refused only new requests at first, so open uploads and follows went on. It now ends its connections too.
+
 That left a gateway which is cut off together with half of the storage nodes. It cannot know, so a gateway now serves for only 90 s
 after it last read the map from the root.
 

@@ -178,11 +178,11 @@ impl StorageClient {
         self.topology().reaches_most_nodes()
     }
 
-    /// Whether this node serves the least of requests just now.
-    /// It must also know of no later revocation than that of the policy's revision `revoked_in`.
-    pub async fn serves(&self, node: NodeId, revoked_in: u64) -> bool {
-        let Ok(node) = self.topology().node(node) else { return false };
-        node.call(&self.scope, Operation::Vouch(revoked_in), Vec::new()).await.is_ok()
+    /// Succeeds if this node serves the least of requests just now. It fails with `StaleEpoch` if the node
+    /// knows of a later revocation than `revoked_in`.
+    pub async fn vouch(&self, node: NodeId, revoked_in: u64) -> Result<(), Error> {
+        let node = self.topology().node(node)?;
+        node.call(&self.scope, Operation::Vouch(revoked_in), Vec::new()).await.map(drop)
     }
 
     /// Whether this node refuses the caller for having missed a recovery.

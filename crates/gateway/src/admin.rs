@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::{BucketName, Catalog, trouble_of};
+use keelhaul_catalog::{Author, BucketName, Catalog, trouble_of};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{Keeper, PolicyChange};
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
@@ -191,7 +191,8 @@ async fn ask_any_keeper(
     let map = call.gateway.maps.borrow().clone();
     let (mut reason, mut first) = ("no keeper answers".to_owned(), None);
     for keeper in map.keepers.iter().chain(others.iter().filter(|it| !map.keepers.contains(it))) {
-        match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, request)).await {
+        let head = if request.is_empty() { Bytes::new() } else { vouch_for_token(call).await? };
+        match timeout(KEEPER_TIMEOUT, ask(&dialer, keeper, head, request)).await {
             Ok(Ok(answer)) if is_credible(&answer) => return Ok(answer),
             Ok(Ok(answer)) => _ = first.get_or_insert(answer),
             Ok(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
@@ -206,12 +207,30 @@ async fn ask_any_keeper(
     first.ok_or_else(|| Error::new(ErrorKind::OutcomeUnknown, reason))
 }
 
+/// Names the latest revocation, if the caller's token has outlived it. A keeper makes no change after a
+/// later one (O-55).
+async fn vouch_for_token(call: Call<'_>) -> Result<Bytes, Error> {
+    // An earlier keeper may have made the change.
+    let unknown =
+        |why: keelhaul_catalog::Error| Error::new(ErrorKind::OutcomeUnknown, why.to_string());
+    let map = call.gateway.catalog.refresh_map().await.map_err(unknown)?;
+    if call.session.pass.is_revoked_in(&map) {
+        return Err(unknown(keelhaul_catalog::Error::Revoked));
+    }
+    Ok(Bytes::copy_from_slice(&map.policy.revoked_in.to_be_bytes()))
+}
+
 /// A keeper carries out the request that it is sent. If that is empty, it answers with its report.
-async fn ask(dialer: &Dialer, keeper: &Keeper, request: &[u8]) -> Result<Vec<u8>, Error> {
+async fn ask(
+    dialer: &Dialer,
+    keeper: &Keeper,
+    head: Bytes,
+    request: &[u8],
+) -> Result<Vec<u8>, Error> {
     let server_name = Role::Keeper.node_dns_name(&keeper.name);
     let dial = timeout(PEER_TIMEOUT, dialer.dial(&keeper.address, &server_name, Bytes::new()));
     let (connection, _) = dial.await.map_err(|_| ErrorKind::TimedOut)?.map_err(stream_error)?;
-    let open = Open { credit: Credit::Window, ..Open::new(Bytes::new()) };
+    let open = Open { credit: Credit::Window, ..Open::new(head) };
     let stream = connection.open(open).await.map_err(stream_error)?;
     document::send(&stream, request).await.map_err(stream_error)?;
     stream.end(Bytes::new());

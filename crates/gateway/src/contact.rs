@@ -85,6 +85,8 @@ struct State {
     /// One for each [`Lease`].
     terms: [Term; 3],
     is_replaced: bool,
+    /// A storage node has told of a later revocation, and the root has not answered since.
+    has_missed_a_revocation: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -99,7 +101,11 @@ impl Contact {
     /// For a gateway that has just read the map.
     pub(crate) fn new() -> Self {
         let terms = [Term { heard: Moment::now(), is_over: false }; 3];
-        Self(watch::Sender::new(State { terms, is_replaced: false }))
+        Self(watch::Sender::new(State {
+            terms,
+            is_replaced: false,
+            has_missed_a_revocation: false,
+        }))
     }
 
     /// Takes note of the answer to a question that was `asked` then.
@@ -109,11 +115,14 @@ impl Contact {
             if asked.0 >= term.heard.0 {
                 *term = Term { heard: asked, is_over: false };
             }
+            state.has_missed_a_revocation &= !matches!(lease, Lease::Root);
         });
     }
 
-    pub(crate) fn has_lost_the_root(&self) -> bool {
-        self.0.borrow().is_over(Lease::Root)
+    /// Whether even the streams that are open must end, since their tokens may have been revoked.
+    pub(crate) fn is_uninformed(&self) -> bool {
+        let state = self.0.borrow();
+        state.is_over(Lease::Root) || state.is_over(Lease::Either) && state.has_missed_a_revocation
     }
 
     /// Comes before each request of a client's, and again before the commit of an upload.
@@ -148,7 +157,7 @@ impl Contact {
         let storage = storage.for_request(context, Default::default());
         let ask_storage = || async {
             let map = maps.borrow().clone();
-            timeout(PEER_TIMEOUT, enough_serve(&map, &storage)).await == Ok(true)
+            timeout(PEER_TIMEOUT, enough_serve(self, &map, &storage)).await == Ok(true)
         };
         tokio::join!(
             self.keep_up(Lease::Either, ask_storage),
@@ -228,12 +237,18 @@ impl State {
     }
 }
 
-async fn enough_serve(map: &ClusterMap, storage: &StorageClient) -> bool {
+async fn enough_serve(contact: &Contact, map: &ClusterMap, storage: &StorageClient) -> bool {
     let mut all = Vec::from_iter(map.storage_nodes.iter().filter(|it| !it.drained && !it.given_up));
     all.sort_by_key(|node| node.down);
     let ask = |at: usize| {
         let id = all[at].id;
-        async move { storage.serves(id, map.policy.revoked_in).await.then_some(at) }
+        async move {
+            let answer = storage.vouch(id, map.policy.revoked_in).await;
+            if answer.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleEpoch) {
+                contact.0.send_modify(|state| state.has_missed_a_revocation = true);
+            }
+            answer.ok().map(|()| at)
+        }
     };
     let mut answers = stream::iter(0..all.len()).map(ask).buffer_unordered(PARALLEL_QUESTIONS);
     let mut heard = Vec::new();

@@ -46,7 +46,7 @@ impl Reachability {
             }
             let reaches_root = has_answered || catalog.reaches_root_leader();
             let is_untold = !reaches_root && !is_told(gateway);
-            gateway.access.set_uninformed(is_untold || gateway.contact.has_lost_the_root());
+            gateway.access.set_uninformed(is_untold || gateway.contact.is_uninformed());
             // Links can seem down for a moment when this machine is what stalls.
             let reaches_storage = storage.reaches_most_nodes();
             let has_lost_storage = !reaches_storage && !reached_storage;

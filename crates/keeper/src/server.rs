@@ -1,10 +1,11 @@
 //! Serves operators, through gateways. A stream with no body asks for the health report, and one
-//! with a body brings a roster.
+//! with a body brings a roster. Its head is then the latest revocation that the operator's token has outlived.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_env::net::TcpListener;
+use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
@@ -46,9 +47,9 @@ impl Service for Reporter {
         }
     }
 
-    async fn serve(self: Arc<Self>, _: Arc<()>, _: Bytes, stream: ServerStream) {
+    async fn serve(self: Arc<Self>, _: Arc<()>, head: Bytes, stream: ServerStream) {
         let sent = tokio::select! {
-            sent = self.answer(&stream) => sent,
+            sent = self.answer(&head, &stream) => sent,
             _ = stream.closed() => return,
         };
         let (code, answer) =
@@ -58,17 +59,17 @@ impl Service for Reporter {
 }
 
 impl Reporter {
-    async fn answer(&self, stream: &ServerStream) -> Result<(), Error> {
+    async fn answer(&self, head: &[u8], stream: &ServerStream) -> Result<(), Error> {
         match &document::receive(stream, MAX_ROSTER_BYTES).await?[..] {
             [] => self.send_report(stream).await,
-            roster => self.apply(roster).await.map_err(|error| match error {
+            roster => self.apply(head, roster).await.map_err(|error| match error {
                 crate::Error::Roster(_) => Error::new(ErrorKind::Invalid, error.to_string()),
                 _ => Error::new(ErrorKind::Unavailable, error.to_string()),
             }),
         }
     }
 
-    async fn apply(&self, json: &[u8]) -> Result<(), crate::Error> {
+    async fn apply(&self, revoked_in: &[u8], json: &[u8]) -> Result<(), crate::Error> {
         let bad = |error: serde_json::Error| crate::Error::Roster(error.to_string());
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(json).map_err(bad)?;
         let give_up = fields.remove(Roster::GIVE_UP).map(serde_json::from_value).transpose();
@@ -76,7 +77,13 @@ impl Reporter {
         let roster: Roster = serde_json::from_value(fields.into()).map_err(bad)?;
         self.keeper.catalog.refresh_map().await?;
         let apply = |map: &mut _| roster.apply(map).map(|()| roster::give_up(map, &give_up));
-        self.keeper.edit_map(apply).await
+        let unless_revoked = |map: &mut ClusterMap| {
+            if revoked_in != map.policy.revoked_in.to_be_bytes() {
+                return Err(keelhaul_catalog::Error::Conflict.into());
+            }
+            apply(map)
+        };
+        self.keeper.edit_map(unless_revoked).await
     }
 
     async fn send_report(&self, stream: &ServerStream) -> Result<(), Error> {

@@ -41,12 +41,20 @@ fn revoke(cluster: &Cluster, token: &str) -> Output {
 
 /// Gives the cluster its first roster without `gateway`, which is not stopped.
 async fn leave_out(cluster: &Cluster, operator: &Client, gateway: &str) {
+    try_leave_out(cluster, operator, gateway).await.unwrap();
+}
+
+async fn try_leave_out(
+    cluster: &Cluster,
+    operator: &Client,
+    gateway: &str,
+) -> keelhaul_client::Result<()> {
     let id = std::fs::read_to_string(cluster.dir().join("cluster-id")).unwrap();
     let roster = std::fs::read(cluster.dir().join("roster.json")).unwrap();
     let mut roster: serde_json::Value = serde_json::from_slice(&roster).unwrap();
     roster["gateways"].as_object_mut().unwrap().remove(gateway).unwrap();
     roster["revision"] = (roster["revision"].as_u64().unwrap() + 1).into();
-    operator.admin_apply(id.trim(), roster.to_string().as_bytes()).await.unwrap();
+    operator.admin_apply(id.trim(), roster.to_string().as_bytes()).await
 }
 
 fn cut_off_from_the_catalog(lab: &Lab, gateway: &str) {
@@ -226,6 +234,12 @@ fn s_6_a_gateway_that_has_missed_a_revocation_stops_serving() {
             };
             eventually("it stops", is_alone).await;
             assert!(!is_served().await);
+            let is_connected = async || {
+                let client = client_at(lab, "gateway-0", &stolen);
+                let ready = tokio::time::timeout(Duration::from_secs(5), client.ready()).await;
+                ready.is_ok_and(|it| it.is_ok())
+            };
+            eventually("it keeps no connection", async || !is_connected().await).await;
         });
     });
 }
@@ -287,4 +301,24 @@ fn s_6_a_gateway_stops_serving_without_the_root_and_stops_writing_without_half_o
             }
         });
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_a_roster_that_is_on_its_way_is_not_applied_after_its_authors_revocation() {
+    let cluster = &Cluster::builder().gateways(2).storage(3).catalog_shards(1).start();
+    let stolen = mint(cluster, &["--admin"]);
+    let (thief, keepers) = (client_at(cluster, "gateway-0", &stolen), cluster.names("keeper"));
+    let operator = client_at(cluster, "gateway-0", &mint(cluster, &["--admin"]));
+    tokio::try_join!(thief.ready(), operator.ready()).unwrap();
+    keepers.iter().for_each(|keeper| cluster.pause(keeper));
+    let revocation = async {
+        let revoke = || operator.admin_policy(Some(Change::Revoke(revocation_of(&stolen))));
+        eventually("it is confirmed", async || revoke().await.is_ok()).await;
+        keepers.iter().for_each(|keeper| cluster.resume(keeper));
+    };
+    tokio::join!(try_leave_out(cluster, &thief, "gateway-1"), revocation).0.unwrap_err();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.kill("gateway-1");
+    let said = String::from_utf8(revoke(cluster, &stolen).stderr).unwrap();
+    assert!(said.contains("by: gateway-1"), "the roster has been applied: {said}");
 }
