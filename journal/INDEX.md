@@ -345,6 +345,7 @@
 
 - [A backup forgot the key of a put whose object changed meanwhile](bugs/backup-forgets-the-key-of-a-changing-object.md).
 - [One member's bad sector stopped the shard's clock](bugs/bad-sector-stops-the-shards-clock.md).
+- [A retry with a chosen key was applied again after `retention`](bugs/chosen-key-is-forgotten.md).
 - [A gateway that was cut off confirmed puts into a bucket that an override had lost](bugs/cut-off-gateway-writes-to-a-lost-bucket.md).
 - [An override forgot a new shard, or the move of a range](bugs/cut-off-gateway-writes-to-a-lost-shard.md).
 - [Nothing checked a running member's log](bugs/damaged-logs-stay-healthy.md).

@@ -12,7 +12,7 @@ of them, so the same happens in the other.
 ## A chosen key
 
 A key that an application chose has no date. Its late retry is byte for byte a new request with a key that was
-never used, which must succeed. Only a record of every key ever used could tell them apart, and disks are finite.
+never used, which must succeed. Only a record of every key ever used can tell them apart, and [that is now kept](bugs/chosen-key-is-forgotten.md).
 A library's keys have dates, and are refused instead. A recovery keeps receipts, but a backup cannot have those
 that came after it.
 

@@ -27,6 +27,7 @@ pub struct Key {
     generation: Option<u64>,
     /// Of the catalog that there was when the library made it.
     origin: Option<u64>,
+    is_passing: bool,
     /// How many calls have had this key or a clone of it, as far as is known.
     calls: Arc<AtomicU64>,
     /// When this call began, by both clocks, since the monotonic one stops while a machine sleeps.
@@ -36,9 +37,9 @@ pub struct Key {
 impl Key {
     /// A key of the application's choice, from 1 to 128 bytes long.
     ///
-    /// The cluster remembers it for its retention time (a day, by default) after the write. Sent
-    /// later than that, it counts as new. One from [`Client::new_key`] is refused instead, and
-    /// much sooner: after the cluster's retry window, which is 15 minutes by default.
+    /// The cluster remembers it for good, so never use it for a later write of that name. One from
+    /// [`Client::new_key`] costs no such record, and is refused after the cluster's retry window, which
+    /// is 15 minutes by default.
     ///
     /// [`Client::new_key`]: crate::Client::new_key
     pub fn new(id: impl Into<Bytes>) -> Self {
@@ -48,6 +49,7 @@ impl Key {
             issued_ms: 0,
             generation: None,
             origin: None,
+            is_passing: false,
             calls: Arc::new(1.into()),
             began: None,
         }
@@ -68,6 +70,13 @@ impl Key {
     #[must_use]
     pub fn unused(self) -> Self {
         Self { calls: Arc::default(), ..self }
+    }
+
+    /// The same key, which the cluster may forget after its retention time, a day by default. Sent
+    /// later than that, it counts as new.
+    #[must_use]
+    pub fn passing(self) -> Self {
+        Self { is_passing: true, ..self }
     }
 
     /// The same key, for a write that only gets the key's result, and fails if there is none (O-72).
@@ -97,6 +106,7 @@ impl Key {
             issued_ms,
             generation: None,
             origin,
+            is_passing: false,
             calls: Arc::default(),
             began: None,
         }
@@ -139,6 +149,7 @@ impl Key {
             issued_ms: self.issued_ms,
             generation: self.generation,
             origin: self.origin,
+            passing: self.is_passing,
         }
     }
 }

@@ -45,10 +45,15 @@ pub struct Config {
     /// overwrite and delete of this time, and no gateway's clock may be so far behind. Default: 15 minutes.
     #[serde(default = "seconds::<900>")]
     pub retry_window: Time,
-    /// How long a key that an application chose is remembered. It is also the longest that one
-    /// attempt of an upload may take. Default: 24 hours.
+    /// The longest that one attempt of an upload may take, and how long an S3 SDK's retry is
+    /// recognised. Default: 24 hours.
     #[serde(default = "seconds::<86_400>")]
     pub retention: Time,
+    /// How long a key that an application chose is remembered, if `retention` is less. Setting it bounds the
+    /// catalog's growth, and lets a later retry be applied again (journal/bugs/chosen-key-is-forgotten.md).
+    /// Default: for ever.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forget_keys_after: Option<Time>,
     /// How long a change stays in its bucket's feed. A reader that is further behind gets an error.
     /// Default: 24 hours.
     #[serde(default = "seconds::<86_400>")]

@@ -67,6 +67,7 @@ impl Attempt {
 
     fn key_with(&self, id: Bytes) -> Key {
         let key = Key::new(id).begun_at(self.began);
+        let key = if self.is_keyed { key } else { key.passing() };
         if self.may_be_repeat { key } else { key.unused() }
     }
 

@@ -148,7 +148,16 @@ impl Catalog {
 
     /// Makes one pass over the receipts, tombstones and fences, and removes those that are due.
     pub async fn purge(&self, retention: Retention) -> Result<Purged> {
-        purge::purge(&self.router, retention).await
+        self.purge_forgetting(retention, None).await
+    }
+
+    /// The same. It also forgets the keys that applications chose, once they have been kept for `chosen`.
+    pub async fn purge_forgetting(
+        &self,
+        retention: Retention,
+        chosen: Option<Duration>,
+    ) -> Result<Purged> {
+        purge::purge(&self.router, retention, chosen).await
     }
 
     /// Waits until this process has won `election`, and then keeps renewing its term.

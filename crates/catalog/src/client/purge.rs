@@ -37,7 +37,7 @@ impl Retention {
     pub(super) fn limits(self) -> PurgeLimits {
         let [brief_ms, lasting_ms] = [self.brief.min(self.lasting), self.lasting]
             .map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
-        PurgeLimits { brief_ms, lasting_ms, oldest_upload_ms: None }
+        PurgeLimits { brief_ms, lasting_ms, ..PurgeLimits::default() }
     }
 }
 
@@ -71,11 +71,17 @@ impl Purged {
     }
 }
 
-pub(super) async fn purge(router: &Router, retention: Retention) -> Result<Purged> {
-    let limits = retention.limits();
+pub(super) async fn purge(
+    router: &Router,
+    retention: Retention,
+    chosen: Option<Duration>,
+) -> Result<Purged> {
+    let chosen_ms = chosen.map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
+    let limits = PurgeLimits { chosen_ms, ..retention.limits() };
     let ranges = Scanner(router).cursors().await?;
     let mut parts = vec![(Space::BucketReceipt, Cursor::default())];
-    for space in [Space::Receipt, Space::Fence, Space::Tombstone] {
+    let old = chosen.map(|_| Space::OldReceipt);
+    for space in [Space::Receipt, Space::Fence, Space::Tombstone].into_iter().chain(old) {
         parts.extend(ranges.iter().map(|range| (space, range.clone())));
     }
     let parts = stream::iter(parts).map(|(space, part)| purge_part(router, space, part, limits));
@@ -110,7 +116,7 @@ async fn purge_page(
     for (position, value) in scan.rows {
         let record = Purgeable::decode(&[space as u8], &value)?;
         let age = record.age(&scan.guard, scan.clock);
-        if record.is_due(&limits, age, wall_ms) {
+        if record.may_leave(space as u8, &limits, age, wall_ms) {
             // The key of a brief receipt is never written again.
             let is_final = space == Space::Receipt && record.is_brief();
             rows.push(Entry { key: space.key(&position), value: is_final.then_some(value) });

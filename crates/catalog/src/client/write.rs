@@ -136,7 +136,7 @@ impl Write {
         }));
         if write.0.bucket.is_gone {
             // Only a replay can succeed, and no other should send its bytes first.
-            write.step(WriteStep::Lookup(())).await?;
+            Box::pin(write.step(WriteStep::Lookup(()))).await?;
         }
         Ok(write)
     }

@@ -21,7 +21,7 @@ impl Multipart {
         }
         let test = condition.map(|it| prost::Message::encode_to_vec(&it.to_wire()));
         let key = [format!("finish {} {count} ", self.id).into_bytes(), test.unwrap_or_default()];
-        let key = Some(Key::new(key.concat()));
+        let key = Some(Key::new(key.concat()).passing());
         let options =
             CompleteOptions { key, condition, all_parts: true, ..CompleteOptions::default() };
         match self.parts().await {

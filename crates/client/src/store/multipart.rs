@@ -91,7 +91,7 @@ async fn put_part(
 
 /// The key comes from the upload's id, so a caller whose outcome was unknown can simply try again.
 async fn complete(upload: &Multipart, parts: &[PartInfo]) -> crate::Result<PutResult> {
-    let key = Some(Key::new(format!("complete-{}", upload.id())));
+    let key = Some(Key::new(format!("complete-{}", upload.id())).passing());
     let written = upload.complete(parts, CompleteOptions { key, ..Default::default() }).await;
     written.map(convert::put_result)
 }

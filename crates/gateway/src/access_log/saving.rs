@@ -111,6 +111,7 @@ async fn save(
         id: rand::random::<[u8; 16]>().into(),
         issued_ms: id.started_ms,
         generation: None,
+        passing: false,
         origin: Some(gateway.maps.borrow().origin),
     };
     let metadata =

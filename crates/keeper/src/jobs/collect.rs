@@ -213,7 +213,8 @@ impl Job for Purge {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         let lasting = keeper.config.retention.0;
         let brief = keeper.config.retry_window.0.min(lasting);
-        let purged = keeper.catalog.purge(Retention { brief, lasting }).await?;
+        let chosen = keeper.config.forget_keys_after.map(|it| it.0);
+        let purged = keeper.catalog.purge_forgetting(Retention { brief, lasting }, chosen).await?;
         keeper.metrics.purged_records.inc_by(purged.receipts + purged.tombstones + purged.fences);
         keeper.metrics.old_records.set(purged.old as i64);
         // Each pass reads them all, and a record that is purged late costs only its room.

@@ -520,6 +520,9 @@ pub struct PurgeLimits {
     /// The date of the oldest upload in the range that holds a checkpoint.
     #[prost(uint64, optional, tag = "3")]
     pub oldest_upload_ms: Option<u64>,
+    /// How long the results of chosen keys are kept, unless that is for ever.
+    #[prost(uint64, optional, tag = "4")]
+    pub chosen_ms: Option<u64>,
 }
 
 /// Removes the oldest entries of a bucket's feed in this range. Its sender has seen that they are due.

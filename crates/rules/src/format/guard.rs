@@ -169,6 +169,7 @@ impl Guard {
     pub fn covers(&self, receipt: &Receipt) -> bool {
         let before_ms = if receipt.brief { self.brief_before_ms } else { self.lasting_before_ms };
         receipt.stamp_ms < before_ms
+            && !receipt.is_irreplaceable()
             && receipt.key_date().is_none_or(|date| self.expired_keys.contains(date))
             && receipt.upload_date().is_none_or(|date| self.expired_uploads.contains(date))
     }

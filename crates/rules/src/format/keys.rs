@@ -83,6 +83,8 @@ pub enum Space {
     Tombstone = b't',
     /// Suffix: the digest of the idempotency key.
     Receipt = b'r',
+    /// The same, for the chosen keys whose retention time has passed, so that no purge need read them.
+    OldReceipt = b'u',
     /// Suffix: the digest of the idempotency key.
     Checkpoint = b'c',
     /// Which of a name's checkpoints are of live uploads.
@@ -135,7 +137,7 @@ pub enum Space {
 
 impl Space {
     /// The spaces that are keyed by position, and so move with their range, in the order of keys.
-    pub const BY_POSITION: [Self; 11] = [
+    pub const BY_POSITION: [Self; 12] = [
         Self::Checkpoint,
         Self::Fence,
         Self::Garbage,
@@ -146,6 +148,7 @@ impl Space {
         Self::Receipt,
         Self::Shared,
         Self::Tombstone,
+        Self::OldReceipt,
         Self::Kept,
     ];
 

@@ -63,13 +63,15 @@ pub struct Record {
     /// The number of the [`SharedLayout`] that owns its chunks, unless it owns them itself.
     #[prost(uint64, optional, tag = "8")]
     pub shared: Option<u64>,
-    /// These three are as in [`Receipt`].
+    /// These four are as in [`Receipt`].
     #[prost(fixed64, tag = "9")]
     pub live_id: u64,
     #[prost(uint64, optional, tag = "10")]
     terms: Option<u64>,
     #[prost(uint64, tag = "11")]
     copied_from: u64,
+    #[prost(bool, tag = "15")]
+    passing: bool,
 }
 
 impl Record {
@@ -93,6 +95,7 @@ impl Record {
             shared: None,
             live_id: receipt.live_id,
             terms: receipt.terms,
+            passing: receipt.passing,
             copied_from: receipt.copied_from,
         }
     }
@@ -124,6 +127,7 @@ impl Record {
             versioned: self.info.versioned,
             live_id: self.live_id,
             terms: self.terms,
+            passing: self.passing,
             copied_from: self.copied_from,
             ..Receipt::default()
         }
@@ -225,6 +229,9 @@ pub struct Receipt {
     /// As in [`ObjectInfo`].
     #[prost(uint64, tag = "20")]
     pub copied_from: u64,
+    /// As in its key.
+    #[prost(bool, tag = "25")]
+    pub passing: bool,
 }
 
 impl Receipt {
@@ -246,11 +253,22 @@ impl Receipt {
 
     /// A success that is kept for the whole retention, even if its key is dated.
     pub fn lasting(key: &WriteKey, stamp_ms: Stamp, modified_ms: u64) -> Self {
-        Self { stamp_ms, modified_ms, issued_ms: key.issued_ms, ..Self::default() }
+        Self {
+            stamp_ms,
+            modified_ms,
+            issued_ms: key.issued_ms,
+            passing: key.passing,
+            ..Self::default()
+        }
     }
 
     pub fn key_date(&self) -> Option<u64> {
         Some(self.issued_ms).filter(|&date_ms| date_ms != 0)
+    }
+
+    /// Whether its key may come again at any time, and only this can show that it has been used.
+    pub fn is_irreplaceable(&self) -> bool {
+        self.key_date().is_none() && !self.passing && !self.is_reservation()
     }
 
     pub fn upload_date(&self) -> Option<u64> {

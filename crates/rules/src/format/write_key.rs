@@ -23,6 +23,9 @@ pub struct WriteKey {
     /// The cluster map's origin when a library made the key, if that is known.
     #[prost(uint64, optional, tag = "5")]
     pub origin: Option<u64>,
+    /// As in [`IdempotencyKey`].
+    #[prost(bool, tag = "6")]
+    pub passing: bool,
 }
 
 impl WriteKey {
@@ -37,6 +40,7 @@ impl WriteKey {
         let digest = digest(identity.chain([&key.id[..], &issued]));
         let mut scoped = Self::from_digest(digest, key.issued_ms);
         (scoped.generation, scoped.origin) = (key.generation, key.origin);
+        scoped.passing = key.passing;
         Ok(scoped)
     }
 

@@ -70,6 +70,6 @@ pub(super) fn expire(view: &mut View<'_>, command: Expire) -> Result<Reply> {
         view.remove(entry);
         Ok(())
     })?;
-    purge::forestall(view, &PurgeLimits { brief_ms, lasting_ms, oldest_upload_ms: None })?;
+    purge::forestall(view, &PurgeLimits { brief_ms, lasting_ms, ..PurgeLimits::default() })?;
     Ok(Reply::Removed(removed))
 }

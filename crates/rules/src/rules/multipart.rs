@@ -29,8 +29,8 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
     let CreateMultipart { condition, retention, terms, .. } = command;
     let (at, for_put) = (&position, put_key.is_some());
     let (object, mut is_reserved) = (view.get::<Record>(&at.object())?, false);
-    if let Some(digest) = put_key.map(|key| key.digest()) {
-        let receipt = view.get::<Receipt>(&at.receipt(&digest))?;
+    if let Some(put_key) = &put_key {
+        let (receipt, digest) = (view.receipt(at, put_key)?, put_key.digest());
         is_reserved = receipt.as_ref().is_some_and(Receipt::is_reservation);
         if receipt.is_some() && !is_reserved
             || view.has(&at.checkpoint(&digest))
@@ -39,7 +39,7 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
             return Ok(Reply::DECLINED);
         }
     }
-    if let Some(receipt) = view.get::<Receipt>(&at.receipt(&key.digest()))? {
+    if let Some(receipt) = view.receipt(at, &key)? {
         let id = receipt.answer_on(request, terms)?.multipart.unwrap_or_default();
         if view.is_closed(at)? {
             // A put has no result yet, and its upload has ended with the bucket.
@@ -88,7 +88,7 @@ pub(super) fn create(view: &mut View<'_>, command: CreateMultipart) -> Result<Re
 
 pub(super) fn abort(view: &mut View<'_>, command: &AbortMultipart) -> Result<Reply> {
     let AbortMultipart { position: at, key, id } = command;
-    if !view.has(&at.receipt(&key.digest())) {
+    if view.receipt(at, key)?.is_none() {
         if view.is_closed(at)? {
             return Ok(Reply::CLOSED);
         }

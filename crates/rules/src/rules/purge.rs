@@ -2,7 +2,7 @@
 //!
 //! Each stays for its whole time by the range's own clock, which no wall clock can hurry. The
 //! command that removes it also changes the range's guard, so that what it used to prevent is still
-//! refused.
+//! refused. Nothing can so refuse a key that an application chose, and its receipt is only moved aside.
 //!
 //! The guard refuses keys and uploads by their dates, and so refuses innocent ones of the same
 //! dates too. Therefore a record also stays until the wall clocks of both the keeper and the shard's
@@ -39,7 +39,7 @@ impl Purgeable {
     /// Reads the record that is stored under `key`.
     pub fn decode(key: &[u8], value: &Bytes) -> Result<Self> {
         let is_in = |space| key.first() == Some(&(space as u8));
-        if is_in(Space::Receipt) || is_in(Space::BucketReceipt) {
+        if is_in(Space::Receipt) || is_in(Space::OldReceipt) || is_in(Space::BucketReceipt) {
             decode(value).map(Self::Receipt)
         } else if is_in(Space::Tombstone) {
             decode(value).map(Self::Tombstone)
@@ -88,6 +88,20 @@ impl Purgeable {
             && date_ms.is_none_or(|date_ms| date_ms.saturating_add(wait_ms) <= wall_ms)
     }
 
+    /// Whether it is the result of a chosen key, which must be remembered even once it is due.
+    fn must_last(&self, limits: &PurgeLimits, age: Duration, wall_ms: u64) -> bool {
+        let has_lasted =
+            |lasting_ms| self.is_due(&PurgeLimits { lasting_ms, ..*limits }, age, wall_ms);
+        matches!(self, Self::Receipt(it) if it.is_irreplaceable())
+            && !limits.chosen_ms.is_some_and(has_lasted)
+    }
+
+    /// Whether it is time to take it out of `space`.
+    pub fn may_leave(&self, space: u8, limits: &PurgeLimits, age: Duration, wall_ms: u64) -> bool {
+        self.is_due(limits, age, wall_ms)
+            && (space == Space::Receipt as u8 || !self.must_last(limits, age, wall_ms))
+    }
+
     /// Makes `guard` refuse whatever this record did.
     fn hand_over(&self, guard: &mut Guard, wall_ms: u64) {
         match self {
@@ -121,7 +135,11 @@ pub(super) fn purge(view: &mut View<'_>, Purge { limits, rows }: Purge) -> Resul
     for Entry { key, value } in rows {
         let Some(value) = value.or_else(|| view.bytes(&key)) else { continue };
         let record = Purgeable::decode(&key, &value)?;
-        if record.is_due(&limits, record.age(&view.guard, clock), wall_ms) {
+        let age = record.age(&view.guard, clock);
+        if record.may_leave(key[0], &limits, age, wall_ms) {
+            if record.must_last(&limits, age, wall_ms) {
+                view.effects.push(Effect::Put(Space::OldReceipt.key(&key[1..]), value));
+            }
             record.hand_over(&mut view.guard, wall_ms);
             view.remove(key);
             removed += 1;
@@ -143,8 +161,9 @@ pub(super) fn forestall(view: &mut View<'_>, limits: &PurgeLimits) -> Result<()>
         if let Effect::Put(key, value) = &effect
             && spaces.iter().any(|space| key.starts_with(&[*space as u8]))
             && let record = Purgeable::decode(key, value)?
+            && let age = record.age(&view.guard, clock)
             && (matches!(record, Purgeable::Tombstone(_))
-                || record.is_due(limits, record.age(&view.guard, clock), wall_ms))
+                || record.is_due(limits, age, wall_ms) && !record.must_last(limits, age, wall_ms))
         {
             record.hand_over(&mut view.guard, wall_ms);
         } else {

@@ -53,6 +53,15 @@ impl<'a> View<'a> {
         self.bytes(key).is_some()
     }
 
+    /// The receipt or reservation of `key`, if that has a record of its own.
+    pub(super) fn receipt(&mut self, at: &NamePosition, key: &WriteKey) -> Result<Option<Receipt>> {
+        let row = at.receipt(&key.digest());
+        match self.get(&row)? {
+            None if !key.is_dated() => self.get(&Space::OldReceipt.key(&row[1..])),
+            found => Ok(found),
+        }
+    }
+
     /// The value of a [`Counter`], which starts at 0.
     pub(super) fn count(&mut self, key: &[u8]) -> Result<u64> {
         Ok(self.get::<Counter>(key)?.unwrap_or_default().value)

@@ -160,7 +160,7 @@ fn admit(view: &mut View<'_>, intent: &Intent) -> Result<ControlFlow<Reply, Stat
     let record = view.get::<Record>(&position.object())?;
     let receipt = match &record {
         Some(record) if *record.key == digest => Some(record.receipt()),
-        _ => view.get(&position.receipt(&digest))?,
+        _ => view.receipt(position, &intent.key)?,
     };
     let is_reserved = receipt.as_ref().is_some_and(Receipt::is_reservation);
     if let Some(receipt) = receipt.filter(|_| !is_reserved && !Defect::NoReceipt.is_planted()) {

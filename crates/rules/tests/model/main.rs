@@ -81,7 +81,7 @@ impl Shard {
         let spaces = [Space::Receipt, Space::Tombstone, Space::Fence].map(|space| space as u8);
         let keys = self.rows.keys().filter(|key| spaces.contains(&key[0]));
         let rows = keys.cloned().map(Entry::absent).collect();
-        let limits = PurgeLimits { brief_ms: 1000, lasting_ms: 2000, oldest_upload_ms: None };
+        let limits = PurgeLimits { brief_ms: 1000, lasting_ms: 2000, ..PurgeLimits::default() };
         self.run(Action::Purge(Purge { limits, rows })).expect("a purge");
     }
 

@@ -40,7 +40,7 @@ pub(super) async fn complete_multipart_upload(
     // answer a retry, as S3 does, though the parts can no longer be listed.
     let request_digest = Md5::digest(format!("{} {etag} {condition:?}", upload.id()));
     let (own_key, given_key) = (
-        Key::new(request_digest.to_vec()),
+        Key::new(request_digest.to_vec()).passing(),
         caller.attempt.key().filter(|_| caller.attempt.is_keyed),
     );
     let options = |key| CompleteOptions { key: Some(key), condition, ..CompleteOptions::default() };

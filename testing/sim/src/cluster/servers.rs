@@ -159,6 +159,7 @@ fn keeper(
         multipart_expiry: Time(2 * settings.abandon_after),
         retry_window: Time(settings.retry_window),
         retention: Time(RETENTION),
+        forget_keys_after: None,
         feed_retention: Time(settings.retry_window),
         repair_rate: Some(Rate(100_000_000)),
         audit_rate: settings.audit_rate.try_into().expect("it is not zero"),

@@ -113,8 +113,13 @@ async fn copy_receipts(
         }
     })
     .await?;
-    each_row(router, Space::Receipt, |scan, key, value| add(scan, key, format::decode(&value)?))
-        .await
+    for space in [Space::Receipt, Space::OldReceipt] {
+        each_row(router, space, |scan, key, value| {
+            add(scan, Space::Receipt.key(&key[1..]), format::decode(&value)?)
+        })
+        .await?;
+    }
+    Ok(())
 }
 
 /// Gives `take` each key and value.

@@ -164,7 +164,8 @@ impl Salvage {
         let copy = async |part: &Part| {
             part.copy_versioning(&buckets, &writer).await?;
             part.copy_versions(&writer, progress).await?;
-            part.copy(Space::Receipt, &writer).await
+            part.copy(Space::Receipt, &writer).await?;
+            part.copy(Space::OldReceipt, &writer).await
         };
         try_join_all(self.ranges.iter().map(copy)).await?;
         let restored = Some(Restored { backup_ms: now_ms(), audited: false });
@@ -248,6 +249,8 @@ impl Part {
         writer: &Mutex<Writer<impl Write>>,
     ) -> Result<(), BackupError> {
         let add = |page: &Found, protocol::Row { key, value }| {
+            let space = if space == Space::OldReceipt { Space::Receipt } else { space };
+            let key = space.key(&key[1..]);
             let receipt =
                 (space == Space::Receipt).then(|| decode::<Receipt>(&value)).transpose()?;
             let age_ms = receipt.map_or(0, |it| self.age(page, it.stamp_ms).as_millis() as u64);
