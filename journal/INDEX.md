@@ -285,6 +285,7 @@
 - [A front stalled at a gateway with a lower `max_streams`](bugs/front-counts-on-128-streams.md).
 - [The front closed connections that had work, and kept those whose viewers had left](bugs/front-ends-the-wrong-connections.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
+- [A full gateway refused a large file after its last byte](bugs/full-gateway-refuses-a-completion.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
 - [A hung live upload hid its saved replacement](bugs/hung-live-upload-hides-its-saved-replacement.md).

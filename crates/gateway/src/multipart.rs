@@ -1,5 +1,8 @@
 //! Multipart uploads (O-60 to O-69). The parts themselves come through `put`.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use keelhaul_catalog::{MultipartName, Write, WriteRequest};
 use keelhaul_chunks::{Joiner, Upload};
@@ -11,16 +14,21 @@ use keelhaul_model::object::{
     MultipartCreated, Written,
 };
 use keelhaul_model::{Error, ErrorKind, Outcome, PartSet};
+use keelhaul_mux::Charge;
 use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::call::{Answer, Call, encode};
+use crate::memory::WORK_BYTES;
 use crate::quotas::{self, Adding};
 use crate::{body, lost, validate};
 
 /// The memory that a part may take while it is read: the longest layout, raw and decoded.
 const PART_BYTES: u64 = 12 << 10;
-/// The same for a page of uploads.
+/// So many parts are read at once in working memory, if the gateway is full.
+const FEW_PARTS: u32 = 4;
+const FEW_PARTS_BYTES: u64 = WORK_BYTES + FEW_PARTS as u64 * PART_BYTES;
+/// The memory in which a page of uploads is read.
 const UPLOAD_PAGE_BYTES: u64 = 2 << 20;
 
 /// The most that a part takes in an encoded page.
@@ -52,11 +60,17 @@ pub(crate) async fn abort(call: Call<'_>, abort: AbortMultipart) -> Answer {
 
 pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
     let upload = authorise(call, &list.bucket, &list.name, &list.id)?;
-    let limit = list.limit.min(MAX_LIST_PARTS);
-    let working_memory = || async { call.charge(u64::from(limit + 1) * PART_BYTES) };
+    let (limit, paid_for) = (list.limit.min(MAX_LIST_PARTS), &AtomicU32::new(0));
+    let working_memory = || async {
+        let work = call.stream.charge_work(FEW_PARTS_BYTES).await;
+        // One more is read, to see whether the list goes on.
+        let (memory, most) = memory_for_parts(call, limit + 1);
+        paid_for.store(most - 1, Relaxed);
+        Ok((work, memory))
+    };
     body::send_list(call, working_memory, limit as usize * PART_INFO_BYTES, |bytes| async move {
-        let limit = limit.min((bytes / PART_INFO_BYTES) as u32);
-        Ok(lost::list_parts(call, upload, list.after, limit).await?.encode_to_vec())
+        let limit = paid_for.load(Relaxed).min((bytes / PART_INFO_BYTES) as u32);
+        Ok(Box::pin(lost::list_parts(call, upload, list.after, limit)).await?.encode_to_vec())
     })
     .await
 }
@@ -81,7 +95,21 @@ pub(crate) async fn list(call: Call<'_>, list: ListMultiparts) -> Answer {
     .await
 }
 
+/// It ends an upload that has been admitted, so it waits for its memory, and is never refused that.
 pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Answer {
+    let _memory = call.stream.charge_work(FEW_PARTS_BYTES).await;
+    Box::pin(complete_or_replay(call, complete)).await
+}
+
+/// Pays for reading `wanted` parts at once if it can, and says how many may be.
+fn memory_for_parts(call: Call<'_>, wanted: u32) -> (Option<Charge>, u32) {
+    match call.charge(u64::from(wanted) * PART_BYTES) {
+        Ok(charge) => (Some(charge), wanted),
+        Err(_) => (None, wanted.min(FEW_PARTS)),
+    }
+}
+
+async fn complete_or_replay(call: Call<'_>, complete: CompleteMultipart) -> Answer {
     validate::metadata(complete.metadata.as_ref())?;
     validate::tag(complete.tag.as_ref())?;
     validate::at_most("the set of parts", complete.parts.len(), MAX_PARTS as usize / 8 + 1)?;
@@ -127,14 +155,14 @@ async fn join(
 ) -> Result<Written, Error> {
     validate::object_size(whole.size)?;
     let wanted = PartSet(complete.parts.clone());
-    let _memory = call.charge(u64::from(MAX_LIST_PARTS) * PART_BYTES)?;
+    let (_memory, most) = memory_for_parts(call, MAX_LIST_PARTS);
     let mut assembly = call.catalog().multiparts().assemble(upload).await?;
     let _naming = call.gateway.unnamed.begin();
     let manifests = Upload { id, owner: write.owner(), salt: 0 };
     let mut joiner = Joiner::new(&call.storage(*call.context), manifests);
     let (mut sum, mut missing) = (BodySum::default(), wanted.count());
     while missing > 0 || complete.all_parts {
-        let parts = assembly.next().await?;
+        let parts = assembly.next(most).await?;
         let extra = parts.iter().map(|part| part.info.number).find(|it| !wanted.contains(*it));
         if let Some(number) = extra.filter(|_| complete.all_parts) {
             return Err(Error::new(ErrorKind::PartMismatch, format!("part {number} is saved too")));

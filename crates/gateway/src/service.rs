@@ -213,8 +213,9 @@ fn decode(request: Bytes) -> (u64, u32, Option<Box<Via>>, Result<Operation, Erro
     }
 }
 
-/// Each operation's future is boxed, so that a parked stream pays only for its own. The four common
-/// ones and a watch take their working memory only while they need it. The rest are charged at once.
+/// Each operation's future is boxed, so that a parked stream pays only for its own. The common ones,
+/// and those that wait or end an upload, take their working memory only while they need it.
+/// The rest are charged at once.
 fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer>, Error> {
     if call.session.pass.is_for_operator && !matches!(call.activity.kind(), Kind::Admin) {
         return Err(validate::invalid("this connection is only for an operator's requests"));
@@ -227,6 +228,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
     match operation {
         Operation::Put(_) | Operation::Get(_) | Operation::Head(_) | Operation::Delete(_) => {}
         Operation::Watch(_) | Operation::Follow(_) | Operation::Probe(_) => {}
+        Operation::CompleteMultipart(_) | Operation::ListParts(_) => {}
         Operation::Copy(_) => call.hold(WORK_BYTES + COPY_SOURCE_BYTES)?,
         _ => call.hold(WORK_BYTES)?,
     }

@@ -565,3 +565,17 @@ async fn p5_g_uploads_that_end_while_their_checkpoints_are_recorded_get_their_an
     let answers = async { Ok(join_all(uploads.iter().map(|it| it.stream.answer())).await) };
     in_time("an upload", answers).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_an_upload_in_parts_is_finished_by_a_full_gateway() {
+    let scene = Scene::new(3).await;
+    let upload =
+        scene.farm.client.create_multipart(BUCKET, "parts", Default::default()).await.unwrap();
+    for number in 1..=10 {
+        upload.put_part(number, Bytes::from("part"), Default::default()).await.unwrap();
+    }
+    let held = [scene.fill(Way::Slots).await, scene.fill(Way::Connections).await];
+    upload.finish(10, None).await.unwrap();
+    drop(held);
+    scene.farm.assert_holds("parts", "part".repeat(10).as_bytes()).await;
+}

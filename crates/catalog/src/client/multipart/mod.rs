@@ -61,11 +61,11 @@ pub struct Assembly {
 }
 
 impl Assembly {
-    /// The next few parts; none after the last. If the upload has ended meanwhile, its parts may
+    /// Up to `most` more parts; none after the last. If the upload has ended meanwhile, its parts may
     /// have been cleared, so it gives an error in place of that end.
-    pub async fn next(&mut self) -> Result<Vec<Part>> {
+    pub async fn next(&mut self, most: u32) -> Result<Vec<Part>> {
         let (router, id) = (&self.router, self.upload.id);
-        let parts = parts_after(router, &self.position, id, self.after, MAX_LIST_PARTS).await?;
+        let parts = parts_after(router, &self.position, id, self.after, most).await?;
         match parts.last() {
             Some(last) => self.after = last.info.number,
             None => self.expect_open().await?,
