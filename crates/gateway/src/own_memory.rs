@@ -28,6 +28,8 @@ const FOR_KEEPERS: u64 = (LINKS_TO_KEEPERS as u64 + 1) * CONNECTION_BYTES - 16 *
 pub(crate) struct OwnMemory {
     /// For lists of objects, and pages of feeds.
     pub(crate) lists: WorkingMemory,
+    /// For buckets' settings, which need only the root shard. Lists may all be waiting for another.
+    pub(crate) settings: WorkingMemory,
     /// For status reports, which may wait long for a keeper.
     pub(crate) status: WorkingMemory,
     /// For operators' other requests.
@@ -74,7 +76,8 @@ impl OwnMemory {
             + Cache::table_bytes(cache);
         Some(Self {
             _charge: budget.set_aside(fixed)?,
-            lists: WorkingMemory::new(lists),
+            lists: WorkingMemory::new(lists - lists / 8),
+            settings: WorkingMemory::new(lists / 8),
             status: WorkingMemory::new(reports),
             admin: WorkingMemory::new(reports),
             manifests: Budget::new(manifests),

@@ -101,7 +101,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
 }
 
 async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>) -> Answer {
-    body::send_report(call, (&call.gateway.memory.lists, WORKING_BYTES), async {
+    body::send_report(call, (&call.gateway.memory.settings, WORKING_BYTES), async {
         let (mut settings, map) =
             tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
         settings.calls.clear();

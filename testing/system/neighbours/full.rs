@@ -579,3 +579,21 @@ async fn p5_g_an_upload_in_parts_is_finished_by_a_full_gateway() {
     drop(held);
     scene.farm.assert_holds("parts", "part".repeat(10).as_bytes()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_a_lists_that_wait_for_a_dead_shard_hold_up_no_read_of_settings() {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(2);
+    let farm = Farm::on(cluster.gateway_memory("64MiB").start(), |_| {}).await;
+    (0..3).for_each(|member| farm.cluster.pause(&format!("catalog-1-{member}")));
+    let (patient, options) = (farm.client.with_timeout(10 * ANSWER_WAIT), Default::default());
+    let reads = async {
+        for _ in 0..20 {
+            farm.client.bucket_settings(BUCKET).await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..16).map(|_| patient.list_page(BUCKET, &options))) => panic!("the lists ended"),
+        read = timeout(ANSWER_WAIT, reads) => read.expect("the settings wait for the lists"),
+    }
+}
