@@ -325,6 +325,7 @@
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
 - [The front saved a version, and then its retention](bugs/s3-retention-is-a-second-commit.md).
 - [An SDK's own retry undid a newer write](bugs/sdk-retry-is-applied-twice.md).
+- [One gateway's slow clock made new writes fail](bugs/slow-gateway-clock-refuses-writes.md).
 - [After a restore, clocks decided which writes were refused](bugs/slow-gateway-refuses-writes-after-a-restore.md).
 - [A small body that arrived in parts went to the spinning disks](bugs/small-body-in-parts-goes-to-spinning-disks.md). An open chunk's class of disk follows the declared size.
 - [A nearly full gateway answered small downloads too early, and they ended as busy](bugs/small-download-is-answered-too-early.md).

@@ -178,11 +178,12 @@ impl StorageClient {
         self.topology().reaches_most_nodes()
     }
 
-    /// Succeeds if this node serves the least of requests just now. It fails with `StaleEpoch` if the node
+    /// This node's wall clock, if it serves the least of requests just now. It fails with `StaleEpoch` if the node
     /// knows of a later revocation than `revoked_in`.
-    pub async fn vouch(&self, node: NodeId, revoked_in: u64) -> Result<(), Error> {
+    pub async fn vouch(&self, node: NodeId, revoked_in: u64) -> Result<u64, Error> {
         let node = self.topology().node(node)?;
-        node.call(&self.scope, Operation::Vouch(revoked_in), Vec::new()).await.map(drop)
+        let answer = node.call(&self.scope, Operation::Vouch(revoked_in), Vec::new()).await?;
+        Ok(prost::Message::decode(answer).unwrap_or_default())
     }
 
     /// Whether this node refuses the caller for having missed a recovery.

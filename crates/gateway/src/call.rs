@@ -66,7 +66,7 @@ impl Call<'_> {
     /// The request's idempotency key, as the catalog knows it.
     pub(crate) fn key(self, key: Option<&IdempotencyKey>) -> Result<WriteKey, Error> {
         let key = key.ok_or_else(|| validate::invalid("a write needs an idempotency key"))?;
-        if key.issued_ms.saturating_sub(MAX_KEY_LEAD_MS) > clock::date_ms(&self.gateway.maps) {
+        if key.issued_ms.saturating_sub(MAX_KEY_LEAD_MS) > clock::date_ms(self.gateway) {
             return Err(validate::invalid("the idempotency key is dated in the future"));
         }
         self.session.key(key)
@@ -80,7 +80,7 @@ impl Call<'_> {
 
     /// For one attempt at a write.
     pub(crate) fn new_upload_id(self) -> UploadId {
-        UploadId { started_ms: clock::date_ms(&self.gateway.maps), random: rand::random() }
+        UploadId { started_ms: clock::date_ms(self.gateway), random: rand::random() }
     }
 
     /// Charges for `bytes` more until the request ends, as far as its slot does not cover them.

@@ -1,20 +1,19 @@
 //! The dates that the gateway gives: its wall clock's, but for those that the cluster map skips.
+//! If that clock is behind the storage nodes', it gives theirs, since the catalog refuses old dates.
 //!
 //! A client dates its idempotency keys by the time in its connection's welcome, and counts on from
 //! there. So when the gateway's dates jump, it has its clients connect again (O-2). Otherwise their
 //! keys could be refused for as long as their connections lasted. The same goes for the origin,
 //! which a restore changes (O-73).
 
-use std::sync::Arc;
 use std::time::Instant;
 
-use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::now_ms;
 use keelhaul_mux::Probe;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
 
 /// How far off a client's idea of the time may be. Less would have every client dial again for a
@@ -22,8 +21,9 @@ use crate::timers::CHECK_EVERY;
 const TOLERANCE_MS: u64 = 1000;
 
 /// The date for a key or an upload that is made now.
-pub(crate) fn date_ms(maps: &watch::Receiver<Arc<ClusterMap>>) -> u64 {
-    maps.borrow().date_ms(now_ms())
+pub(crate) fn date_ms(gateway: &Gateway) -> u64 {
+    let least_ms = gateway.contact.others_date_ms().saturating_sub(TOLERANCE_MS);
+    gateway.maps.borrow().date_ms(now_ms().max(least_ms))
 }
 
 /// The date, as of one instant.
@@ -36,9 +36,9 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    pub(crate) fn now(maps: &watch::Receiver<Arc<ClusterMap>>) -> Self {
-        let origin = maps.borrow().origin;
-        Self { date_ms: date_ms(maps), origin, at: Instant::now() }
+    pub(crate) fn now(gateway: &Gateway) -> Self {
+        let origin = gateway.maps.borrow().origin;
+        Self { date_ms: date_ms(gateway), origin, at: Instant::now() }
     }
 
     /// Whether someone who has counted on from this reading makes keys as by a `later` one.
@@ -58,12 +58,12 @@ impl Welcomes {
     }
 
     /// Never returns.
-    pub(crate) async fn watch(&self, maps: &watch::Receiver<Arc<ClusterMap>>) {
+    pub(crate) async fn watch(&self, gateway: &Gateway) {
         loop {
             sleep(CHECK_EVERY).await;
             let mut welcomes = self.0.lock();
             welcomes.retain(|(_, connection)| !connection.is_dead());
-            let now = Reading::now(maps);
+            let now = Reading::now(gateway);
             let misled = Vec::from_iter(welcomes.extract_if(.., |(told, _)| !told.leads_to(now)));
             misled.iter().for_each(|(_, connection)| connection.go_away());
             if let connections @ 1.. = misled.len() {

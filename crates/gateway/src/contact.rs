@@ -75,7 +75,7 @@ impl Moment {
     }
 
     fn age(self) -> Duration {
-        self.0.elapsed().max(Duration::from_millis(now_ms().saturating_sub(self.1)))
+        self.0.elapsed().max(Duration::from_millis(now_ms().abs_diff(self.1)))
     }
 }
 
@@ -87,6 +87,8 @@ struct State {
     is_replaced: bool,
     /// A storage node has told of a later revocation, and the root has not answered since.
     has_missed_a_revocation: bool,
+    /// The wall clocks of half of the storage nodes had all reached this date by then.
+    others_date: (u64, Instant),
 }
 
 #[derive(Clone, Copy)]
@@ -105,6 +107,7 @@ impl Contact {
             terms,
             is_replaced: false,
             has_missed_a_revocation: false,
+            others_date: (0, Instant::now()),
         }))
     }
 
@@ -117,6 +120,12 @@ impl Contact {
             }
             state.has_missed_a_revocation &= !matches!(lease, Lease::Root);
         });
+    }
+
+    /// A date that has surely come, unless half of the storage nodes have fast clocks.
+    pub(crate) fn others_date_ms(&self) -> u64 {
+        let (date_ms, at) = self.0.borrow().others_date;
+        date_ms.saturating_add(at.elapsed().as_millis() as u64)
     }
 
     /// Whether even the streams that are open must end, since their tokens may have been revoked.
@@ -146,6 +155,11 @@ impl Contact {
         }
     }
 
+    /// Asks the storage nodes for the time before the first client does, but waits only a moment.
+    pub(crate) async fn greet(&self, map: &ClusterMap, storage: &StorageClient) {
+        _ = timeout(CHECK_EVERY, enough_serve(self, map, &for_questions(storage))).await;
+    }
+
     /// Never returns.
     pub(crate) async fn keep(
         &self,
@@ -153,8 +167,7 @@ impl Contact {
         maps: &watch::Receiver<Arc<ClusterMap>>,
         storage: &StorageClient,
     ) {
-        let context = RequestContext { priority: Priority::Small, ..RequestContext::default() };
-        let storage = storage.for_request(context, Default::default());
+        let storage = for_questions(storage);
         let ask_storage = || async {
             let map = maps.borrow().clone();
             timeout(PEER_TIMEOUT, enough_serve(self, &map, &storage)).await == Ok(true)
@@ -237,6 +250,11 @@ impl State {
     }
 }
 
+fn for_questions(storage: &StorageClient) -> StorageClient {
+    let context = RequestContext { priority: Priority::Small, ..RequestContext::default() };
+    storage.for_request(context, Default::default())
+}
+
 async fn enough_serve(contact: &Contact, map: &ClusterMap, storage: &StorageClient) -> bool {
     let mut all = Vec::from_iter(map.storage_nodes.iter().filter(|it| !it.drained && !it.given_up));
     all.sort_by_key(|node| node.down);
@@ -247,14 +265,17 @@ async fn enough_serve(contact: &Contact, map: &ClusterMap, storage: &StorageClie
             if answer.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleEpoch) {
                 contact.0.send_modify(|state| state.has_missed_a_revocation = true);
             }
-            answer.ok().map(|()| at)
+            answer.ok().map(|date_ms| (at, date_ms))
         }
     };
     let mut answers = stream::iter(0..all.len()).map(ask).buffer_unordered(PARALLEL_QUESTIONS);
-    let mut heard = Vec::new();
+    let (mut heard, mut earliest_ms) = (Vec::new(), u64::MAX);
     while let Some(answer) = answers.next().await {
-        heard.extend(answer.map(|at| all[at]));
+        let Some((at, date_ms)) = answer else { continue };
+        heard.push(all[at]);
+        earliest_ms = earliest_ms.min(date_ms);
         if are_enough(&heard, &all) {
+            contact.0.send_modify(|state| state.others_date = (earliest_ms, Instant::now()));
             return true;
         }
     }

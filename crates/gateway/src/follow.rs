@@ -89,7 +89,7 @@ async fn find(
         let (is_last, waiting) = (Instant::now() >= until, &mut waiter);
         let awaits_answers = answer_by.is_none_or(|it| Instant::now() < it);
         let read = || async move {
-            let (name, date_ms) = ((bucket, &follow.name[..]), clock::date_ms(&call.gateway.maps));
+            let (name, date_ms) = ((bucket, &follow.name[..]), clock::date_ms(call.gateway));
             call.catalog().objects().followable(name, date_ms, awaits_answers, waiting).await
         };
         let until = match call.work(read).await? {

@@ -171,6 +171,7 @@ pub async fn run_with(
     let mut refills = JoinSet::new();
     refills.spawn(gateway.cpu.clone().run());
 
+    gateway.contact.greet(&*gateway.catalog.map().await, &gateway.storage).await;
     gateway.node.set_ready(true);
     tracing::info!(address = %config.node.listen, "the gateway is serving");
     let stop = async {
@@ -207,7 +208,7 @@ async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.expire_cache() => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}
-        () = gateway.welcomes.watch(&gateway.maps) => {}
+        () = gateway.welcomes.watch(gateway) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }
 }

@@ -100,7 +100,7 @@ pub(crate) fn interruption(call: Call<'_>, error: &Error) -> Interruption {
     let was_cancelled = matches!(ending, Some(keelhaul_mux::Error::Closed { .. }));
     let may_resume = !was_cancelled && error.outcome() != Outcome::Failed;
     let patience = if may_resume { RESUME_PATIENCE } else { CANCEL_PATIENCE };
-    let date_ms = clock::date_ms(&call.gateway.maps);
+    let date_ms = clock::date_ms(call.gateway);
     Interruption { date_ms, patience_ms: patience.as_millis() as u32, may_resume }
 }
 

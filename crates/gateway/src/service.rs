@@ -79,7 +79,7 @@ impl Service for Gateway {
     type Session = Session;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
-        let now = Reading::now(&self.maps);
+        let now = Reading::now(self);
         let session = Session::authenticate(&hello.payload, hello.address, &self.access, now)
             .map_err(|error| {
                 tracing::debug!(address = %hello.address, %error, "refused a connection");

@@ -130,13 +130,17 @@ fn p3_g_writes_go_on_when_the_dates_of_clocks_that_were_ahead_really_come() {
 fn o_2_a_client_that_met_a_wrong_clock_can_write_once_it_is_put_right() {
     for error_ms in [TWO_HOURS_MS, -TWO_HOURS_MS] {
         Lab::run(small(1), |lab| {
-            skew_all(lab, &["gateway"], error_ms);
+            // A gateway that is behind goes by the storage nodes.
+            let roles = if error_ms < 0 { &["gateway", "storage"][..] } else { &["gateway"] };
+            lab.kill("gateway-0");
+            skew_all(lab, roles, error_ms);
+            lab.start_node("gateway-0");
             let (user, body) = (User::of(lab), Bytes::from("body"));
             user.put("name", &body, TIMEOUT).unwrap();
             assert!((key_lead_ms(&user) - error_ms).abs() < 60_000, "it met the right time");
             assert!(!has_logged(lab, "gateway", "the clock has been set"));
 
-            skew_all(lab, &["gateway"], 0);
+            skew_all(lab, roles, 0);
             wait_for_right_dates(lab, &user);
             user.put("name", &body, TIMEOUT).unwrap();
         });
@@ -155,5 +159,16 @@ fn o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree() {
         let undo = lab.command().args(["undo", "-r", &url, "--since=1ms"]).output().unwrap();
         assert!(String::from_utf8(undo.stderr).unwrap().contains("clocks"));
         assert!(user.holds("name", &"good".into()));
+    });
+}
+
+#[test]
+fn o_2_a_gateway_whose_clock_is_behind_gives_no_old_dates() {
+    Lab::run(small(1), |lab| {
+        lab.kill("gateway-0");
+        skew_all(lab, &["gateway"], -TWO_HOURS_MS);
+        lab.skew_clock("storage-0", TWO_HOURS_MS);
+        lab.start_node("gateway-0");
+        wait_until("its dates are right", || key_lead_ms(&User::of(lab)).abs() < 60_000);
     });
 }

@@ -106,7 +106,7 @@ async fn save(
         priority: Priority::of_size(sum.size),
         ..RequestContext::default()
     };
-    let id = UploadId { started_ms: clock::date_ms(&gateway.maps), random: rand::random() };
+    let id = UploadId { started_ms: clock::date_ms(gateway), random: rand::random() };
     let key = IdempotencyKey {
         id: rand::random::<[u8; 16]>().into(),
         issued_ms: id.started_ms,

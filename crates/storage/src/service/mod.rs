@@ -252,9 +252,10 @@ impl Service for StorageService {
                 return stream.finish(Code::OK, bytes);
             }
             Ok(Request { operation: Some(Operation::Vouch(revoked_in)), .. }) => {
-                let is_stale = revoked_in < self.store.revoked_in();
-                let code = if is_stale { ErrorKind::StaleEpoch.code() } else { Code::OK };
-                return stream.finish(code, Bytes::new());
+                if revoked_in < self.store.revoked_in() {
+                    return stream.finish(ErrorKind::StaleEpoch.code(), Bytes::new());
+                }
+                return stream.finish(Code::OK, keelhaul_model::now_ms().encode_to_vec().into());
             }
             Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
