@@ -355,6 +355,7 @@
 - [A delete is not confirmed while the only storage node is down or very slow](bugs/delete-needs-a-storage-node.md).
 - [Deleted buckets left rows in the catalog without bound](bugs/deleted-buckets-leave-rows-without-bound.md).
 - [Deletes of names that did not exist filled a full shard's disks](bugs/deletes-of-nothing-stop-a-full-shard.md).
+- [Members' fast clocks ended `grace` and other waits early](bugs/fast-clocks-end-waits-early.md).
 - [A leader's fast clock let a retry apply twice](bugs/fast-leader-forgets-receipts.md).
 - [In a member's first run, its log could grow without bound](bugs/first-run-never-frees-moved-log-entries.md).
 - [The report told the operator to wipe a new shard that was well](bugs/fresh-shard-is-reported-as-used.md).

@@ -66,3 +66,16 @@ async fn p3_a_a_machine_whose_clock_is_behind_the_members_restores_nothing() {
     let restored = shard.catalog().restore(backup, 1 << 50, &Default::default()).await;
     assert!(restored.as_ref().is_err_and(|it| it.to_string().contains("clock")), "{restored:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p3_b_the_shards_clock_keeps_to_the_wall_clock_if_every_members_own_is_fast() {
+    let mut shard = Shard::start(1, "").await;
+    shard.kill(&[0]);
+    shard.members[0].invite_trouble();
+    shard.members[0].environment.push(("CLOCK_SPEED", "4".into()));
+    shard.bring_back(&[0]).await;
+    let (began, first_ms) = (Instant::now(), clock_ms(&shard).await);
+    sleep(Duration::from_secs(5)).await;
+    let passed = Duration::from_millis(clock_ms(&shard).await - first_ms);
+    assert!(passed < began.elapsed() + Duration::from_secs(5), "{passed:?} have passed");
+}

@@ -39,6 +39,8 @@ pub(super) struct Sequencer<C> {
     clock_ms: u64,
     /// One period after the last tick was applied. `None` while a tick is in flight.
     pub(super) next_tick: Option<Instant>,
+    /// The wall clock at the last tick.
+    ticked_ms: u64,
 }
 
 /// An entry that has not yet been applied, and the answers that wait for it.
@@ -88,6 +90,7 @@ impl<C> Sequencer<C> {
             unconfirmed: Vec::new(),
             clock_ms: applied.clock_ms,
             next_tick: Some(next_tick),
+            ticked_ms: 0,
         }
     }
 
@@ -128,6 +131,11 @@ impl<C> Sequencer<C> {
         while let Some(call) = waiting.pop_front_if(|call| is_refused(call)) {
             actions.push(Action::Answer(call.caller, Err(CallError::Unproven)));
         }
+        // Every member's monotonic clock may be fast. A wall clock that is set, either way, only ends this wait.
+        let slack = settings.clock_period / 16;
+        if Duration::from_millis(wall_ms.abs_diff(self.ticked_ms) + 1) < settings.clock_period {
+            self.next_tick = self.next_tick.map(|due| if due <= now { now + slack } else { due });
+        }
         let is_tick = self.next_tick.take_if(|due| may_tick && *due <= now).is_some();
         if waiting.is_empty() && !is_tick {
             return Ok(None);
@@ -136,6 +144,7 @@ impl<C> Sequencer<C> {
         let period_ms = settings.clock_period.as_millis() as u64;
         if is_tick {
             self.clock_ms += period_ms;
+            self.ticked_ms = wall_ms;
             payload.clock_ms = Some(self.clock_ms);
         }
         let context =
