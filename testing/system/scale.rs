@@ -72,8 +72,8 @@ async fn a_gateway_of_a_gibibyte_keeps_both_links_to_each_of_4000_disks_open() {
         for priority in [Priority::Small, Priority::Bulk] {
             let context = RequestContext { priority, ..Default::default() };
             let storage = storage.for_request(context, Default::default());
-            let answers = stream::iter(0..DISKS).map(|id| storage.serves(NodeId(id), 0));
-            assert!(answers.buffer_unordered(16).all(ready).await);
+            let answers = stream::iter(0..DISKS).map(|id| storage.vouch(NodeId(id), 0));
+            assert!(answers.buffer_unordered(16).all(|it| ready(it.is_ok())).await);
         }
         println!("a request on each link took {:?} in all", began.elapsed());
         sockets()

@@ -7,6 +7,7 @@ use keelhaul_catalog::{Cursor, Error, MultipartName, MultipartState, WriteKey};
 use keelhaul_model::PartSet;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::limits::MAX_LIST_PARTS;
 use keelhaul_model::object::{CreateMultipart, ListMultiparts, PartId, Written};
 
 use crate::collection::A_WHILE;
@@ -76,7 +77,7 @@ pub(crate) async fn completion(
     let used: PartSet = numbers.iter().copied().collect();
     let mut assembly = gateway.multiparts().assemble(named(id)).await.unwrap();
     let (mut sum, mut layout) = (BodySum::default(), Layout::default());
-    for part in assembly.next().await.unwrap() {
+    for part in assembly.next(MAX_LIST_PARTS).await.unwrap() {
         if used.contains(part.info.number) {
             sum = sum.then(BodySum { size: part.info.size, checksum: part.info.checksum });
             layout.extents.extend(part.layout.extents);
@@ -122,14 +123,17 @@ async fn a_completion_that_loses_to_an_abort_is_not_told_that_parts_are_missing(
     let id = create(&gateway).await;
     put_part(&gateway, &id, 1, "part").await;
     let mut whole = gateway.multiparts().assemble(named(&id)).await.unwrap();
-    assert_eq!(whole.next().await.map(|parts| parts.len()), Ok(1));
-    assert_eq!(whole.next().await.map(|parts| parts.len()), Ok(0));
+    assert_eq!(whole.next(MAX_LIST_PARTS).await.map(|parts| parts.len()), Ok(1));
+    assert_eq!(whole.next(MAX_LIST_PARTS).await.map(|parts| parts.len()), Ok(0));
 
     let mut overtaken = gateway.multiparts().assemble(named(&id)).await.unwrap();
     gateway.multiparts().abort(named(&id), new_key()).await.unwrap();
     let ended = standings(&keeper).await.remove(0);
     assert_eq!(keeper.collector().clear_multipart(&ended).await, Ok(true));
-    assert_eq!(overtaken.next().await.map(|parts| parts.len()), Err(Error::UploadNotFound));
+    assert_eq!(
+        overtaken.next(MAX_LIST_PARTS).await.map(|parts| parts.len()),
+        Err(Error::UploadNotFound)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,7 +8,7 @@
 //! committed and the prover has had that confirmed.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Clock, Context};
