@@ -169,6 +169,7 @@ fn o_2_a_gateway_whose_clock_is_behind_gives_no_old_dates() {
         skew_all(lab, &["gateway"], -TWO_HOURS_MS);
         lab.skew_clock("storage-0", TWO_HOURS_MS);
         lab.start_node("gateway-0");
-        wait_until("its dates are right", || key_lead_ms(&User::of(lab)).abs() < 60_000);
+        let user = User::of(lab);
+        wait_until("its dates are right", || key_lead_ms(&user).abs() < 60_000);
     });
 }

@@ -52,7 +52,10 @@ async fn p3_g_a_result_is_kept_for_its_time_however_old_its_dates_are() {
         put().await.unwrap();
         gateway.remove(name, new_key()).await.unwrap();
         let is_forgotten = async || {
-            gateway.purge(Retention { brief: wait, lasting: wait }).await.unwrap();
+            gateway
+                .purge_forgetting(Retention { brief: wait, lasting: wait }, Some(wait))
+                .await
+                .unwrap();
             put().await.err()
         };
         let refusal = eventually_some("the result is purged", is_forgotten).await;

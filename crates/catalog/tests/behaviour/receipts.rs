@@ -345,17 +345,18 @@ async fn p4_d_a_replaced_version_is_readable_until_collected() {
 async fn p3_g_a_chosen_key_outlives_every_purge_and_a_restore_unless_it_is_to_be_forgotten() {
     let world = World::start().await;
     let gateway = world.gateway();
+    let none = Retention { brief: Duration::ZERO, lasting: Duration::ZERO };
     let mut passing = key("passing");
     passing.passing = true;
     let put = gateway.put("a", key("put"), "first").await.unwrap();
     gateway.remove("b", passing).await.unwrap();
     // The put's receipt is still in its object, and is now behind any horizon.
     gateway.remove("b", key("other")).await.unwrap();
-    gateway.purge_all().await;
+    gateway.purge(none).await.unwrap();
     let deleted = gateway.remove("a", key("delete")).await;
     let later = gateway.put("a", new_key(), "later").await.unwrap();
     gateway.put("b", new_key(), "later").await.unwrap();
-    gateway.purge_all().await;
+    gateway.purge(none).await.unwrap();
     assert_eq!(gateway.put("a", key("put"), "first").await, Ok(put));
     assert_eq!(gateway.remove("a", key("delete")).await, deleted);
     assert_eq!(gateway.version("a").await, Some(later.version));
@@ -367,7 +368,6 @@ async fn p3_g_a_chosen_key_outlives_every_purge_and_a_restore_unless_it_is_to_be
     assert_eq!(restored.remove("a", key("delete")).await, deleted);
     assert!(restored.version("a").await.is_some());
 
-    let none = Retention { brief: Duration::ZERO, lasting: Duration::ZERO };
     gateway.purge_forgetting(none, Some(Duration::ZERO)).await.unwrap();
     assert_eq!(gateway.remove("a", key("delete")).await, Ok(Some(later.version)));
 }

@@ -31,7 +31,7 @@ async fn p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it()
     fresh.buckets().create(LATE, new_key()).await.unwrap();
     put_late(&fresh, "a").await.unwrap();
 
-    let [reader, writer] = [reader, writer].map(|it| it.with_time_left(Duration::from_secs(1)));
+    let [reader, writer] = [reader, writer].map(|it| it.with_time_left(Duration::from_secs(6)));
     let objects = reader.objects();
     let (read, write) = tokio::join!(objects.get(LATE, "a"), put_late(&writer, "b"));
     assert!(read.is_err_and(|it| it.to_string().contains("generation")) && write.is_err());

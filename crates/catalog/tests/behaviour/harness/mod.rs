@@ -248,7 +248,10 @@ impl Gateway {
     }
 
     async fn purge_keeping(&self, lasting: Duration) -> Purged {
-        let purged = self.purge(Retention { brief: Duration::ZERO, lasting }).await.unwrap();
+        let purged = self
+            .purge_forgetting(Retention { brief: Duration::ZERO, lasting }, Some(lasting))
+            .await
+            .unwrap();
         tokio::time::sleep(Duration::from_millis(3)).await;
         purged
     }
