@@ -529,6 +529,7 @@
 - [Operators' commands panicked if their output could not be written](bugs/operators-commands-panic-on-a-closed-output.md).
 - [Some patterns chose other names than they said](bugs/patterns-choose-other-names.md).
 - [A paused download that had no stream lost its version](bugs/paused-download-with-no-stream-loses-its-version.md).
+- [Paused uploads hung after a short outage](bugs/paused-uploads-hang-after-a-short-outage.md).
 - [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).
 - [A Python writer that another thread closed saved half a job](bugs/python-close-from-another-job.md).
 - [Ctrl-C during a wrapper's last flush saved a short object](bugs/python-ctrl-c-in-a-wrappers-close-saves-a-short-object.md).
