@@ -24,7 +24,10 @@ import (
 
 // simulated is newStore for a synctest bubble. Its client has one connection, to the gateway "a".
 func simulated(t *testing.T, timeout time.Duration, tap testgateway.Tap, tune ...func(*keelhaul.Config)) store {
-	gateways := testgateway.New(t, tap)
+	return clientOf(t, testgateway.New(t, tap), timeout, tune...)
+}
+
+func clientOf(t *testing.T, gateways *testgateway.Gateways, timeout time.Duration, tune ...func(*keelhaul.Config)) store {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the connections' goroutines to end
 	s := store{t: t, bucket: "bucket"}.with(slices.Insert(tune, 0, func(c *keelhaul.Config) {
 		*c = keelhaul.Config{Gateways: []string{"a:1"}, CA: gateways.CA, Token: "any", Connections: 1, Timeout: timeout, NoDiscovery: true}

@@ -16,12 +16,14 @@ import (
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/testgateway"
 )
 
 // slowLink carries so many blocks a second each way, which all of its connections share.
 type slowLink struct {
 	rate          time.Duration
 	directions    map[bool]chan struct{} // no mutexes, since a bubble's time stands still while one is waited for
+	gateways      *testgateway.Gateways
 	opens, hellos atomic.Int64
 	isCut         atomic.Bool // the next block ends its connection
 }
@@ -43,7 +45,8 @@ func (l *slowLink) tap(_ string, fromClient bool, f *frame.Frame) bool {
 
 func (l *slowLink) store(t *testing.T, timeout time.Duration) store {
 	l.directions = map[bool]chan struct{}{false: make(chan struct{}, 1), true: make(chan struct{}, 1)}
-	return simulated(t, timeout, l.tap, twoGateways)
+	l.gateways = testgateway.New(t, l.tap)
+	return clientOf(t, l.gateways, timeout, twoGateways)
 }
 
 func TestP5jSmallTransfersThatShareASlowLinkAreEachMadeOnce(t *testing.T) {
@@ -51,8 +54,7 @@ func TestP5jSmallTransfersThatShareASlowLinkAreEachMadeOnce(t *testing.T) {
 		const count = 100
 		link, data := &slowLink{rate: 40}, random(2*block)
 		s := link.store(t, 2*time.Second)
-		s.put("a", data)
-		link.opens.Store(0)
+		link.gateways.Put("a", data)
 		var gets sync.WaitGroup
 		for range count {
 			gets.Go(func() {

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -71,13 +72,18 @@ def put_part_with_asyncio(client, bucket, body):
     upload.finish(1)
 
 
+def write_with_fsspec(_, bucket, body):
+    with fsspec.open(f"kh://{bucket}/a", "wb") as file:
+        shutil.copyfileobj(body, file)
+
+
 @pytest.mark.parametrize(
     ("upload", "case"),
     [
         pytest.param(way, case, id=f"{way.__name__}: {case['source']} {case['event']}")
-        for way in [put, put_part, put_with_asyncio, put_part_with_asyncio]
+        for way in [put, put_part, put_with_asyncio, put_part_with_asyncio, write_with_fsspec]
         for case in TABLE["uploads"]
-        if case["source"] == "stream" or "asyncio" not in way.__name__
+        if case["source"] == "stream" or way in (put, put_part)
     ],
 )
 def test_p2_c_an_upload_saves_its_whole_source_or_nothing(client, bucket, tmp_path, upload, case):
@@ -110,7 +116,8 @@ def test_p2_c_an_upload_saves_its_whole_source_or_nothing(client, bucket, tmp_pa
             source = Halfway(file, len(whole) // 2, events[case["event"]])
             body = {"file": source, "empty file": source, "stream": Stream(source)}[case["source"]]
             expect(case["saved"])
-            if "repeat_saved" in case:
+            # fsspec never sees the source, which the job itself reads.
+            if "repeat_saved" in case and upload is not write_with_fsspec:
                 expect(case["repeat_saved"])
 
 

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use crate::shell::Shell;
 
 /// Passes one connection on. After 8 MiB from the client it says so, and waits to be told to go on.
-fn stalling_relay(address: String) -> (String, oneshot::Receiver<oneshot::Sender<()>>) {
+pub(crate) fn stalling_relay(address: String) -> (String, oneshot::Receiver<oneshot::Sender<()>>) {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(16 << 10).unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();

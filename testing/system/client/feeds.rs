@@ -124,6 +124,7 @@ async fn o_100_a_get_waits_beyond_its_clients_timeout_and_no_longer_than_it_aske
         let never = client.get(BUCKET, "never", waiting(timeout + timeout / 4)).await;
         assert_eq!(never.unwrap_err().kind(), ErrorKind::NotFound);
         assert!(began.elapsed() >= timeout + timeout / 4);
+        tokio::time::sleep(timeout).await;
         farm.put("late", &body).await
     };
     at_the_pace_of(&farm, async {

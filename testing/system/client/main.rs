@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod bursts;
+mod command_transfers;
 mod commands;
 mod doubt;
 mod drives;

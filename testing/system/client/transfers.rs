@@ -16,7 +16,7 @@ use serde_json::Value;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
 
-fn table(field: &str) -> Vec<Value> {
+pub(crate) fn table(field: &str) -> Vec<Value> {
     let table = include_str!("../../../docs/spec/vectors/transfers.json");
     serde_json::from_str::<Value>(table).unwrap()[field].as_array().unwrap().clone()
 }

@@ -119,7 +119,7 @@ func (c *connection) handle(f frame.Frame) {
 		up.data = append(up.data, f.Bytes...)
 		c.grant(f.Stream, 1)
 	case frame.End:
-		c.objects.Store(up.name, up.data)
+		c.Put(up.name, up.data)
 		info := describe(up.data)
 		c.answer(f.Stream, 0, &pb.Written{Version: info.Version, Size: info.Size, Checksum: info.Checksum})
 	case frame.Close:

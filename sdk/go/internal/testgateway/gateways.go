@@ -60,6 +60,9 @@ func (g *Gateways) Connect(_ context.Context, address string) (net.Conn, error) 
 	return near, nil
 }
 
+// Put makes an object with no client's help.
+func (g *Gateways) Put(name string, data []byte) { g.objects.Store(name, data) }
+
 func (g *Gateways) object(name string) (data []byte, exists bool) {
 	found, exists := g.objects.Load(name)
 	data, _ = found.([]byte)
