@@ -503,6 +503,7 @@
 - [Go's transfers waited for ever for each other's memory](bugs/go-transfers-wait-for-each-others-memory.md).
 - [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
 - [An idle client kept the slots of its cancelled calls](bugs/idle-client-keeps-the-slots-of-cancelled-calls.md).
+- [`khblob` ignored the path of its URL](bugs/khblob-ignores-the-path-of-its-url.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
 - [A mirror followed a source that had gone back, and overwrote what others had written](bugs/mirror-destroys-the-only-copies.md).

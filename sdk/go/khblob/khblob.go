@@ -59,6 +59,9 @@ func (URLOpener) OpenBucketURL(_ context.Context, u *url.URL) (*blob.Bucket, err
 			return nil, fmt.Errorf("open bucket %v: unknown parameter %q", u, parameter)
 		}
 	}
+	if u.Path != "" && u.Path != "/" {
+		return nil, fmt.Errorf("open bucket %v: a folder is given as ?prefix=FOLDER/", u)
+	}
 	client, err := keelhaul.Open(u.Query().Get("config"))
 	if err != nil {
 		return nil, fmt.Errorf("open bucket %v: %w", u, err)

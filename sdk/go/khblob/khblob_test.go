@@ -63,6 +63,9 @@ func TestConformance(t *testing.T) {
 
 func TestURLs(t *testing.T) {
 	url := "kh://" + newHarness(t).bucket
+	if _, err := blob.OpenBucket(t.Context(), url+"/folder"); err == nil {
+		t.Error("the folder was ignored")
+	}
 	b, err := blob.OpenBucket(t.Context(), url)
 	if err != nil {
 		t.Fatal(err)

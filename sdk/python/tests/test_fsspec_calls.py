@@ -360,3 +360,21 @@ def test_no_write_overtakes_one_that_waits_for_its_block(bucket):
         for write in [fs.pipe, lambda *_: fs.open(url, "wb")]:
             with pytest.raises(RuntimeError, match="block ends"):
                 write(url, b"later")
+
+
+def test_a_transaction_that_fails_after_it_has_saved_a_file_says_so(old):
+    fs = fsspec.filesystem("kh")
+    for names, error in [
+        (["old", "a"], keelhaul.AlreadyExists),
+        (["a", "old"], keelhaul.OutcomeUnknown),
+    ]:
+        assert not fs.exists(f"{old[0]}/a")
+        with pytest.raises(error), fs.transaction:
+            for name in names:
+                fs.pipe_file(f"{old[0]}/{name}", b"", mode="create")
+
+
+def test_a_recursive_copy_of_pairs_fails_for_a_missing_source(old):
+    sources, dests = ([f"{old[0]}/{it}" for it in names] for names in [("old", "missing"), "ab"])
+    with pytest.raises(FileNotFoundError):
+        fsspec.filesystem("kh").cp(sources, dests, recursive=True)

@@ -9,6 +9,7 @@ from weakref import WeakValueDictionary
 from fsspec import asyn, transaction
 
 from ._fsspec_job import is_native_thread
+from .errors import Error, _from_kind
 
 _begun: ContextVar[tuple["Transaction", ...]] = ContextVar("keelhaul_transactions", default=())
 """Those of this thread or task, or of the one that started it. Some may have ended."""
@@ -44,8 +45,7 @@ class Transaction(transaction.Transaction):  # type: ignore[misc]
             if commit:
                 for file in files:
                     file._raise_failure()
-                for file in files:
-                    file.commit()
+                _commit_all(files)
         finally:
             for file in files:
                 file.discard()
@@ -57,6 +57,19 @@ class Transaction(transaction.Transaction):  # type: ignore[misc]
         targets = [name, folder + slash + last.removeprefix("tmp_"), ""]
         targets += [name[:at] for at, letter in enumerate(name) if letter == "/"]
         return any((bucket, it) in self.looked_at for it in targets)
+
+
+def _commit_all(files: list[Any]) -> None:
+    for count, file in enumerate(files):
+        try:
+            file.commit()
+        except Error as error:
+            if not count:
+                raise
+            reason = (
+                f"the transaction has saved its first {count} files, and has then failed: {error}"
+            )
+            raise _from_kind("OutcomeUnknown", reason, "/".join(files[0].at), False) from error
 
 
 class Transactional:

@@ -394,6 +394,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             reason = "there is no source, but an earlier call with this key may have found one"
             raise _from_kind("OutcomeUnknown", reason, str(path1), False) from error
         sources, dests = (["/".join(pair[side]) for pair in plan] for side in (0, 1))
+        # A recursive copy passes over what has gone since its list, but these were named.
+        on_error = on_error or (None if is_one(path2) else "raise")
         await super()._copy(sources, dests, recursive, on_error, None, batch_size, **options)
 
     async def _plan(self, path1: Any, path2: Any, recursive: bool, maxdepth: Any) -> list[Any]:
