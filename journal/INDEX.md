@@ -299,6 +299,7 @@
 - [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
 - [Watches of a dead shard stopped reads of sound ones](bugs/lists-of-a-dead-shard-stop-reads-of-settings.md).
+- [Metadata as real clients sign, encode and read it was refused](bugs/metadata-outside-ascii-is-refused.md).
 - [A URL said NoSuchBucket after a put in that bucket had succeeded](bugs/missing-bucket-is-remembered.md).
 - [A delete with an empty or misspelt version id removed the current object](bugs/misspelt-version-id-deletes-the-object.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
@@ -306,6 +307,7 @@
 - [Overtaken uploads froze a gateway for all tenants](bugs/overtaken-uploads-freeze-a-gateway.md).
 - [A body that failed its digest was saved](bugs/payload-hash-not-checked.md).
 - [A policy with CR LF came back as text that was not JSON](bugs/policy-with-crlf-comes-back-corrupt.md).
+- [The repeat of a private put was saved in a public bucket](bugs/private-put-is-saved-as-public.md).
 - [A PUT whose outcome was unknown replaced the next one through its URL](bugs/put-in-doubt-replaces-a-later-one.md).
 - [A queue of status calls took over a minute](bugs/queued-status-calls-take-minutes.md).
 - [AWS's SDKs for Java, JavaScript and Go were answered wrongly](bugs/real-s3-clients-misread-the-front.md).
@@ -341,6 +343,7 @@
 - [Uploads that ended during a pause of the catalog deadlocked their gateway](bugs/uploads-deadlock-on-working-memory.md).
 - [A URL for a put could lock its object for 100 years](bugs/url-for-a-put-locks-its-object.md).
 - [A revoked URL streamed on at a front that could not read its bucket's settings](bugs/url-streams-on-while-it-cannot-be-checked.md).
+- [Valid forms were refused, and one that stalled was cut off](bugs/valid-or-stalled-form-is-refused.md).
 - [A list of versions had all its markers first](bugs/versions-are-listed-out-of-order.md).
 - [A revoked token's writes committed after the revocation had succeeded](bugs/write-committed-after-its-revocation.md).
 

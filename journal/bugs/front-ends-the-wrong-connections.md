@@ -13,6 +13,6 @@ of how long each may last. Keys and certificates are followed until the drain en
 **Cost.** A GET through a URL for a prefix whose client has closed its sending side is reset after a second with nothing
 to send. A busy encoder keeps a draining front for all of its 12 s.
 
-**Tests.** `testing/interop/test_connections.py`.
+**Tests.** `testing/interop/test_connections.py`, and the removed key in `test_withdrawals.py`.
 
 **Topic:** In gateways and the S3 front.

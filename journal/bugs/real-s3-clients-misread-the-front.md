@@ -8,7 +8,8 @@ panicked, and that a chain lost a certificate that followed another with no newl
 **Cause.** Each choice had been tried only with the clients of the tests.
 
 **Fix.** That client gets no interim answer. A list's prefix is encoded for all but botocore. Content headers are read
-from a put's query. A chunk may have any size, since none is held. That metadata and that chain are refused.
+from a put's query. A chunk may have any size, since none is held. That chain is refused, and that metadata
+[is kept](metadata-outside-ascii-is-refused.md).
 
 **What failed.** Read from any query, `Expires` stored the end of a URL of version 2 as its object's. Only version 4's counts now.
 

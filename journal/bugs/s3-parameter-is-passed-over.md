@@ -10,6 +10,7 @@ that. A delete by size reported the front's own condition, on the version that i
 
 **Cost.** None.
 
-**Tests.** `testing/interop/test_parameters.py`, which walks boto3's model of S3.
+**Tests.** `testing/interop/test_parameters.py`, which walks boto3's model of S3. `test_write_headers.py` does the same for headers, and
+found that `x-amz-bucket-namespace` was ignored. It is now refused, unless it is `global`.
 
 **Topic:** In gateways and the S3 front.

@@ -235,6 +235,13 @@ class Case(unittest.TestCase):
         self.addCleanup(front.stop)
         return front
 
+    def new_cluster(self, *options: str) -> Path:
+        folder = self.folder / "cluster"
+        self.addCleanup(run, "keelhaul", "cluster", "down", folder)
+        shape = ["--gateways=1", "--storage=3", *options]
+        run("keelhaul", "cluster", "up", folder, "--detach", *shape)
+        return folder
+
     def assert_holds(self, name: str, body: bytes):
         self.assertTrue(self.read(name) == body, f"{name} has other bytes")
 

@@ -17,19 +17,10 @@ from .harness import (
     form_body,
     key_entry,
     noise,
-    run,
 )
 
 
 class Crowding(RawCase):
-    def own_cluster(self, *options: str) -> Path:
-        folder = self.folder / "cluster"
-        self.addCleanup(run, "keelhaul", "cluster", "down", folder)
-        run(
-            "keelhaul", "cluster", "up", folder, "--gateways=1", "--storage=3", "--detach", *options
-        )
-        return folder
-
     def test_a_key_whose_token_has_ended_keeps_no_connection(self):
         keys = self.folder / "keys.toml"
         ended = key_entry("ended", "--grant=all:*", "--lifetime=0s")
@@ -84,7 +75,7 @@ class Crowding(RawCase):
             self.assert_holds(name, noise(MIB))
 
     def test_p5_stalled_uploads_stop_no_download_at_a_gateway_with_few_streams(self):
-        folder = self.own_cluster("--set=gateway.max_streams=16")
+        folder = self.new_cluster("--set=gateway.max_streams=16")
         self.use_front("--config", folder / "client.toml", "--connections=1")
         self.s3.create_bucket(Bucket=self.bucket)
         self.put("film", noise(2 * MIB))
@@ -97,7 +88,7 @@ class Crowding(RawCase):
 
     def test_long_lists_take_turns_for_memory(self):
         shape = ["--gateway-s3", "--gateway-memory=256MiB", "--set=gateway.s3.memory=192MiB"]
-        self.front = GatewayFront(self.own_cluster(*shape))
+        self.front = GatewayFront(self.new_cluster(*shape))
         self.s3 = self.front.client()
         self.s3.create_bucket(Bucket=self.bucket)
         with ThreadPoolExecutor(8) as pool:

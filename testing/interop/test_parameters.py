@@ -66,9 +66,3 @@ class Parameters(RawCase):
     def test_a_list_encodes_its_prefix_for_the_clients_that_decode_it(self):
         self.assertIn(b"<Prefix>a%2B<", self.signed("GET", "?encoding-type=url&prefix=a%2B")[1])
         self.assertEqual(self.s3.list_objects(Bucket=self.bucket, Prefix="a+")["Prefix"], "a+")
-
-    def test_metadata_that_only_begins_as_an_encoded_word_is_refused(self):
-        self.use_front()
-        self.assert_error(
-            self.signed("PUT", "/a", b"", {"x-amz-meta-a": "=?="}), 400, "InvalidArgument"
-        )

@@ -2,8 +2,9 @@
 
 import select
 import time
+from contextlib import suppress
 
-from .harness import MIB, Front, answer_on, exchange, fetch
+from .harness import MIB, TIMEOUT_S, Front, answer_on, exchange, fetch
 from .relay import Relay
 from .test_passing_time import paused
 from .test_prefix_urls import PrefixCase
@@ -95,3 +96,26 @@ class Withdrawals(PrefixCase):
         status, xml = fetch("GET", url + "a", None, host)
         self.assertEqual((status, url.split("/")[4].encode() in xml), (403, False))
         self.assertEqual(fetch("GET", f"{self.front.endpoint}/_/a/b", None, host), (200, b"x"))
+
+    def test_a_private_put_is_not_saved_as_public_once_its_receipt_has_expired(self):
+        folder = self.new_cluster("--set=keeper.retention=10s", "--set=keeper.retry_window=10s")
+        self.use_front("--config", folder / "client.toml")
+        self.s3.create_bucket(Bucket=self.bucket)
+        call = {"amz-sdk-invocation-id": "call"}
+        private = call | {"x-amz-acl": "private", "Content-Length": "6"}
+        self.assertEqual(self.signed("PUT", "/a", b"secret", private)[0], 200)
+        self.s3.delete_object(**self.at("a"))
+        self.assertEqual(self.signed("DELETE", "/later", b"", call)[0], 204)
+        self.put("later")
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        repeat = self.start_signed("PUT", "/a", private)
+        # The later call is applied again once its receipt has gone too.
+        deadline = time.monotonic() + TIMEOUT_S
+        while self.names():
+            self.assertLess(time.monotonic(), deadline)
+            self.signed("DELETE", "/later", b"", call)
+            time.sleep(1)
+        with suppress(OSError):
+            repeat.sendall(b"secret")
+            repeat.recv(12)
+        self.assertEqual(self.names(), [])

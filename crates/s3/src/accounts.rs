@@ -21,7 +21,7 @@ use crate::keys::AccessKey;
 use crate::retries::Attempt;
 use crate::settings::{Settings, SettingsCache};
 use crate::setup_error::Error;
-use crate::{intake, prefix_url};
+use crate::{allowance, prefix_url};
 
 /// A check takes connections, and so memory. With more tokens than this, they are checked in turn.
 const CHECKED_AT_ONCE: usize = 16;
@@ -164,11 +164,8 @@ impl Account {
         if let Some(token) = &key.token {
             (config.token, config.token_file) = (token.clone(), None);
         }
-        let share = if key.access_key.is_empty() {
-            intake::allowance_of_strangers
-        } else {
-            intake::allowance_of_a_key
-        };
+        let share =
+            if key.access_key.is_empty() { allowance::of_strangers } else { allowance::of_a_key };
         let allowance = Arc::new(Semaphore::new(share(config.memory)));
         let tenant = prefix_url::tenant_of(&config.token);
         let clients = Clients::new(config, common.clone());

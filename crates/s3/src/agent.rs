@@ -28,6 +28,11 @@ impl Agent {
         self.0.contains("botocore") || self.0.contains("aws-sdk-java")
     }
 
+    /// AWS's SDK 1 for Java takes `content-length` for metadata, and sends it back in a copy.
+    pub(crate) fn needs_capitals(&self) -> bool {
+        self.0.contains("aws-sdk-java/1.")
+    }
+
     /// That of `ListObjects`, which other clients decode, and by which they ask for the next page.
     pub(crate) fn leaves_prefix_encoded(&self) -> bool {
         self.0.contains("botocore")

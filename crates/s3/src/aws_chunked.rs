@@ -17,7 +17,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use crate::error::custom;
 use crate::keys::{AccessKey, hex};
 use crate::presign;
-use crate::region::Authorization;
+use crate::resign::Authorization;
 
 /// The most that a chunk's first line may have, or all the trailers together.
 const MAX_TEXT_BYTES: usize = 1024;

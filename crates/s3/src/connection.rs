@@ -19,10 +19,11 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::body::PIECE_BYTES;
 use crate::drain::Drain;
-use crate::ffmpeg::{self, MutedSocket};
+use crate::ffmpeg::{self, Mute};
 use crate::handler::Handler;
 use crate::headers::MAX_HEADERS;
 use crate::interim::Interim;
+use crate::layer::Layer;
 use crate::lull::{Activity, Lull};
 use crate::overwrites::Arrival;
 use crate::prefix_url;
@@ -146,7 +147,7 @@ where
             Lull::Idle => _ = timeout(IDLE_TIME, drain.last_call()).await,
         }
     };
-    let watched = interim.attach(MutedSocket { socket: activity.attach(&mut socket), is_muted });
+    let watched = interim.sender().over(Mute(is_muted).over(activity.watch().over(&mut socket)));
     match activity.run(http.serve_connection(TokioIo::new(watched), service), patience).await {
         Ok(Ok(())) => {}
         Ok(Err(error)) => {

@@ -12,8 +12,8 @@ use std::task::{Context, Poll};
 
 use http::header::{CONNECTION, EXPECT, TRANSFER_ENCODING, USER_AGENT};
 use http::{Method, Request, StatusCode};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::layer::{Layer, Socket};
 use crate::prefix_url;
 
 /// The versions of libavformat in ffmpeg 5.1 to 7.1. Some earlier ones wait for their answers, and
@@ -38,51 +38,19 @@ pub(crate) fn is_no_news(status: StatusCode) -> bool {
     status.is_success() || status == StatusCode::CONFLICT
 }
 
-/// A socket that discards what is written to it while `is_muted`.
-pub(crate) struct MutedSocket<'a, S> {
-    pub(crate) socket: S,
-    pub(crate) is_muted: &'a AtomicBool,
-}
+/// Discards what is written while it is set.
+pub(crate) struct Mute<'a>(pub(crate) &'a AtomicBool);
 
-impl<S: AsyncRead + Unpin> AsyncRead for MutedSocket<'_, S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(cx, buffer)
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for MutedSocket<'_, S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+impl Layer for Mute<'_> {
+    fn write(
+        &mut self,
+        socket: Pin<&mut impl Socket>,
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if self.is_muted.load(Ordering::Relaxed) {
+        if self.0.load(Ordering::Relaxed) {
             return Poll::Ready(Ok(slices.iter().map(|slice| slice.len()).sum()));
         }
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+        socket.poll_write_vectored(cx, slices)
     }
 }

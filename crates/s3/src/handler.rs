@@ -13,19 +13,20 @@ use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
 use s3s::{HttpError, HttpResponse, S3Error, S3Result, s3_error};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::access::Access;
 use crate::access_log::{Refusals, Sender};
 use crate::accounts::{Account, Accounts};
+use crate::agent::Agent;
+use crate::allowance::Allowance;
 use crate::api::{Api, Posted, VersionRows};
 use crate::config::Config;
 use crate::cors::CrossOrigin;
 use crate::domain::{Domain, Scheme};
 use crate::error::{self, custom};
 use crate::head::{self, FirstPass};
-use crate::intake::{self, INTAKE, Intake, MAX_DOCUMENT_BYTES};
+use crate::intake::{INTAKE, Intake, MAX_DOCUMENT_BYTES};
 use crate::keep_alive::KeepAlive;
 use crate::metrics::Metrics;
 use crate::overwrites::Arrival;
@@ -33,7 +34,7 @@ use crate::prefix_url::{self, PrefixUrl};
 use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
 use crate::retries::Attempt;
-use crate::{encryption, headers, region, signed};
+use crate::{encryption, headers, resign, signed, spelling};
 
 pub(crate) struct Handler {
     service: S3Service,
@@ -42,8 +43,7 @@ pub(crate) struct Handler {
     scheme: Scheme,
     metrics: Metrics,
     refusals: Refusals,
-    /// Bytes, for what requests hold beyond their connections' own buffers.
-    memory: Arc<Semaphore>,
+    memory: Arc<Allowance>,
 }
 
 impl Handler {
@@ -60,7 +60,6 @@ impl Handler {
         service.set_validation(BucketNames);
         service.set_host(domain.clone());
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
-        let memory = intake::allowance(config.client.memory);
         Self {
             service: service.build(),
             access,
@@ -68,7 +67,7 @@ impl Handler {
             scheme: Scheme(if config.tls.is_some() { "https" } else { "http" }),
             metrics,
             refusals: Refusals::new(),
-            memory: Arc::new(Semaphore::new(memory)),
+            memory: Arc::new(Allowance::new(config.client.memory)),
         }
     }
 
@@ -80,6 +79,7 @@ impl Handler {
         let uses_body = [Method::POST, Method::PUT].contains(request.method());
         let waits_to_send = request.headers().contains_key(EXPECT);
         let wants_encryption = uses_body && encryption::is_asked(request.headers(), &uri);
+        let needs_capitals = Agent::of(request.headers()).needs_capitals();
         let is_empty = request.body().is_end_stream();
         let (head, body) = request.into_parts();
         let intake = Intake::new(body, self.memory.clone(), head.extensions.get().cloned());
@@ -128,6 +128,9 @@ impl Handler {
 
         answer.headers_mut().extend(common_headers(id));
         answer.headers_mut().extend(cors.unwrap_or_default());
+        if needs_capitals {
+            answer.extensions_mut().extend(Box::pin(spelling::as_in_s3()).await);
+        }
         if let Some(url) = read_by {
             url.label(&mut answer);
         }
@@ -180,9 +183,10 @@ impl Handler {
             self.access.admit(&url, &mut request, &attempt).await?;
         }
         request.extensions_mut().insert(attempt);
-        headers::check(request.method(), request.headers())?;
         signed::check_cost(request.headers(), request.uri())?;
-        region::normalize(&mut request, &self.access.accounts)?;
+        resign::restore_headers(&mut request)?;
+        headers::check(request.method(), request.headers())?;
+        resign::normalize(&mut request, &self.access.accounts)?;
         request.extensions_mut().insert(intake.clone());
         request.extensions_mut().insert(self.scheme);
         let other = with_slash(&request).filter(|_| self.domain.bucket_of(&request).is_none());

@@ -16,9 +16,10 @@ use s3s::access::S3AccessContext;
 use s3s::route::S3Route;
 use s3s::{Body, HttpResponse, S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
 
-use crate::headers::{self, CONTENT, COPY_SOURCE, TAGGING, USER_PREFIX};
+use crate::headers::{CONTENT, COPY_SOURCE, TAGGING, USER_PREFIX};
 use crate::intake::Intake;
 use crate::query::pairs;
+use crate::resign::Replaced;
 
 /// What a client sent, and what `s3s` has found out about its signature.
 #[derive(Clone)]
@@ -50,20 +51,17 @@ impl Head {
         Ok(())
     }
 
-    fn headers_to_parse(&self) -> S3Result<HeaderMap> {
+    fn headers_to_parse(&self) -> HeaderMap {
         let mut shown = HeaderMap::new();
         for (name, value) in self.headers.iter().filter(|(name, _)| !is_withheld(name)) {
             if name == COPY_SOURCE {
                 // Its presence chooses the operation.
                 shown.insert(name, HeaderValue::from_static("any/any"));
-            } else if !name.as_str().starts_with(USER_PREFIX) {
+            } else {
                 shown.append(name, value.clone());
-            } else if !shown.contains_key(name) {
-                let text = headers::text(&self.headers, name).unwrap_or_default();
-                shown.insert(name, headers::value(name.as_str(), &text)?);
             }
         }
-        Ok(shown)
+        shown
     }
 
     fn uri_to_parse(&self) -> S3Result<Uri> {
@@ -81,10 +79,11 @@ impl Head {
 
 /// The signature, and what the front reads for itself.
 fn is_withheld(name: &HeaderName) -> bool {
-    let conditions = ["if-", "x-amz-copy-source-if-", "x-amz-if-match-last-modified-time"];
+    let beginnings =
+        [USER_PREFIX, "if-", "x-amz-copy-source-if-", "x-amz-if-match-last-modified-time"];
     CONTENT.contains(name)
         || [AUTHORIZATION, RANGE, TAGGING].contains(name)
-        || conditions.iter().any(|it| name.as_str().starts_with(it))
+        || beginnings.iter().any(|it| name.as_str().starts_with(it))
 }
 
 /// The request for the second pass, if the first has not answered it.
@@ -115,12 +114,15 @@ impl S3Route for FirstPass {
         }
         let mut second = Request::new(());
         *second.extensions_mut() = mem::take(&mut first.extensions);
+        if let Some(Replaced(given)) = second.extensions_mut().remove() {
+            first.headers.insert(AUTHORIZATION, given);
+        }
         let S3Request { method, headers, uri, credentials, trailing_headers, .. } = first;
         let signer = credentials.map(|it| it.access_key);
         let head = Head { headers, uri, signer, trailing_headers };
         *second.method_mut() = method;
         *second.uri_mut() = head.uri_to_parse()?;
-        *second.headers_mut() = head.headers_to_parse()?;
+        *second.headers_mut() = head.headers_to_parse();
         second.extensions_mut().insert(head);
         let mut answer = S3Response::new(Body::empty());
         answer.extensions.insert(second);

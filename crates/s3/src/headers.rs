@@ -48,17 +48,6 @@ pub(crate) fn check(method: &Method, headers: &HeaderMap) -> S3Result<()> {
                 "is given twice"
             }
             Ok(text) if NUMBERS.contains(&name.as_str()) && !is_digits(text) => "is not a number",
-            Ok(text) if name.as_str().starts_with(USER_PREFIX) && is_partly_encoded(text) => {
-                "has plain text between its encoded words"
-            }
-            // `s3s` panics at it.
-            Ok(text)
-                if name.as_str().starts_with(USER_PREFIX)
-                    && text.trim().starts_with("=?")
-                    && text.split_whitespace().any(|it| it == "=?=") =>
-            {
-                "has a malformed encoded word"
-            }
             Ok(_) => continue,
         };
         return Err(s3_error!(InvalidArgument, "{name} {problem}."));
@@ -68,14 +57,6 @@ pub(crate) fn check(method: &Method, headers: &HeaderMap) -> S3Result<()> {
 
 fn is_digits(text: &str) -> bool {
     text.bytes().all(|byte| byte.is_ascii_digit())
-}
-
-/// `s3s` would decode the words of RFC 2047, and drop the others.
-fn is_partly_encoded(text: &str) -> bool {
-    let is_encoded = |text: &str| text.starts_with("=?") && text.ends_with("?=");
-    let words = || text.split_whitespace();
-    let encoded = words().filter(|it| is_encoded(it)).count();
-    is_encoded(text) && (2..words().count()).contains(&encoded)
 }
 
 /// All the lines of a header as one (5.3), unless that is empty.

@@ -9,8 +9,8 @@ use keelhaul_model::units::Size;
 use keelhaul_node::{ConfigPath, files, machine};
 use serde::Deserialize;
 
+use crate::allowance;
 use crate::config::{Config, default_domain, host, tls_files};
-use crate::intake;
 use crate::keys::AccessKey;
 use crate::setup_error::Error;
 
@@ -88,7 +88,7 @@ impl Hosted {
         let usual = (own.0 / 2 / CLIENT_BYTES).clamp(1, Config::MAX_CLIENTS.into()) as u32;
         let clients = self.max_clients.unwrap_or(usual);
         let rest = own.0.saturating_sub(u64::from(clients) * CLIENT_BYTES);
-        let pages = rest.saturating_sub(intake::allowance(rest.div_ceil(5) * 4) as u64);
+        let pages = rest.saturating_sub(allowance::of_a_front(rest.div_ceil(5) * 4) as u64);
         let problem = if clients == 0 {
             "s3.max_clients is 0".into()
         } else if gateway < LEAST_GATEWAY {
@@ -96,7 +96,7 @@ impl Hosted {
                 "s3.memory is {own}, and must leave {LEAST_GATEWAY} of node.memory, which is {budget}"
             )
         } else if pages < LEAST_PAGES.0 {
-            let fixed = Size(LEAST_PAGES.0 + intake::allowance(0) as u64);
+            let fixed = Size(LEAST_PAGES.0 + allowance::of_a_front(0) as u64);
             format!(
                 "s3.memory, which is half of node.memory unless it is set, is {own}: it needs {fixed}, \
                  and {} for each of its {clients} max_clients",
@@ -129,7 +129,8 @@ mod tests {
             (100, "memory = '50MiB'\nmax_clients = 8"),
         ] {
             let Division { gateway, pages, clients } = divide(mib, settings).unwrap();
-            let front = pages + intake::allowance(pages) as u64 + u64::from(clients) * CLIENT_BYTES;
+            let front =
+                pages + allowance::of_a_front(pages) as u64 + u64::from(clients) * CLIENT_BYTES;
             assert!((((mib - 1) << 20)..=mib << 20).contains(&(gateway.0 + front)), "{mib}");
         }
     }

@@ -10,6 +10,7 @@
 //! A large document or form has all of its memory set aside at once. So none waits for memory while
 //! it holds some.
 
+use std::future::{pending, ready};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -17,27 +18,25 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use http::{Extensions, Method};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use keelhaul_mux::Permit;
 use parking_lot::Mutex;
 use s3s::{Body, S3Error, S3Result, s3_error};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::accounts::Account;
+use crate::allowance::{Allowance, Grant};
+use crate::form_head::{Field, FormHead};
 
 /// What a request may hold without any shared memory.
 const OWN_BYTES: usize = 128 << 10;
 
 /// Enough for a completion of 10,000 parts, with checksums.
 pub(crate) const MAX_DOCUMENT_BYTES: usize = 4 << 20;
-const MAX_FORM_BYTES: usize = 32 << 20;
-
-/// The part of the shared memory that no one access key can take from the others.
-const KEPT_FOR_OTHER_KEYS: usize = 2 * MAX_DOCUMENT_BYTES;
+pub(crate) const MAX_FORM_BYTES: usize = 32 << 20;
 
 /// The most that is read before a signature is checked. A form has its signature among the fields
 /// that come before its file, and S3 allows those 20 KB.
@@ -46,9 +45,9 @@ const MAX_UNSIGNED_BYTES: usize = 32 << 10;
 /// `s3s` refuses a form if a piece of 64 KiB follows one that ends as a boundary might begin.
 const FORM_PIECE_BYTES: usize = 16 << 10;
 
-/// How long a request waits for shared memory, or holds a body while it waits for its client. It
-/// trades a slow client's one request against the others that need that memory. S3 too allows 20 s.
-const TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a request waits for its client while it is unsigned, or has memory that others need.
+/// It trades a slow client's one request against those. S3 too allows 20 s.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A client that sent a byte now and then could otherwise hold its memory for ever.
 const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
@@ -58,24 +57,9 @@ tokio::task_local! {
     pub(crate) static INTAKE: Arc<Intake>;
 }
 
-/// The memory that large documents and forms share, in a front that has `memory` for transfers.
-pub(crate) fn allowance(memory: u64) -> usize {
-    (MAX_FORM_BYTES + KEPT_FOR_OTHER_KEYS).max((memory / 4) as usize)
-}
-
-/// How much of that one access key may hold.
-pub(crate) fn allowance_of_a_key(memory: u64) -> usize {
-    allowance(memory) - KEPT_FOR_OTHER_KEYS
-}
-
-/// And all strangers together, who leave room for the largest form.
-pub(crate) fn allowance_of_strangers(memory: u64) -> usize {
-    (allowance(memory) - MAX_FORM_BYTES) / 2
-}
-
 /// One request's body, and what has become of it.
 pub(crate) struct Intake {
-    allowance: Arc<Semaphore>,
+    allowance: Arc<Allowance>,
     /// Its connection's.
     place: Option<Arc<Permit>>,
     /// As its `Content-Length` says.
@@ -83,11 +67,9 @@ pub(crate) struct Intake {
     unread: Mutex<Option<Incoming>>,
     /// Whose secret `s3s` has asked for. It reads no further if the signature is then wrong.
     signer: OnceLock<Arc<Account>>,
-    /// The key's share of the allowance, and the allowance itself.
-    set_aside: OnceLock<[OwnedSemaphorePermit; 2]>,
+    set_aside: OnceLock<Grant>,
     document: OnceLock<Bytes>,
-    /// The pieces of a form that can have its fields.
-    form_start: Mutex<Vec<Bytes>>,
+    fields: OnceLock<Vec<Field>>,
     has_ended: AtomicBool,
     failure: Mutex<Option<S3Error>>,
 }
@@ -95,7 +77,7 @@ pub(crate) struct Intake {
 impl Intake {
     pub(crate) fn new(
         body: Incoming,
-        allowance: Arc<Semaphore>,
+        allowance: Arc<Allowance>,
         place: Option<Arc<Permit>>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -107,7 +89,7 @@ impl Intake {
             signer: OnceLock::new(),
             set_aside: OnceLock::new(),
             document: OnceLock::new(),
-            form_start: Mutex::default(),
+            fields: OnceLock::new(),
             failure: Mutex::default(),
         })
     }
@@ -131,7 +113,7 @@ impl Intake {
 
     /// Whether `s3s` has begun to read the body as a form.
     pub(crate) fn is_form(&self) -> bool {
-        !self.form_start.lock().is_empty()
+        self.fields.get().is_some()
     }
 
     /// Reads past a body that means nothing, unless it is long or late, so that its connection can
@@ -179,16 +161,17 @@ impl Intake {
         if length > OWN_BYTES {
             self.set_aside(account, length).await?;
         }
-        let document = Copier::new(self.pieces()).copy(length + 1).await?;
+        let document =
+            Copier::new(self.pieces()).copy(length + 1, || self.until_in_the_way()).await?;
         if document.len() > length {
             return Err(s3_error!(MissingContentLength, "Content-Length is missing."));
         }
         Ok(self.document.get_or_init(|| document).clone())
     }
 
-    /// The beginning of a form, as far as its fields can reach.
-    pub(crate) fn form_start(&self) -> Vec<u8> {
-        self.form_start.lock().concat()
+    /// Those of a form, before its file. `s3s` drops the ones that it does not know.
+    pub(crate) fn fields(&self) -> &[Field] {
+        self.fields.get().map_or(&[], Vec::as_slice)
     }
 
     /// What `s3s` is told is the body: the document if one has been read, or else a form.
@@ -224,27 +207,37 @@ impl Intake {
     }
 
     async fn form_piece(&self, copier: &mut Copier) -> S3Result<Bytes> {
-        let (copied, signer) = (copier.copied, self.signer.get());
-        signer.inspect(|account| self.keep_place_for(account));
+        if !self.is_form() {
+            let start = copier.copy(MAX_UNSIGNED_BYTES, || ready(())).await;
+            let head = start.as_ref().ok().and_then(|start| FormHead::parse(start));
+            let (fields, respelt) = head.map(|it| (it.fields, it.respelt)).unzip();
+            _ = self.fields.set(fields.unwrap_or_default());
+            let is_whole = start?.len() < MAX_UNSIGNED_BYTES;
+            return respelt.ok_or_else(|| match is_whole {
+                true => s3_error!(MalformedPOSTRequest, "The form is malformed, or has no file."),
+                false => s3_error!(AccessDenied, "There is no signature in the first 32 KiB."),
+            });
+        }
+        let account = self.signer.get().ok_or_else(|| s3_error!(MalformedPOSTRequest))?;
+        self.keep_place_for(account);
         let too_large = || s3_error!(EntityTooLarge, "A form may not exceed 32 MiB.");
-        match signer {
-            None if copied >= MAX_UNSIGNED_BYTES => {
-                return Err(s3_error!(AccessDenied, "There is no signature in the first 32 KiB."));
-            }
-            Some(account) if copied >= OWN_BYTES && self.set_aside.get().is_none() => {
-                let length = Some(self.length.unwrap_or(MAX_FORM_BYTES));
-                let length = length.filter(|it| *it <= MAX_FORM_BYTES).ok_or_else(too_large)?;
-                let waits_from = Instant::now();
-                self.set_aside(account, length).await?;
-                copier.began += waits_from.elapsed();
-            }
-            _ => {}
+        if copier.copied >= OWN_BYTES && self.set_aside.get().is_none() {
+            let length = Some(self.length.unwrap_or(MAX_FORM_BYTES));
+            let length = length.filter(|it| *it <= MAX_FORM_BYTES).ok_or_else(too_large)?;
+            let waits_from = Instant::now();
+            self.set_aside(account, length).await?;
+            copier.began += waits_from.elapsed();
         }
-        let piece = copier.copy(FORM_PIECE_BYTES).await?;
-        if signer.is_none() {
-            self.form_start.lock().push(piece.clone());
-        }
+        let piece = copier.copy(FORM_PIECE_BYTES, || self.until_in_the_way()).await?;
         if copier.copied > MAX_FORM_BYTES { Err(too_large()) } else { Ok(piece) }
+    }
+
+    /// Waits until another request lacks the shared memory of which this one has some.
+    async fn until_in_the_way(&self) {
+        match self.set_aside.get() {
+            Some(_) => self.allowance.shortage().await,
+            None => pending().await,
+        }
     }
 
     /// Has a long `answer` count against the allowance until it has been sent, for which its client may
@@ -252,7 +245,7 @@ impl Intake {
     pub(crate) fn charge_answer(&self, answer: Bytes, anonymous: &Account) -> S3Result<Bytes> {
         struct Charged {
             answer: Bytes,
-            _permits: [OwnedSemaphorePermit; 2],
+            _permits: Grant,
         }
         impl AsRef<[u8]> for Charged {
             fn as_ref(&self) -> &[u8] {
@@ -262,29 +255,16 @@ impl Intake {
         if answer.len() <= OWN_BYTES / 2 {
             return Ok(answer);
         }
-        let share = &self.signer.get().map_or(anonymous, |it| it).allowance;
-        let take = |from: &Arc<Semaphore>| {
-            from.clone().try_acquire_many_owned(answer.len() as u32).map_err(|_| short_of_memory())
-        };
-        let _permits = [take(share)?, take(&self.allowance)?];
+        let account = self.signer.get().map_or(anonymous, |it| it);
+        let _permits = self.allowance.take(account, answer.len())?;
         // It was built by doubling, so it may have twice as much memory as it needs.
         Ok(Bytes::from_owner(Charged { answer: Bytes::copy_from_slice(&answer), _permits }))
     }
 
     async fn set_aside(&self, account: &Account, bytes: usize) -> S3Result<()> {
-        // The key's share comes first, so a key that has used it up waits in no queue but its own.
-        let both = async {
-            let share = account.allowance.clone().acquire_many_owned(bytes as u32).await.ok()?;
-            Some([share, self.allowance.clone().acquire_many_owned(bytes as u32).await.ok()?])
-        };
-        let permits = timeout(TIMEOUT, both).await.ok().flatten();
-        _ = self.set_aside.set(permits.ok_or_else(short_of_memory)?);
+        _ = self.set_aside.set(self.allowance.wait_for(account, bytes).await?);
         Ok(())
     }
-}
-
-fn short_of_memory() -> S3Error {
-    s3_error!(SlowDown, "The front is short of memory.")
 }
 
 /// Copies a body out of its connection's buffers, for as long as its client keeps up.
@@ -300,8 +280,12 @@ impl Copier {
         Self { pieces, rest: Bytes::new(), copied: 0, began: Instant::now() }
     }
 
-    /// The next so many bytes, or fewer if the body ends.
-    async fn copy(&mut self, bytes: usize) -> S3Result<Bytes> {
+    /// The next so many bytes, or fewer if the body ends. A client that is late has until the end of `grace`.
+    async fn copy<F: Future<Output = ()>>(
+        &mut self,
+        bytes: usize,
+        grace: impl Fn() -> F,
+    ) -> S3Result<Bytes> {
         let mut copy = Vec::with_capacity(bytes);
         while copy.len() < bytes {
             if self.rest.is_empty() {
@@ -309,8 +293,12 @@ impl Copier {
                 self.rest = Bytes::new();
                 let earned = Duration::from_secs(self.copied as u64 / MIN_BYTES_PER_SECOND);
                 let deadline = Instant::now().min(self.began + earned) + TIMEOUT;
-                let piece = timeout_at(deadline, self.pieces.try_next()).await;
-                let Some(piece) = piece.map_err(|_| s3_error!(RequestTimeout))?? else { break };
+                let piece = tokio::select! {
+                    biased;
+                    piece = self.pieces.try_next() => piece?,
+                    () = sleep_until(deadline).then(|()| grace()) => return Err(s3_error!(RequestTimeout)),
+                };
+                let Some(piece) = piece else { break };
                 self.rest = piece;
             }
             let part = self.rest.split_to(self.rest.len().min(bytes - copy.len()));

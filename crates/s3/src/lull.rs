@@ -12,7 +12,9 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::ReadBuf;
+
+use crate::layer::{Layer, Socket};
 
 /// Why nothing moves. All that there was to send has been sent.
 #[derive(Clone, Copy, PartialEq)]
@@ -86,8 +88,8 @@ impl Activity {
         UnderWay(self.clone())
     }
 
-    pub(crate) fn attach<S>(&self, socket: S) -> WatchedSocket<'_, S> {
-        WatchedSocket { socket, activity: self, early: None }
+    pub(crate) fn watch(&self) -> Watch<'_> {
+        Watch { activity: self, early: None }
     }
 
     /// Runs `connection` to its end, unless a lull outlasts the `patience` for it.
@@ -126,22 +128,21 @@ impl Activity {
     }
 }
 
-pub(crate) struct WatchedSocket<'a, S> {
-    socket: S,
+pub(crate) struct Watch<'a> {
     activity: &'a Activity,
     /// The first byte of the next request, which was found by looking for the connection's end.
     early: Option<u8>,
 }
 
-impl<S: AsyncRead + Unpin> WatchedSocket<'_, S> {
-    fn look_for_end(&mut self, cx: &mut Context<'_>) {
+impl Watch<'_> {
+    fn look_for_end(&mut self, socket: Pin<&mut impl Socket>, cx: &mut Context<'_>) {
         let state = &mut *self.activity.0.lock();
         if !state.is_viewer || state.has_parted || self.early.is_some() {
             return;
         }
         let mut byte = [0];
         let mut buffer = ReadBuf::new(&mut byte);
-        if Pin::new(&mut self.socket).poll_read(cx, &mut buffer).is_ready() {
+        if socket.poll_read(cx, &mut buffer).is_ready() {
             self.early = buffer.filled().first().copied();
             state.has_parted = self.early.is_none();
             // hyper may be waiting for what this has found.
@@ -150,53 +151,41 @@ impl<S: AsyncRead + Unpin> WatchedSocket<'_, S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for WatchedSocket<'_, S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
+impl Layer for Watch<'_> {
+    fn read(
+        &mut self,
+        socket: Pin<&mut impl Socket>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let Some(byte) = self.early.take_if(|_| buffer.remaining() > 0) else {
-            return Pin::new(&mut self.socket).poll_read(cx, buffer);
+            return socket.poll_read(cx, buffer);
         };
         buffer.put_slice(&[byte]);
         Poll::Ready(Ok(()))
     }
-}
 
-impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for WatchedSocket<'_, S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+    fn write(
+        &mut self,
+        socket: Pin<&mut impl Socket>,
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let state = &mut *self.activity.0.lock();
         state.is_sending = true;
         state.moves += 1;
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        socket.poll_write_vectored(cx, slices)
     }
 
     /// hyper calls this after each poll of a request or of its answer.
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.look_for_end(cx);
-        let flushed = Pin::new(&mut self.socket).poll_flush(cx);
+    fn flush(
+        &mut self,
+        mut socket: Pin<&mut impl Socket>,
+        cx: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.look_for_end(socket.as_mut(), cx);
+        let flushed = socket.poll_flush(cx);
         self.activity.0.lock().is_sending = flushed.is_pending();
         flushed
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }

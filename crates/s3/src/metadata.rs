@@ -12,17 +12,17 @@ use keelhaul_client::{Metadata, ObjectInfo};
 use s3s::dto::{self, GetObjectOutput, Timestamp};
 use s3s::{S3Request, S3Result, s3_error};
 
-use crate::etag;
 use crate::headers::{self, CONTENT, USER_PREFIX, http_date};
 use crate::query::{pairs, parameters};
 use crate::tags::{self, Tags};
+use crate::{etag, user_metadata};
 
 const HEADER_PREFIX: &str = "http:";
 
 /// S3's limit on the names and values of user metadata, together.
 const MAX_USER_BYTES: usize = 2048;
 
-/// The metadata in a request that makes an object. `s3s` has decoded the `user`'s own.
+/// The metadata in a request that makes an object. `user` is that of a form's fields.
 pub(crate) fn metadata_in<T>(
     request: &S3Request<T>,
     user: &Option<dto::Metadata>,
@@ -31,7 +31,10 @@ pub(crate) fn metadata_in<T>(
     // Some SDKs move these into the query of a presigned URL.
     let in_query = parameters(&request.uri)
         .filter_map(|(name, value)| Some((name.strip_prefix(USER_PREFIX)?.to_owned(), value)));
-    let mut attributes: BTreeMap<_, _> = in_query.chain(user.clone().unwrap_or_default()).collect();
+    let mut attributes: BTreeMap<_, _> = in_query
+        .chain(user_metadata::in_headers(&request.headers)?)
+        .chain(user.clone().unwrap_or_default())
+        .collect();
     if attributes.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
         > MAX_USER_BYTES
     {

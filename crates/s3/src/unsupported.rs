@@ -28,6 +28,7 @@ const UNSUPPORTED: &[&str] = &[
 const LIMITED: &[(&str, &[&str])] = &[
     ("transfer-encoding", &["chunked", "identity"]),
     ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read", "public-read"]),
+    ("x-amz-bucket-namespace", &["global"]),
     ("x-amz-bucket-object-lock-enabled", &["false", "true"]),
     ("x-amz-object-ownership", &["BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"]),
     ("x-amz-storage-class", &["STANDARD"]),

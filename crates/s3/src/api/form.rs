@@ -43,9 +43,9 @@ impl Posted {
 /// Makes `request` the put that its form stands for.
 pub(super) fn admit(request: &mut S3Request<PutObjectInput>) -> S3Result<Posted> {
     let (bucket_url, input) = (url_of(request), &mut request.input);
-    let (start, mut seen) = (Intake::of(&request.extensions)?.form_start(), HashSet::new());
-    for (name, value) in fields(&String::from_utf8_lossy(&start)) {
-        check_field(&name, value)?;
+    let (intake, mut seen) = (Intake::of(&request.extensions)?, HashSet::new());
+    for (name, value) in intake.fields() {
+        check_field(name, value)?;
         if name == "acl" {
             supported("x-amz-acl", value)?;
             if input.acl.get_or_insert(value.to_owned().into()).as_str() != value {
@@ -53,7 +53,7 @@ pub(super) fn admit(request: &mut S3Request<PutObjectInput>) -> S3Result<Posted>
             }
         }
         // `s3s` would heed only the last.
-        if !name.starts_with("x-ignore-") && !seen.insert(name.clone()) {
+        if !name.starts_with("x-ignore-") && !seen.insert(name) {
             return Err(s3_error!(InvalidArgument, "The field {name} is given twice."));
         }
     }
@@ -96,16 +96,6 @@ fn headers_of(input: &PutObjectInput) -> S3Result<HeaderMap> {
         Some(headers::value(name.as_str(), &text?).map(|value| (name, value)))
     };
     given.filter_map(header).collect()
-}
-
-/// The names and first lines of the fields before the file. `s3s` drops those that it does not know.
-fn fields(form: &str) -> impl Iterator<Item = (String, &str)> {
-    let field = form.split("form-data; name=\"").skip(1).filter_map(|text| {
-        let (name, rest) = text.split_once('"')?;
-        let value = rest.split_once("\r\n\r\n").and_then(|it| it.1.lines().next());
-        Some((name.to_ascii_lowercase(), value.unwrap_or_default()))
-    });
-    field.take_while(|(name, _)| name != "file")
 }
 
 /// Fields are not headers, so they have not been checked yet.
