@@ -432,6 +432,7 @@
 - [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
 - [Two bad disks of five lost writes](bugs/two-bad-disks-of-five.md).
 - [A version forgot its earlier numbers, and when it was not current](bugs/version-forgot-its-past.md).
+- [A version that had been read vanished in a rollback](bugs/version-that-was-read-vanishes.md).
 - [Vouching stopped other shards when the root lost two machines](bugs/vouching-stops-other-shards-in-a-root-outage.md).
 - [A watch from the start expired, and one from before a restore was invalid](bugs/watch-gets-the-wrong-error.md).
 - [A keeper that woke deleted by a rule which had been removed](bugs/woken-keeper-expired-by-a-removed-rule.md).

@@ -21,7 +21,7 @@ use crate::harness::{CLUSTER_ID, Member, Shard};
 async fn rights(connection: Option<Connection>) -> String {
     let Some(connection) = connection else { return String::new() };
     let read = |span| {
-        let queries = vec![Query { keys: vec!["Mmap".into()], span }];
+        let queries = vec![Query { keys: vec!["Mmap".into()], span, ..Query::default() }];
         Some(Operation::Read(protocol::Read { queries, through_log: false }))
     };
     let span = Span { start: "A".into(), end: "z".into(), limit: Some(1), max_bytes: None };

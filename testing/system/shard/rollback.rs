@@ -14,7 +14,7 @@ use keelhaul_node::Role;
 use rustix::process::Signal;
 
 use crate::calls::{Swap, get, noise, soon};
-use crate::harness::{BUCKET, Member, Shard, new_key, request};
+use crate::harness::{BUCKET, Member, Shard, new_key, put, request};
 use crate::scenes::Disk;
 use crate::snapshots::freeze;
 
@@ -464,18 +464,49 @@ async fn p1_h_the_collector_proves_nothing_by_a_write_that_is_unconfirmed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_h_a_bucket_that_is_unconfirmed_is_read_but_neither_cached_nor_written() {
-    let (shard, catalog) = with_catalog().await;
+async fn p1_h_a_bucket_that_is_unconfirmed_is_neither_read_nor_cached_nor_written() {
+    let (shard, gateway) = with_catalog().await;
+    // Only a keeper is shown such a record.
+    let catalog = Catalog::new(Arc::new(shard.connect(Role::Keeper)), Default::default());
     shard.storage[..2].iter().for_each(freeze);
     let read = async || catalog.objects().get(BUCKET, "name").await.is_ok();
     tokio::select! {
-        made = catalog.buckets().create(BUCKET, new_key()) => panic!("it is answered: {made:?}"),
+        made = gateway.buckets().create(BUCKET, new_key()) => panic!("it is answered: {made:?}"),
         () = eventually("a read finds the bucket", read) => {}
     }
+    expect_wait(gateway.objects().get(BUCKET, "name"), "a client sees the bucket").await;
     let begin = async || catalog.objects().begin(request("name")).await;
     expect_wait(begin(), "a write has an id that the root may give to another bucket").await;
     shard.storage[0].signal(Signal::CONT);
     eventually_some("a write begins", async || begin().await.ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_b_no_leader_shows_a_version_before_its_note_and_each_shows_the_other_names() {
+    let mut shard = Shard::with_witnesses(3, "").await;
+    let gateway = shard.catalog();
+    let keeper = Catalog::new(Arc::new(shard.connect(Role::Keeper)), Default::default());
+    gateway.create_map(ClusterMap::default()).await.unwrap();
+    // With a feed, each put changes a key that every get reads.
+    gateway.buckets().create_with_feed(BUCKET, new_key()).await.unwrap();
+    put(&gateway, "other").await.unwrap();
+    shard.storage[..2].iter().for_each(freeze);
+    let has = async |catalog: &Catalog, name| {
+        catalog.objects().get(BUCKET, name).await.is_ok_and(|it| it.is_some())
+    };
+    tokio::select! {
+        saved = put(&gateway, "name") => panic!("it is answered: {saved:?}"),
+        () = eventually("it commits", async || has(&keeper, "name").await) => {}
+    }
+    for has_failed_over in [false, true] {
+        if has_failed_over {
+            shard.kill(&[shard.wait_until_healthy().await]);
+        }
+        eventually("another name is read", async || has(&gateway, "other").await).await;
+        expect_wait(gateway.objects().get(BUCKET, "name"), "a rollback could undo a read").await;
+    }
+    shard.storage[0].signal(Signal::CONT);
+    eventually("it is read", async || has(&gateway, "name").await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -172,6 +172,7 @@ impl Objects<'_> {
         buckets.router.admit(Work::Read, &position, retry).await?;
         let query = |range: &Range| {
             Query::keys([keys::bucket_state(&range.start, bucket.id), position.object()])
+                .with_incidental(0)
         };
         let (range, _, answer) =
             buckets.router.read(Destination::At(position.as_bytes()), retry, query).await?;

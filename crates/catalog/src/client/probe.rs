@@ -19,7 +19,7 @@ impl Objects<'_> {
         buckets.router.admit(Work::Read, &at, retry).await?;
         let query = |range: &Range| {
             let state = keys::bucket_state(&range.start, bucket.id);
-            Query::keys([state, at.object(), at.marker(), at.tombstone()])
+            Query::keys([state, at.object(), at.marker(), at.tombstone()]).with_incidental(0)
         };
         let (_, guard, answer) =
             buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;

@@ -204,9 +204,8 @@ impl Router {
         let mut wait = MoveWait::default();
         loop {
             let range = self.locate(place, retry).await?;
-            let mut query = query(&range);
-            query.keys.push(range.guard_key.clone());
-            let Some(mut answer) = range.shard.try_read(query, retry).await? else { continue };
+            let read = range.shard.try_read(range.guarded(query(&range)), retry);
+            let Some(mut answer) = read.await? else { continue };
             let guard: Guard =
                 format::decode_value(&answer.values.pop().flatten())?.unwrap_or_default();
             if guard.epoch == range.epoch {
@@ -246,6 +245,7 @@ impl Router {
                     limit: Some(limit as u32),
                     max_bytes: None,
                 }),
+                incidental: 1,
             }
         };
         let place = if Space::BY_POSITION.contains(&space) {

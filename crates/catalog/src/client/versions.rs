@@ -210,7 +210,7 @@ impl Objects<'_> {
                     Query::span(at.kept(number), keys::just_after(&at.kept(0)).into(), Some(1))
                         .span;
             }
-            query
+            query.with_incidental(0)
         };
         let (.., answer) =
             buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;

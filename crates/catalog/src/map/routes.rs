@@ -9,7 +9,7 @@ use keelhaul_model::{Epoch, ShardId};
 use crate::format::commands::{Action, Command};
 use crate::format::keys::{self, KeySpan, Space};
 use crate::shard::{self, Shard};
-use crate::transport::Proof;
+use crate::transport::{Proof, Query};
 use crate::{Error, Result};
 
 pub(crate) struct Routes {
@@ -82,6 +82,13 @@ impl Range {
     pub(crate) fn keys_in(&self, space: Space) -> KeySpan {
         let end = self.end.as_ref().map_or(space.end(), |end| space.key(end));
         KeySpan { start: space.key(&self.start), end }
+    }
+
+    /// `query`, with the range's guard as its last key.
+    pub(crate) fn guarded(&self, mut query: Query) -> Query {
+        let place = query.keys.len();
+        query.keys.push(self.guard_key.clone());
+        query.with_incidental(place)
     }
 
     pub(crate) fn command(&self, action: Action) -> Command {

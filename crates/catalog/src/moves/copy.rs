@@ -103,7 +103,7 @@ impl Mover<'_> {
                 return Ok(Some(start));
             }
             let span = Some(Span { start, end: span.end, limit: None, max_bytes });
-            let query = Query { keys: Vec::new(), span };
+            let query = Query { span, ..Query::default() };
             let export = self.source.shard.read(query, &mut self.maps.retry()).await?;
             swap.files.extend(Some(export.file).filter(|file| !file.is_empty()));
             if export.next.is_some() {

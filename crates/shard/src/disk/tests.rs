@@ -48,7 +48,7 @@ fn at(index: u64) -> Applied {
 
 fn read_all(store: &RocksStore, limit: Option<u32>) -> Result<(usize, Bytes), DiskError> {
     let span = Some(Span { start: "o".into(), end: "p".into(), limit, max_bytes: None });
-    match store.query(Tier::Disk, &[Query { keys: Vec::new(), span }]) {
+    match store.query(Tier::Disk, &[Query { span, ..Query::default() }]) {
         Ok(found) => Ok((found[0].rows.len(), found[0].file.clone())),
         Err(ReadError::Disk(error)) => Err(error),
         Err(ReadError::NotInMemory) => unreachable!(),
@@ -117,7 +117,7 @@ fn p4_a_a_key_that_is_only_on_the_disk_is_neither_absent_nor_empty() {
     let store = open_store(&folder).unwrap();
     store.load((0..10_000).map(|number| (key(number), Bytes::from("value")))).unwrap();
 
-    let query = [Query { keys: vec![key(5000), key(5001)], span: None }];
+    let query = [Query::keys([key(5000), key(5001)])];
     assert!(matches!(store.query(Tier::Memory, &query), Err(ReadError::NotInMemory)));
     for tier in [Tier::Disk, Tier::Memory] {
         let Ok(found) = store.query(tier, &query) else { panic!("the read failed") };

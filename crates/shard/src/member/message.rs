@@ -136,6 +136,9 @@ pub(super) struct Payload {
     /// shard that have each gone on by themselves.
     #[prost(fixed32, optional, tag = "5")]
     pub(super) checksum_before: Option<u32>,
+    /// What its leader knew to be [settled](super::Applied::settled).
+    #[prost(uint64, tag = "8")]
+    pub(super) settled: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

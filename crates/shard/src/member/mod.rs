@@ -16,6 +16,7 @@ mod salvage;
 mod scout;
 mod sequencer;
 mod types;
+mod unconfirmed;
 mod writes;
 
 use std::collections::VecDeque;
@@ -41,6 +42,7 @@ pub use self::types::{
     Action, Applied, Call, CallError, DiskError, DiskUsage, Heard, LogPosition, LogReader,
     LogState, LogWrite, MemberId, Settings, Status, Step, Store, StoredLog, Waiting,
 };
+pub use self::unconfirmed::Unconfirmed;
 
 /// How often a member that is rejoining repeats its request, and how often members ping each
 /// other, in Raft's ticks. Less often would be cheaper, and would notice a change later.
@@ -78,6 +80,7 @@ pub struct Member<S, L: LogReader, C> {
     next_tick: Instant,
     actions: Vec<Action<C>>,
     written_keys: Vec<KeyHash>,
+    unconfirmed: Unconfirmed,
 }
 
 impl<S: Store, L: LogReader, C> Member<S, L, C> {
@@ -91,6 +94,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     ) -> Result<Self, DiskError> {
         let applied = store.applied().position;
         let log = Log::new(reader, stored, &settings, applied)?;
+        let unconfirmed = Unconfirmed::default();
+        unconfirmed.start_at(store.applied());
         Ok(Self {
             consensus: Consensus::new(&settings, run, log, applied.index),
             health: Health::new(&settings, now),
@@ -109,6 +114,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             next_tick: now,
             actions: Vec::new(),
             written_keys: Vec::new(),
+            unconfirmed,
         })
     }
 
@@ -247,6 +253,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         self.drain(now)?;
         if let Some(sequencer) = &mut self.sequencer {
             sequencer.prover.advance(now, &mut self.actions);
+            self.unconfirmed.settle(sequencer.prover.confirmed());
             sequencer.answer(now, &mut self.actions);
         }
         if let Some(scout) = &mut self.scout {
@@ -307,6 +314,11 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     /// The keys that the last [`Self::advance`] set or removed one by one, in the store.
     pub fn written_keys(&self) -> &[KeyHash] {
         &self.written_keys
+    }
+
+    /// The keys of its store that no client may read yet.
+    pub fn unconfirmed(&self) -> &Unconfirmed {
+        &self.unconfirmed
     }
 
     /// Its store.
@@ -446,8 +458,12 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                 (applied.clock_ms, self.clock_moved) = (clock_ms, now);
             }
             trim = payload.trim.or(trim);
+            applied.settled = applied.settled.max(payload.settled);
+            self.unconfirmed.settle(applied.settled);
             for effect in payload.into_effects() {
-                effects.push(effect?);
+                let effect = effect?;
+                self.unconfirmed.record(position.index, &effect);
+                effects.push(effect);
                 applied.last_write = position.index;
             }
         }

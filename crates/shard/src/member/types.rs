@@ -101,6 +101,9 @@ pub struct Applied {
     /// The index of the last of those entries that had any effects.
     #[prost(uint64, tag = "5")]
     pub last_write: u64,
+    /// The writes up to this index are known to be confirmed, but for those that need no proof.
+    #[prost(uint64, tag = "8")]
+    pub settled: u64,
 }
 
 impl Applied {

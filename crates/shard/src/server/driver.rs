@@ -135,6 +135,7 @@ impl<E: Engine> Driver<E> {
         let unwanted = if self.member.wants(copy.applied()) {
             // This waits for the disk, but a member that needs a copy has nothing else to do.
             self.run.folder.adopt(&copy)?;
+            self.run.unconfirmed.start_at(copy.applied());
             *self.run.store.write() = copy.clone();
             self.run.subscribers.dismiss_all();
             self.run.server.metrics.refills.inc();

@@ -38,6 +38,8 @@ pub(super) struct Session {
     caller: Caller,
     /// The leader has answered a call that [came first](Call::is_first) on it.
     is_known: AtomicBool,
+    /// What it reads may reach a client. A keeper must go on with repair while nothing is confirmed.
+    serves_clients: bool,
 }
 
 /// What a request asks of the leader's proof. The fields are those of a [`Call`].
@@ -76,7 +78,8 @@ impl<E: Engine> Service for Run<E> {
                 return Err(refuse("that role is a client of the gateways".into()));
             }
         };
-        let session = Session { caller, is_known: AtomicBool::new(false) };
+        let serves_clients = peer.role != Role::Keeper;
+        let session = Session { caller, is_known: AtomicBool::new(false), serves_clients };
         Ok(Admitted { tenant: peer.role.to_string(), session, welcome: Bytes::new() })
     }
 
@@ -230,7 +233,7 @@ impl<E: Engine> Run<E> {
         let terms =
             Terms { proof: request.proof(), shown: shown.map(|it| it.mark), is_first, deadline };
         let response = match request.operation {
-            Some(Operation::Read(read)) => self.read(read, terms).await?,
+            Some(Operation::Read(read)) => self.read(read, terms, session).await?,
             Some(Operation::Execute(execute)) => {
                 let answers = self.execute(execute.commands, terms).await?;
                 let status = *self.status.read();
@@ -289,7 +292,7 @@ impl<E: Engine> Run<E> {
 
     /// Most reads need nothing of the driver. The rest go through the log first, as a command that
     /// changes nothing.
-    async fn read(&self, read: Read, terms: Terms) -> Result<Response, Fault> {
+    async fn read(&self, read: Read, terms: Terms, session: &Session) -> Result<Response, Fault> {
         let Status { is_serving, mark, .. } = *self.status.read();
         let is_passed = |shown: Mark| {
             mark.is_some_and(|own| own.reign_id == shown.reign_id && own.write >= shown.write)
@@ -302,13 +305,20 @@ impl<E: Engine> Run<E> {
         if !status.is_serving {
             return Err(CallError::NotLeader.into());
         }
-        let found = self.find(&read.queries, terms.deadline).await?;
+        let mut found = self.find(&read.queries, terms.deadline).await?;
         // This one is taken last, so it knows of every write that was read.
         let Status { is_all_confirmed, mut is_confirmed, .. } = *self.status.read();
         let lacks_witnesses = status.mark.is_none() && terms.proof != Proof::None;
         if lacks_witnesses || terms.proof == Proof::Confirmed && !is_all_confirmed {
             self.execute(Vec::new(), Terms { shown: None, is_first: false, ..terms }).await?;
             is_confirmed = true;
+        } else if terms.proof == Proof::Usual && session.serves_clients {
+            // To wait here would hold up the rest of the batch, and the batches behind it.
+            for (found, query) in found.iter_mut().zip(&read.queries) {
+                if self.unconfirmed.affects(query, found) {
+                    *found = Found { is_withheld: true, ..Found::default() };
+                }
+            }
         }
         let clock_ms = status.applied.clock_ms;
         let period_ms = self.server.settings.clock_period.as_millis() as u64;

@@ -20,7 +20,9 @@ use super::reads::Reads;
 use super::subscribers::Subscribers;
 use super::tally::Tallies;
 use crate::engine::{Engine, Log};
-use crate::member::{self, DiskError, DiskUsage, Heard, MemberId, Message, Settings, Status};
+use crate::member::{
+    self, DiskError, DiskUsage, Heard, MemberId, Message, Settings, Status, Unconfirmed,
+};
 use crate::{Config, MemberConfig};
 
 /// How many events may wait for the driver before those who bring more must wait too.
@@ -80,7 +82,8 @@ pub(super) struct Run<E: Engine> {
     pub(super) store: RwLock<E::Database>,
     /// The member's, as of the driver's last step.
     pub(super) status: RwLock<Status>,
-    /// Wakes its waiters when the term or the leader in that has changed.
+    pub(super) unconfirmed: Unconfirmed,
+    /// Wakes its waiters when the term or the leader in `status` has changed.
     pub(super) leader_changed: Notify,
     pub(super) inbox: mpsc::Sender<Event<E>>,
     pub(super) peers: Peers,
@@ -122,6 +125,7 @@ impl<E: Engine> Run<E> {
             subscribers: Subscribers::new(server.metrics.subscriptions.clone()),
             tallies: Tallies::new(log.count()),
             store: member.store().clone().into(),
+            unconfirmed: member.unconfirmed().clone(),
             // The driver announces a leader when that changes, and a member that is alone starts as one.
             status: Status { leader: None, ..member.status() }.into(),
             server,

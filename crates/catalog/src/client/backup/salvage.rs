@@ -269,7 +269,7 @@ impl Part {
             let keys_of = |it: &Bucket| {
                 [keys::bucket_state(&self.start, it.id), keys::generation(&self.start, it.id)]
             };
-            let query = Query { keys: buckets.iter().flat_map(keys_of).collect(), span: None };
+            let query = Query::keys(buckets.iter().flat_map(keys_of));
             let found = self.member.read(query).await.map_err(BackupError::Member)?;
             for (bucket, [state, generation]) in buckets.iter().zip(found.values.as_chunks().0) {
                 let state: BucketState = format::decode_value(&state.bytes)?.unwrap_or_default();

@@ -257,6 +257,7 @@ impl FeedReader {
         let (known, id) = (&self.logs[index].range, self.bucket.id);
         let number = self.cursor.numbers[index];
         let query = |Range { start, .. }: &Range| Query {
+            incidental: 0,
             keys: vec![
                 keys::bucket_state(start, id),
                 keys::feed_entry(start, id, number.wrapping_sub(1)),

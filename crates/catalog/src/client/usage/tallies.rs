@@ -22,8 +22,8 @@ pub(super) async fn sum(
 ) -> Result<(Vec<Usage>, bool)> {
     let read = async |at: usize| {
         let range = &routes.ranges[at];
-        let keys = buckets.iter().map(|id| TallyKeys(&range.start).tally(*id)).collect();
-        router.read_in(range, Query { keys, span: None }).await
+        let keys = buckets.iter().map(|id| TallyKeys(&range.start).tally(*id));
+        router.read_in(range, Query::keys(keys)).await
     };
     let mut answers =
         stream::iter(0..routes.ranges.len()).map(read).buffer_unordered(PARALLEL_RANGES);

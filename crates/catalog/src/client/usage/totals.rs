@@ -107,7 +107,7 @@ impl Totals {
             return Ok(());
         }
         let (root, keys) = (&router.maps.root, unknown.iter().map(|id| keys::bucket_name(**id)));
-        let (_, answer) = router.read_in(root, Query { keys: keys.collect(), span: None }).await?;
+        let (_, answer) = router.read_in(root, Query::keys(keys)).await?;
         for (id, value) in unknown.into_iter().zip(&answer.values) {
             if let Some(tuple) = format::decode_value::<Bytes>(value)? {
                 self.names.insert(*id, keys::bucket_in(&tuple)?);

@@ -246,8 +246,13 @@ impl ShardClient for Shard {
         let Queues { reads, scans, .. } = self.queues(attempt.proof);
         let (batcher, keys) = (if query.span.is_some() { scans } else { reads }, query.keys.len());
         Box::pin(async move {
-            let found =
-                self.timings.time(&self.timings.reads, batcher.call(query, attempt)).await?;
+            let call = batcher.call(query.clone(), attempt);
+            let found = self.timings.time(&self.timings.reads, call).await?;
+            if found.is_withheld && attempt.proof == Proof::Usual {
+                return self
+                    .read(query, AttemptContext { proof: Proof::Confirmed, ..attempt })
+                    .await;
+            }
             if found.values.len() != keys {
                 return Err(Fault::Unknown("a member's response is malformed".into()));
             }

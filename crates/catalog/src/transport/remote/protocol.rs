@@ -88,7 +88,7 @@ pub struct Shown {
 /// Whether an answer waits until storage nodes have a note of the writes that it rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 pub enum Proof {
-    /// A command's does, and a read's does not.
+    /// A command's does. A read's does if it is a gateway's, and those writes are of what it asks for.
     Usual = 0,
     /// Neither does, and even a shard that has no witnesses yet answers. It is for the cluster map,
     /// which an operator must be able to change while the storage nodes are down.
@@ -217,17 +217,35 @@ pub struct Query {
     /// A run of keys.
     #[prost(message, optional, tag = "2")]
     pub span: Option<Span>,
+    /// A bit for each of the `keys` that only show whether the rest may be used. Writes of other names
+    /// change them, so the answer does not wait for [their notes](Proof::Usual).
+    #[prost(uint64, tag = "3")]
+    pub incidental: u64,
 }
 
 impl Query {
     /// A query for single keys only.
     pub fn keys(keys: impl IntoIterator<Item = Bytes>) -> Self {
-        Self { keys: keys.into_iter().collect(), span: None }
+        Self { keys: keys.into_iter().collect(), ..Self::default() }
     }
 
     /// A query for a span only.
     pub fn span(start: Bytes, end: Bytes, limit: Option<u32>) -> Self {
-        Self { keys: Vec::new(), span: Some(Span { start, end, limit, max_bytes: None }) }
+        Self { span: Some(Span { start, end, limit, max_bytes: None }), ..Self::default() }
+    }
+
+    /// The same, with the key at this place [incidental](Self::incidental).
+    pub(crate) fn with_incidental(mut self, place: usize) -> Self {
+        self.incidental |= 1_u64.unbounded_shl(place as u32);
+        self
+    }
+
+    /// Its single keys that are not incidental.
+    pub fn essential_keys(&self) -> impl Iterator<Item = &Bytes> {
+        (0..)
+            .zip(&self.keys)
+            .filter(|(place, _)| self.incidental.unbounded_shr(*place) & 1 == 0)
+            .map(|it| it.1)
     }
 }
 
@@ -358,6 +376,9 @@ pub struct Found {
     /// See [`Answer::is_confirmed`](crate::transport::Answer::is_confirmed).
     #[prost(bool, tag = "9")]
     pub is_confirmed: bool,
+    /// It is empty, since it would show an unconfirmed write. Ask again with [`Proof::Confirmed`].
+    #[prost(bool, tag = "10")]
+    pub is_withheld: bool,
 }
 
 /// A key's value, or its absence.

@@ -52,6 +52,8 @@ pub(super) struct Prover {
     last_write: u64,
     /// Of the last write that an answer waits for, or whose caller is unknown.
     last_awaited: u64,
+    /// Of the last that no client may read until it is confirmed.
+    last_withheld: u64,
     /// Of the last entry that writes the history.
     last_change: u64,
     /// Enough witnesses have a note of the writes up to here.
@@ -121,6 +123,11 @@ impl Prover {
             end: applied.position.index,
             last_write: applied.last_write,
             last_awaited: applied.last_write,
+            last_withheld: if applied.last_write > applied.settled {
+                applied.last_write
+            } else {
+                0
+            },
             last_change: 0,
             confirmed: 0,
             echoed: 0,
@@ -252,6 +259,11 @@ impl Prover {
         // A member that differs from a stopped shard may be the one that is right.
         payload.checksum_before = self.history.stop.is_none().then_some(self.checksum);
         self.end += 1;
+        if is_awaited && payload.has_effects() {
+            self.last_withheld = self.end;
+        }
+        payload.settled =
+            if self.last_withheld <= self.confirmed { self.end } else { self.confirmed };
         let (data, after, index) = (payload.encode_to_vec(), self.last_write, self.end);
         self.checksum = chain(self.checksum, &data);
         if !payload.has_effects() {

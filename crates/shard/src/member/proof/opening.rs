@@ -201,7 +201,7 @@ impl Prover {
             }
             // Its records have stamps by that clock.
             payload.clock_ms = Some(write.clock_ms).filter(|it| *it > self.applied.clock_ms);
-            last = write.index;
+            (last, self.last_withheld) = (write.index, self.end + 1);
         }
 
         let (secret, position) = (Signer::new(&self.settings.secret), self.applied.position);
