@@ -654,6 +654,7 @@
 
 ### In the tests
 
+- [The checker forbade a new key after one that had expired unused](bugs/checker-forbids-a-new-key-after-an-expired-one.md).
 - [The checker passed a put that was wrongly told that its condition failed](bugs/checker-passes-wrong-conditions.md).
 - [The test of a parked upload's memory failed in one run of six](bugs/parked-upload-test-fails-now-and-then.md).
 - [The simulated operator left a new shard waiting for notes that were gone](bugs/simulated-operator-leaves-a-new-shard-waiting.md).

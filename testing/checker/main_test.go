@@ -42,6 +42,13 @@ func (l line) ends(outcome, err, status string) line {
 func (l line) lost() line    { return l.ends("unknown", "Lost", "unknown") }
 func (l line) failed() line  { return l.ends("failure", "Unavailable", "failed") }
 func (l line) refused() line { return l.ends("failure", "ConditionFailed", "condition_failed") }
+
+// rekeyed follows a first attempt with one whose key has expired, and one under another key.
+func rekeyed(first line) []line {
+	expired := put("a", 3, 4, 0).second().ends("failure", "KeyExpired", "failed")
+	return []line{first.retried(), expired.retried(), put("a", 5, 6, 1).with("attempt", 3).with("idempotency_key", "z")}
+}
+
 func (l line) aborted() line {
 	return l.ends("failure", "Cancelled", "aborted").with("end_mark_ns", nil)
 }
@@ -133,6 +140,7 @@ func TestEachRuleAcceptsTheGoodHistoryAndRejectsTheBadOne(t *testing.T) {
 		"a resent empty delete":  {"P3.b", lines{del("d", 1, 2, 0), put("a", 3, 4, 1)}, lines{del("d", 5, 6, 0).resent()}, lines{del("d", 5, 6, 1).resent()}},
 		"removed twice":          {"P3.b", lines{a, del("d", 3, 6, 1)}, lines{del("e", 4, 5, 0)}, lines{del("e", 4, 5, 1)}},
 		"two winners":            {"P3.c", lines{put("a", 1, 4, 1)}, lines{put("a", 2, 3, 1).resent()}, lines{put("a", 2, 3, 2).resent()}},
+		"an expired key":         {"P3.h", nil, rekeyed(put("a", 1, 2, 0).failed()), rekeyed(put("a", 1, 2, 0).lost())},
 		"a retry's key":          {"P3.h", lines{put("a", 1, 2, 0).lost().retried()}, lines{put("a", 3, 4, 1).second()}, lines{put("a", 3, 4, 1).second().with("idempotency_key", "z")}},
 		"a stale not-found":      {"P4.a", lines{a, missing(5, 6)}, lines{del("d", 3, 4, 0).lost()}, lines{del("d", 3, 4, 0).failed()}},
 		"a name left out":        {"P4.a", lines{a}, lines{list(3, 4, true)}, lines{list(3, 4, false)}},

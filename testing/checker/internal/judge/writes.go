@@ -40,6 +40,10 @@ func (j *judge) addWrite(operation *history.Operation) {
 			if attempt.HasResult() || attempt.InDoubt() {
 				start = min(start, attempt.Start)
 			}
+			// A key that was refused before it could have had any effect may be replaced.
+			if attempt.Error == "KeyExpired" && start == register.Never && len(slices.Compact(slices.Clone(keys))) == 1 {
+				keys = nil
+			}
 			if attempt.HasResult() {
 				end = min(end, attempt.End)
 				results = append(results, result{attempt.Outcome != "success", attempt.Version})
