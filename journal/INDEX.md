@@ -661,6 +661,7 @@
 - [The simulator took a shard that was added again for the one that had been removed](bugs/simulator-confuses-two-creations-of-a-shard.md).
 - [The simulator passed although saved objects had vanished](bugs/simulator-misses-lost-records.md).
 - [The simulator crashed in a history with very many restarts](bugs/simulator-runs-out-of-mappings.md).
+- [The simulator wanted health beside a disk that kept losing chunks](bugs/simulator-wants-health-beside-a-disk-that-keeps-losing-chunks.md).
 - [Two tests of tails failed by chance](bugs/tail-tests-lose-their-entries-to-map-reads.md).
 - [The test of lists that nobody reads timed out on a busy machine](bugs/test-of-unread-lists-times-out-under-load.md).
 - [The tests passed although a node panicked or aborted](bugs/tests-pass-though-a-node-panics.md).

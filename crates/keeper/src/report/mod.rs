@@ -378,6 +378,9 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
             Some("it is full, since its index has taken its share of `node.memory`; give it more")
         }
         Health::Full => Some("its disk is full"),
+        Health::Failing if status.keeps_losing_chunks => {
+            Some("its disk is failing, and keeps losing chunks that were mended; replace it")
+        }
         Health::Failing => Some("its disk is failing"),
         Health::Good => None,
     };

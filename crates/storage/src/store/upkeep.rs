@@ -52,8 +52,9 @@ impl Upkeep<'_> {
             (digests.collect(), index.damage(MAX_DAMAGE_LISTED), index.live_bytes())
         };
         let index_is_full = core.index_memory.is_full(core.index.read().bytes());
+        let keeps_losing_chunks = core.relapses.lock().are_too_many();
         let has_failed = core.failed_at.lock().is_some_and(|at| at.elapsed() < FAILURE_MEMORY)
-            || core.relapses.lock().are_too_many();
+            || keeps_losing_chunks;
         let health = if has_failed || core.is_hung() || core.is_read_only() {
             Health::Failing
         } else if core.space.is_full() || index_is_full {
@@ -80,6 +81,7 @@ impl Upkeep<'_> {
             health: health.into(),
             index_is_full,
             has_forgotten_damage,
+            keeps_losing_chunks,
             scrub_passes: core.metrics.scrub_passes.get(),
             unreadable_files: core.metrics.unreadable_files.get(),
             ..NodeStatus::default()

@@ -144,8 +144,19 @@ impl<'a> Operator<'a> {
                 return status;
             }
             require!(Instant::now() < deadline, check, "after {PATIENCE:?}: {status:?}");
+            self.replace_lossy_disks(&status);
             sleep(POLL).await;
         }
+    }
+
+    /// Mended chunks may keep landing on bad sectors. Such disks are replaced once nothing else is wrong.
+    fn replace_lossy_disks(&self, status: &Report) {
+        let lossy = |problem: &String| {
+            let (name, _) = problem.split_once(": its disk is failing, and keeps losing chunks")?;
+            self.world.machines().into_iter().find(|it| it.name == name && it.has_bad_sectors.get())
+        };
+        let all: Option<Vec<_>> = status.problems.iter().map(lossy).collect();
+        all.iter().flatten().for_each(|machine| super::faults::replace_disk(machine));
     }
 
     /// The machines of which a report has this kind of warning.
