@@ -399,6 +399,7 @@
 - [Under overload, a healthy leader handed over](bugs/overloaded-leader-hands-over.md). Four noisy comparisons in a row are not rare enough.
 - [A move's destination waited for `resume-collection`, and the status did not ask for it](bugs/overridden-destination-waits-unasked.md).
 - [An override could go without a new era, and the status did not name the root's wait](bugs/override-begins-no-new-era.md).
+- [The override did not open a shard of five with one disk left](bugs/override-does-not-open-a-shard-of-five.md).
 - [After the override two cluster maps had one epoch](bugs/override-forks-the-cluster-map.md).
 - [One paused storage node shut new callers out of a shard](bugs/paused-witness-shuts-new-callers-out.md).
 - [A recovery's plan called the root whole though it had forgotten a shard](bugs/plan-keeps-a-root-that-forgot-a-shard.md). The plan went only by notes that were equally old.

@@ -240,6 +240,22 @@ async fn a_majority_of_lost_disks_waits_for_an_operator(size: usize) {
 }
 cases!(a_majority_of_lost_disks_waits_for_an_operator: three(3), five(5));
 
+async fn one_override_opens_a_shard_that_has_one_disk_left(size: usize, overridden: usize) {
+    let (mut shard, all) = (Shard::start(size, "").await, Vec::from_iter(0..size));
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    ledger.verify(&shard).await;
+    shard.kill(&all);
+    shard.members[1..].iter().for_each(|member| member.swap_disk(Empty));
+    shard.launch(&all);
+    shard.stay_silent(&all, NEEDS_OPERATOR).await;
+    shard.members[overridden].override_wait();
+    shard.wait_until_healthy().await;
+    ledger.verify(&shard).await;
+}
+cases!(one_override_opens_a_shard_that_has_one_disk_left:
+    three_at_the_survivor(3, 0), five_at_the_survivor(5, 0), five_at_an_empty_member(5, 1));
+
 async fn an_override_goes_on_without_dead_members_once(size: usize) {
     let mut shard = Shard::start(size, "").await;
     let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);

@@ -35,6 +35,9 @@ pub struct RejoinRequest {
     /// The receiver's term must be at least this before it replies.
     #[prost(message, required, tag = "3")]
     pub term: Term,
+    /// If an operator has overridden the sender's wait: the end of the best log that it has heard of.
+    #[prost(message, optional, tag = "4")]
+    pub overridden_with: Option<LogPosition>,
 }
 
 /// Sent once all that it reports is on the disk.

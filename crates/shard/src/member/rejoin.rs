@@ -54,7 +54,7 @@ impl Rejoin {
             size,
             majority: size / 2 + 1,
             is_intact,
-            request: RejoinRequest { run, round: 0, term: Term::NONE },
+            request: RejoinRequest { run, round: 0, term: Term::NONE, overridden_with: None },
             replies: BTreeMap::new(),
             bound: None,
             logs: None,
@@ -63,9 +63,26 @@ impl Rejoin {
     }
 
     /// What to ask the others. They are asked again and again, since their logs change.
-    pub(super) fn next_request(&mut self) -> RejoinRequest {
+    pub(super) fn next_request(&mut self, own: LogPosition) -> RejoinRequest {
         self.request.round += 1;
-        self.request
+        let overridden_with = self.is_overridden.then(|| self.best_log().max(own));
+        RejoinRequest { overridden_with, ..self.request }
+    }
+
+    /// Whether another member's override, with that `log`, counts for this one too. It does for an
+    /// empty disk that only an operator could help, once it is sure to vote for no less.
+    pub(super) fn shares_override(&self, log: LogPosition) -> bool {
+        !self.is_intact && self.is_beyond_repair() && log.index > 0 && self.best_log() >= log
+    }
+
+    fn best_log(&self) -> LogPosition {
+        self.recent().filter(|it| it.is_intact).map(|it| it.log).max().unwrap_or_default()
+    }
+
+    /// The replies of the members that still answer.
+    fn recent(&self) -> impl Iterator<Item = &RejoinReply> {
+        let latest = self.replies.values().map(|reply| reply.round).max().unwrap_or(0);
+        self.replies.values().filter(move |reply| reply.round + 1 >= latest)
     }
 
     /// Takes in a reply, and says whether the request has changed and should be sent at once.
@@ -83,8 +100,8 @@ impl Rejoin {
     pub(super) fn proceed_without_proof(&mut self, own_term: Term) {
         (self.is_overridden, self.is_intact) = (true, true);
         // A member that replied and then died must not be waited for.
-        let latest = self.replies.values().map(|reply| reply.round).max().unwrap_or(0);
-        self.replies.retain(|_, reply| reply.round + 1 >= latest);
+        let oldest = self.recent().map(|reply| reply.round).min().unwrap_or(0);
+        self.replies.retain(|_, reply| reply.round >= oldest);
         self.advance(own_term);
     }
 

@@ -140,14 +140,23 @@ impl<L: LogReader> Consensus<L> {
 
     /// Sends the request of a member that is rejoining.
     pub(super) fn ask_peers<C>(&mut self, actions: &mut Vec<Action<C>>) {
-        if let Some(request) = self.rejoin.as_mut().map(Rejoin::next_request) {
+        if let Some(request) = self.rejoin.as_mut().map(|it| it.next_request(self.raft.last())) {
             let send = |peer| Action::Send(peer, Message::RejoinRequest(request));
             actions.extend(self.settings.peers().map(send));
         }
     }
 
     pub(super) fn on_rejoin_request(&mut self, from: MemberId, request: RejoinRequest) {
-        let RejoinRequest { run, round, term } = request;
+        let RejoinRequest { run, round, term, overridden_with } = request;
+        if self
+            .rejoin
+            .as_ref()
+            .zip(overridden_with)
+            .is_some_and(|(it, log)| it.shares_override(log))
+        {
+            tracing::warn!("an operator has overridden another member's wait, and so this one's");
+            self.proceed_without_proof();
+        }
         self.raft.regaining_lead(|raft| raft.raise_term(term));
         let (term, log, is_intact) =
             (self.raft.term(), self.raft.last(), self.raft.log().is_intact());
