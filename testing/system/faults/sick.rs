@@ -113,6 +113,31 @@ fn p1_h_a_member_that_cannot_reach_a_witness_is_named() {
 }
 
 #[test]
+fn a_leader_that_is_cut_off_from_storage_hands_over_past_a_hung_member() {
+    Lab::run(
+        Cluster::builder().gateways(1).catalog_shards(1).catalog_members(5).storage(3),
+        |lab| {
+            lab.run(&["mb", "kh://media"]);
+            let status = lab.wait_status("it is healthy", |it| it["healthy"] == true);
+            let mut members = lab.names("catalog");
+            members.sort_by_key(|it| status["shards"][0]["leader"] != lab.node(it).address);
+            let (leader, hung) = (&*members[0], &*members[4]);
+            let _ending = PowerCut(lab, &[hung]);
+            lab.disk(hung).set_delay(Duration::from_secs(3600));
+            fill(lab, "before");
+            lab.network().partition(&[leader], &["storage-0", "storage-1", "storage-2"]);
+            wait_until("a bucket is made", || {
+                let url = format!("kh://b{}", rand::random::<u32>());
+                lab.command()
+                    .args(["mb", &url, "--timeout=3s"])
+                    .output()
+                    .is_ok_and(|it| it.status.success())
+            });
+        },
+    );
+}
+
+#[test]
 fn p1_h_a_standby_keeper_that_cannot_reach_the_catalog_is_named() {
     with_storage(3, |lab| {
         let members = lab.names("catalog");

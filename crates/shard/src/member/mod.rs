@@ -228,15 +228,13 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// If this member leads, asks the fastest follower to take over. Says whether there is one.
     pub fn hand_over(&mut self) -> bool {
-        let successor = self.fastest_follower().filter(|_| self.consensus.raft.is_leader());
-        successor.inspect(|(_, id)| self.consensus.raft.hand_over(*id)).is_some()
+        self.hand_over_among(|_| true)
     }
 
-    /// If this member leads, asks that one to take over, unless it is behind.
-    pub fn hand_over_to(&mut self, id: MemberId) {
-        if self.consensus.raft.is_leader() && self.consensus.raft.is_replicating_to(id) {
-            self.consensus.raft.hand_over(id);
-        }
+    /// The same, among these members.
+    pub fn hand_over_among(&mut self, is_fit: impl Fn(MemberId) -> bool) -> bool {
+        let successor = self.fastest_follower(is_fit).filter(|_| self.consensus.raft.is_leader());
+        successor.inspect(|(_, id)| self.consensus.raft.hand_over(*id)).is_some()
     }
 
     /// Does the work that is due. Nothing is decided by `wall_ms`.
@@ -369,13 +367,13 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         self.health.sync_time(self.consensus.raft.writes.age(now))
     }
 
-    fn fastest_follower(&self) -> Option<(Duration, MemberId)> {
-        self.health.fastest(|id| self.consensus.raft.is_replicating_to(id))
+    fn fastest_follower(&self, is_fit: impl Fn(MemberId) -> bool) -> Option<(Duration, MemberId)> {
+        self.health.fastest(|id| is_fit(id) && self.consensus.raft.is_replicating_to(id))
     }
 
     fn compare_speeds(&mut self, now: Instant) {
         let own = self.health.commit_time(self.sync_time(now));
-        let fastest = self.fastest_follower().filter(|_| self.consensus.raft.is_leader());
+        let fastest = self.fastest_follower(|_| true).filter(|_| self.consensus.raft.is_leader());
         if let Some(successor) = self.health.successor(own, fastest, self.consensus.term(), now) {
             tracing::warn!(
                 ?own,

@@ -124,7 +124,7 @@ impl<E: Engine> Driver<E> {
                 self.member.order(order, now);
                 let _ = caller.send(self.member.standing());
             }
-            Event::HandOver(successor) => self.member.hand_over_to(successor),
+            Event::HandOver(fit) => _ = self.member.hand_over_among(|id| fit.contains(&id)),
             Event::ProceedWithoutProof => self.member.proceed_without_proof(),
             Event::Failed(error) => return Err(error),
         }

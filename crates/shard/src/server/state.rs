@@ -45,7 +45,8 @@ pub(super) enum Event<E: Engine> {
     /// What has come on the link to a storage node that has this number.
     Witnessed(u64, Heard),
     Order(Order, oneshot::Sender<Option<Standing>>),
-    HandOver(MemberId),
+    /// One of these members should lead.
+    HandOver(Vec<MemberId>),
     ProceedWithoutProof,
     Failed(DiskError),
 }

@@ -3,14 +3,14 @@
 //! The member decides what to send. A connection that fails is never dialled again under the same
 //! number, since the member must learn of each loss.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request};
+use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::note::{
     Author, Mark, NoteReply, NoteRequest, Order, Phase, Standing, Witness, WitnessList,
@@ -157,29 +157,29 @@ impl<E: Engine> Run<E> {
                     problem => tracing::warn!("{problem}; see `keelhaul admin status`"),
                 }
             }
-            if let Some(list) = &standing.witnesses
+            if let Some(list) = &standing.needed
                 && is_lasting
                 && !last.is_empty()
                 && standing.phase() != Phase::Stopped
-                && let Some(successor) = self.better_placed(list).await
+                && let fit = self.better_placed(list).await
+                && !fit.is_empty()
             {
                 tracing::warn!("handing over, since another member reaches more storage nodes");
-                self.tell(Event::HandOver(successor)).await;
+                self.tell(Event::HandOver(fit)).await;
             }
         }
     }
 
-    async fn better_placed(&self, list: &WitnessList) -> Option<MemberId> {
-        let request =
-            Request { operation: Some(Operation::Reach(list.clone())), ..Request::default() };
-        let ask = async |id| {
-            let response =
-                timeout(2 * REACH_WITHIN, request.send(&self.peers.connection(id)?)).await;
-            Some((response.ok()?.ok()?.answers.len(), id))
+    /// The members that reach more failure domains of `list` than this one, or as many and more nodes.
+    async fn better_placed(&self, list: &WitnessList) -> Vec<MemberId> {
+        let reach = async |id| {
+            let names = self.reached_by(id, list).await.unwrap_or_default();
+            let reached = list.by_domain().filter(|it| names.iter().any(|name| *name == it.0.name));
+            ((BTreeSet::from_iter(reached.map(|(_, domain)| domain)).len(), names.len()), id)
         };
-        let (most, id) =
-            join_all(self.server.settings.peers().map(ask)).await.into_iter().flatten().max()?;
+        let others = join_all(self.server.settings.peers().map(reach)).await;
         // This comes second, so that nodes which have just started count for this member too.
-        (most > self.reach(list).await.len()).then_some(id)
+        let (own, _) = reach(self.server.settings.id).await;
+        others.into_iter().filter(|(theirs, _)| *theirs > own).map(|(_, id)| id).collect()
     }
 }

@@ -99,6 +99,12 @@ impl Links {
         self.all.get(&node.name).is_some_and(holds)
     }
 
+    /// All the nodes that it has links to, if there are any.
+    pub(super) fn nodes(&self) -> Option<WitnessList> {
+        let nodes = Vec::from_iter(self.all.values().map(|link| link.node.clone()));
+        (!nodes.is_empty()).then_some(WitnessList { nodes, epoch: 0 })
+    }
+
     /// The last write that the node with this name has synced a note of.
     pub(super) fn noted_by(&self, name: &str) -> u64 {
         self.all.get(name).map_or(0, |link| link.noted)

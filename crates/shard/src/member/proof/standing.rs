@@ -47,6 +47,7 @@ impl Prover {
             witnesses: self.history.witnesses.clone(),
             is_changing: !is_settled || self.lists().count() > 1 || self.next_list().is_some(),
             silent,
+            needed: self.links.nodes(),
             is_inherited: self.is_inherited(),
             // Only the driver knows these two.
             broken_links: Vec::new(),
