@@ -365,6 +365,7 @@
 - [On a full cluster, the repeat of a saved put got `StorageFull`](bugs/full-cluster-denies-a-saved-write.md).
 - [Deletes ended as unknown once every storage disk was full](bugs/full-disks-leave-deletes-unknown.md).
 - [A member that was too full to answer counted as having room](bugs/full-members-take-the-shard-down.md).
+- [A full shard stayed full after its keys had left](bugs/full-shard-stays-full.md).
 - [A gateway that missed a restore confirmed puts into a bucket that was gone](bugs/gateway-that-missed-a-restore-loses-writes.md).
 - [A write's retention, condition and count of parts were checked outside its commit](bugs/guards-of-a-write-were-outside-its-commit.md).
 - [The cluster was healthy while a member was too slow to vote](bugs/healthy-while-a-member-is-too-slow-to-vote.md).

@@ -131,6 +131,9 @@ pub trait Database: Store + Files {
     /// Reads every block that holds a key from `start` up to `end`, which verifies its checksum.
     fn verify(&self, start: &[u8], end: Option<&[u8]>) -> Result<(), DiskError>;
 
+    /// Frees the room of the keys from `start` up to `end` that have been removed or replaced.
+    fn compact(&self, _start: &[u8], _end: Option<&[u8]>) {}
+
     /// A second store with the keys that this one has now. No start would open it.
     fn fork(&self) -> Result<Self, DiskError>;
 

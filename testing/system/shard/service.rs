@@ -203,6 +203,21 @@ async fn long_requests_and_responses_arrive_whole(is_relayed: bool) {
 cases!(long_requests_and_responses_arrive_whole: direct(false), relayed(true));
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_e_a_full_shard_takes_objects_again_once_its_keys_have_gone() {
+    let shard = Shard::start(3, "quota = '4MB'").await;
+    let (catalog, ledger) = (shard.catalog(), Ledger::new(&shard));
+    for key in 0..20 {
+        ledger.commit(Swap::set(format!("k{key}"), Some(noise(256 << 10)))).await;
+    }
+    let refusal = async || put(&catalog, "filler").await.err();
+    assert_eq!(eventually_some("the quota is reached", refusal).await, Error::Full);
+    for key in 0..20 {
+        ledger.commit(Swap::set(format!("k{key}"), None)).await;
+    }
+    eventually_some("there is room", async || put(&catalog, "new").await.ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_e_a_full_shard_takes_deletes_and_takes_objects_again_with_a_larger_quota() {
     let mut shard = Shard::start(3, "quota = '4MB'").await;
     let catalog = shard.catalog();

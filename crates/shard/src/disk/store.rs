@@ -329,6 +329,10 @@ impl Database for RocksStore {
         Ok(rows.status()?)
     }
 
+    fn compact(&self, start: &[u8], end: Option<&[u8]>) {
+        self.db.compact_range(Some(start), end);
+    }
+
     fn fork(&self) -> Result<Self, DiskError> {
         let path = self.folder.scratch()?;
         self.checkpoint(&path)?;

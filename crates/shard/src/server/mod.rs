@@ -193,6 +193,7 @@ impl Server {
         let links = Vec::from_iter(outboxes.into_iter().map(link));
         tasks.spawn(run.clone().measure_disk());
         tasks.spawn(run.clone().scrub());
+        tasks.spawn(run.clone().compact_while_full());
         tasks.spawn(run.clone().watch_witnesses());
 
         let driver = Driver::new(run.clone(), member)?.drive(events, stop.clone());

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::{Event, Run, blocking};
 use crate::engine::{Database, Engine, Figures, Files, Log};
-use crate::member::{DiskError, DiskUsage, Waiting};
+use crate::member::{DiskError, DiskUsage, Status, Waiting};
 use crate::timers::{REST, RETRY_AFTER};
 
 /// Longer than an ordinary start takes, so that no operator is told of the override without need.
@@ -27,6 +27,9 @@ const CEILING_FACTOR: u64 = 16;
 /// A disk counts as full while it has less room than this, and than an eighth of the store. What is
 /// left is for the log, for compaction, and for the deletes that will make more.
 const LEAST_FREE_BYTES: u64 = 256 << 20;
+
+/// A full member rests so many times as long as it has compacted. Less frees room sooner.
+const COMPACTION_REST: u32 = 3;
 
 /// The scrub rests so many times as long as it has worked, so it takes 1% of a core.
 const SCRUB_REST: u32 = 99;
@@ -98,6 +101,40 @@ impl<E: Engine> Run<E> {
         let log_ceiling = log_ceiling.max(log_limit);
         let log_entries = Some(self.server.config.log_entries());
         Ok(DiskUsage { flushed, log_limit, log_ceiling, log_entries, is_full: room == 0 })
+    }
+
+    /// The store frees room only as it is written to, and a full shard refuses most writes.
+    pub(super) async fn compact_while_full(self: Arc<Self>) {
+        let (mut compacted, mut rest) = (0, REST);
+        loop {
+            sleep(std::mem::replace(&mut rest, REST)).await;
+            let (Status { is_full, applied, .. }, began) = (*self.status.read(), Instant::now());
+            if is_full && applied.last_write > compacted {
+                if let Err(error) = self.compact().await {
+                    return self.tell(Event::Failed(error)).await;
+                }
+                (compacted, rest) =
+                    (applied.last_write, REST.max(began.elapsed() * COMPACTION_REST));
+            }
+        }
+    }
+
+    /// It goes a file at a time, and only while the disk has room for what that writes.
+    async fn compact(&self) -> Result<(), DiskError> {
+        let store = self.store();
+        let starts = blocking(move || store.boundaries()).await?;
+        for (index, start) in starts.iter().cloned().enumerate() {
+            let (store, folder, end) =
+                (self.store(), self.folder.clone(), starts.get(index + 1).cloned());
+            let step = move || {
+                if folder.free_bytes()? > store.figures()?.bytes.min(LEAST_FREE_BYTES) {
+                    store.compact(&start, end.as_deref());
+                }
+                Ok(())
+            };
+            blocking(step).await?;
+        }
+        Ok(())
     }
 
     /// Reads the log and the store again and again, so that damage is found while the other members
