@@ -422,6 +422,7 @@
 - [A restore replaced whole shards unasked, and saved nothing of them](bugs/restore-saves-nothing-without-a-root.md).
 - [A restore revived revoked access, lifted locks, and published private objects](bugs/restore-widens-access.md).
 - [A restore with a slow clock let a retry apply twice](bugs/restore-with-a-slow-clock.md).
+- [A member that was restored with its memory made a leader warm](bugs/restored-member-makes-a-warm-leader.md).
 - [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
 - [A rival hid a live upload from new followers](bugs/rival-hides-a-live-upload.md). A dead upload and a resting one look the same until they are asked.
 - [A rolled-back leader overwrote the only copy of saved writes](bugs/rolled-back-leader-overwrites-the-only-copy.md).

@@ -21,7 +21,7 @@ use crate::snapshots::freeze;
 const SAVED: Option<Bytes> = Some(Bytes::from_static(b"v"));
 
 /// The write before the last is beyond the reach of a tail.
-async fn confirm_a_write(shard: &Shard) -> Arc<dyn ShardClient> {
+pub(crate) async fn confirm_a_write(shard: &Shard) -> Arc<dyn ShardClient> {
     let gateway = shard.connect(Role::Gateway).root();
     for key in ["k", "l"] {
         let write = Swap::set(key, SAVED);
@@ -30,7 +30,7 @@ async fn confirm_a_write(shard: &Shard) -> Arc<dyn ShardClient> {
     gateway
 }
 
-async fn wait_for_refusal(client: &Arc<dyn ShardClient>, reason: &str) {
+pub(crate) async fn wait_for_refusal(client: &Arc<dyn ShardClient>, reason: &str) {
     eventually(&format!("it refuses, saying {reason:?}"), async || {
         let refusal = get(client, "k").await.expect_err("the shard answers");
         refusal.to_string().contains(reason)

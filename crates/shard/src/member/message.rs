@@ -93,6 +93,9 @@ pub struct Pong {
     /// The most by which the sender has lately been held up, or its leader's messages have.
     #[prost(uint64, tag = "7")]
     pub late_us: u64,
+    /// The sender serves the shard, and is sure that its memory has not been restored.
+    #[prost(bool, tag = "8")]
+    pub vouches: bool,
 }
 
 impl Message {

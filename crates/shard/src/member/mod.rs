@@ -70,6 +70,8 @@ pub struct Member<S, L: LogReader, C> {
     /// The first calls of connections, which wait for an echo. Each has the number of its round.
     newcomers: VecDeque<(u64, Call<C>)>,
     rounds: u64,
+    /// The round in which another member last began a connection.
+    linked_in: u64,
     /// What the last [`Self::advance`] was told.
     wall_ms: u64,
     health: Health,
@@ -107,6 +109,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             waiting: VecDeque::new(),
             newcomers: VecDeque::new(),
             rounds: 0,
+            linked_in: 0,
             wall_ms: 0,
             usage: DiskUsage { log_limit: u64::MAX, log_ceiling: u64::MAX, ..DiskUsage::default() },
             clock_moved: now,
@@ -134,14 +137,37 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                 let (own_us, applied) =
                     (self.health.own_us(now), self.store.applied().position.index);
                 let late_us = micros(self.consensus.suspicion.lateness());
-                let pong = Pong { sent_us, sync_us, commit_us, is_full, own_us, applied, late_us };
+                let vouches =
+                    self.status().is_serving && self.consensus.raft.continuity.is_unbroken();
+                let pong = Pong {
+                    sent_us,
+                    sync_us,
+                    commit_us,
+                    is_full,
+                    own_us,
+                    applied,
+                    late_us,
+                    vouches,
+                };
                 self.actions.push(Action::Send(from, Message::Pong(pong)));
             }
             Message::Pong(pong) => {
                 self.health.receive(from, pong, now);
                 consensus.suspicion.peers = self.health.delays();
+                let is_followed = consensus.raft.leader() == Some(from)
+                    && self.store.applied().position.term == consensus.term();
+                consensus.raft.continuity.hear(from, pong, is_followed);
             }
         }
+    }
+
+    /// Another member has begun a new connection. The driver must say so before any of its messages.
+    pub fn linked(&mut self, from: MemberId, now: Instant) {
+        let sent_us = self.health.own_us(now);
+        self.consensus.raft.continuity.linked(from, sent_us);
+        (self.rounds, self.linked_in) = (self.rounds + 1, self.rounds + 1);
+        let ping = |to| Action::Send(to, Message::Ping(Ping { sent_us }));
+        self.actions.extend(self.settings.peers().map(ping));
     }
 
     /// Another member's port has refused a connection, so its process has probably ended. The driver must
@@ -247,6 +273,15 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
         // Applying makes room for another entry, and proposing that gives Raft more to send.
         self.drain(now)?;
+        if let Some(Sequencer { prover, .. }) = &mut self.sequencer {
+            let continuity = &mut self.consensus.raft.continuity;
+            if !continuity.is_unbroken()
+                && prover.has_lasted(self.linked_in, self.rounds, &mut self.actions)
+            {
+                continuity.restore();
+            }
+            prover.is_unbroken = continuity.is_unbroken();
+        }
         self.propose(now, wall_ms)?;
         self.drain(now)?;
         if let Some(sequencer) = &mut self.sequencer {
@@ -450,7 +485,14 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             applied.include(&data);
             // Only the leader of this term can have told it that such an entry is committed.
             let is_current = position.term == self.consensus.term();
-            self.consensus.raft.is_proven |= payload.checksum_before.is_some() && is_current;
+            let raft = &mut self.consensus.raft;
+            if payload.checksum_before.is_some() && is_current && !raft.is_proven {
+                raft.is_proven = true;
+                // The links of a member that has started are all new.
+                if !raft.is_leader() {
+                    raft.continuity.restore();
+                }
+            }
             applied.position = position;
             if let Some(clock_ms) = payload.clock_ms {
                 (applied.clock_ms, self.clock_moved) = (clock_ms, now);
@@ -522,11 +564,16 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             may_tick: self.health.may_tick(),
             is_warm,
         };
+        let was_asking = sequencer.prover.is_asking();
         let Some(mut payload) =
             sequencer.evaluate(&mut self.waiting, &inputs, &mut self.actions)?
         else {
             return Ok(());
         };
+        if was_asking {
+            // This entry opens the shard.
+            self.consensus.raft.continuity.restore();
+        }
         if payload.clock_ms.is_some() {
             self.health.ticked();
             payload.trim = Some(self.index_to_trim());

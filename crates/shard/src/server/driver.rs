@@ -105,6 +105,7 @@ impl<E: Engine> Driver<E> {
     fn handle(&mut self, event: Event<E>, now: Instant) -> Result<(), DiskError> {
         match event {
             Event::Message(from, message) => self.member.receive(from, message, now),
+            Event::Linked(from) => self.member.linked(from, now),
             Event::Refused(by) => self.member.refused_by(by, now),
             Event::Call(call) => self.member.submit(call),
             Event::Written(number) => self.member.written(number, now),

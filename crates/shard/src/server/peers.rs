@@ -198,6 +198,7 @@ impl<E: Engine> Run<E> {
         self.peers.get(id).inspect(|peer| peer.has_dialled_us.notify_one());
         stream.keep_credit(LINK_WINDOW);
         self.creation.forget(id);
+        self.tell(Event::Linked(id)).await;
         let receive = async {
             // A member that has nothing to say in an introduction has an empty disk.
             let (mut is_kin, mut is_current) = (true, true);

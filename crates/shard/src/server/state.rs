@@ -34,6 +34,8 @@ pub(super) type Member<E> = member::Member<<E as Engine>::Database, <E as Engine
 /// Something that the driver must pass on to its member.
 pub(super) enum Event<E: Engine> {
     Message(MemberId, Message),
+    /// This member has begun a new link.
+    Linked(MemberId),
     /// This member's port has refused a connection.
     Refused(MemberId),
     Call(member::Call<Reply>),

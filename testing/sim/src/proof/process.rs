@@ -40,6 +40,7 @@ pub(super) enum Input {
     Order(Order),
     Override,
     Refused(MemberId),
+    Linked(MemberId),
 }
 
 /// All that decides what a process has in its memory.
@@ -133,6 +134,7 @@ impl Process {
             Input::Heard(link, heard) => self.member.witnessed(link, heard, now),
             Input::Order(order) => self.member.order(order, now),
             Input::Refused(by) => self.member.refused_by(by, now),
+            Input::Linked(from) => self.member.linked(from, now),
             Input::Override => self.member.proceed_without_proof(),
         }
     }

@@ -67,6 +67,10 @@ impl World {
     /// The leader is killed beside a silent storage node, which must not hold up its warm successor.
     fn fail_over(&mut self) -> Verdict {
         self.run_for(ELECTION_TIMEOUT)?;
+        // A member that is still on another branch of the log has nobody to vouch for its vote.
+        let mut members =
+            self.members.iter().filter_map(|it| Some(it.process.as_ref()?.member.status()));
+        let is_warm = members.all(|it| it.applied.position.term == it.term);
         let (dead, listed) = (self.leader().map_or(0, |it| it.0), self.listed());
         let silent = Nodes::from_iter(self.rng.choice(listed));
         self.note(format_args!("FAILOVER from m{}; silent: {silent:?}", dead + 1));
@@ -77,7 +81,7 @@ impl World {
         }
         self.run_until(PATIENCE, |it| it.leader().is_some())?;
         let is_open = |it: &Self| it.leader().is_some_and(|it| it.1.phase() == Phase::Open);
-        if !self.run_until(WARM_OPENING, is_open)? {
+        if !self.run_until(if is_warm { WARM_OPENING } else { 3 * WARM_OPENING }, is_open)? {
             return Err((Check::Recovery, format!("a warm leader waits: {:?}", self.leader())));
         }
         self.events.insert("a warm leader passed a silent node over");
@@ -128,7 +132,9 @@ impl World {
         let leader = self.leader().map_or(0, |it| it.0);
         let listed = self.listed();
         let changes_list = !matches!(disaster, Memory | AllOldWithNode) && self.rng.chance(0.3);
-        let unheard = if disaster == Memory { Nodes::new() } else { self.some_of(&listed) };
+        // A member that is alone has only its witnesses to show it that it has gone back.
+        let needs_all = disaster == Memory && self.members.len() == 1;
+        let unheard = if needs_all { Nodes::new() } else { self.some_of(&listed) };
         self.note(format_args!("ROUND {disaster:?}; m{} leads; unheard: {unheard:?}", leader + 1));
         self.members.iter_mut().for_each(|member| member.frozen = unheard.clone());
         let mut behind = Vec::from_iter((0..self.members.len()).filter(|seat| *seat != leader));
@@ -156,7 +162,7 @@ impl World {
         let latest = Vec::from_iter((0..self.members.len()).map(|seat| self.disk(seat)));
         let has_lost_writes = self.confirmed.len() > copies.confirmed;
         let silent = match disaster {
-            Memory => Nodes::new(),
+            _ if needs_all => Nodes::new(),
             _ if self.rng.chance(0.4) => &(0..NODES).collect() - &unheard,
             _ => self.some_of(&listed),
         };

@@ -32,6 +32,8 @@ pub(super) struct Machine {
     /// The calls up to this number came on connections that its process no longer has.
     earlier_calls: u64,
     has_answered: bool,
+    /// The life of each other member from which its process last had a message.
+    heard: BTreeMap<MemberId, u64>,
     wake: Duration,
     /// Each link's node, and the life of that node that took the connection.
     connections: BTreeMap<u64, (usize, u64)>,
@@ -254,6 +256,12 @@ impl World {
         match event {
             event if is_held => self.held.push(event),
             Event::Member(seat, life, input) if self.members[seat].life == life => {
+                if let Some(Input::Message(from, _)) = input {
+                    let theirs = self.members[from.0 as usize - 1].life;
+                    if self.members[seat].heard.insert(from, theirs) != Some(theirs) {
+                        self.step(seat, Some(Input::Linked(from)))?;
+                    }
+                }
                 self.step(seat, input)?
             }
             Event::Member(..) => {}

@@ -3,6 +3,7 @@
 //! All that is added to Raft here is dropping messages, raising the term, and standing for election
 //! early. Raft tolerates each of those at any moment.
 
+mod continuity;
 mod node;
 mod suspicion;
 

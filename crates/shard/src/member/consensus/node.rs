@@ -9,6 +9,7 @@ use keelhaul_model::Term;
 use raft::eraftpb::{self, Entry, MessageType};
 use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 
+use super::continuity::Continuity;
 use crate::member::log::Log;
 use crate::member::writes::Writes;
 use crate::member::{
@@ -44,6 +45,7 @@ pub(crate) struct Raft<L: LogReader> {
     /// It has caught up with a leader that had opened the shard, since it started. So its disk is no
     /// old copy.
     pub(crate) is_proven: bool,
+    pub(crate) continuity: Continuity,
     /// It leads a shard that lacks confirmed writes, or has yet to show that it does not.
     pub(crate) is_suspect: bool,
     /// The latest term in which proven members have voted for this one, and which they are.
@@ -77,6 +79,7 @@ impl<L: LogReader> Raft<L> {
             replies: Vec::new(),
             last_ready: 0,
             is_proven: false,
+            continuity: Continuity::default(),
             is_suspect: false,
             proven_votes: Default::default(),
         };
@@ -211,7 +214,8 @@ impl<L: LogReader> Raft<L> {
             actions.push(Action::Send(to, Message::Raft(Box::new(message))));
         }
         let addressed = |mut it: eraftpb::Message| {
-            if self.is_proven && it.msg_type == MessageType::MsgRequestVoteResponse {
+            let is_proven = self.is_proven && self.continuity.is_sure_of(MemberId(it.to));
+            if is_proven && it.msg_type == MessageType::MsgRequestVoteResponse {
                 it.context = PROVEN.into();
             }
             (MemberId(it.to), Message::Raft(Box::new(it)))

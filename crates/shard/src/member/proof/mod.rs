@@ -33,6 +33,8 @@ const MAX_TAIL_ENTRY_BYTES: usize = 64 << 10;
 pub(super) struct Prover {
     settings: Settings,
     is_scouting: bool,
+    /// Its links to other members show that its memory has not been restored.
+    pub(super) is_unbroken: bool,
     /// As of the end of the log, with the changes that are about to be proposed.
     history: History,
     has_changed: bool,
@@ -107,6 +109,7 @@ impl Prover {
         let before_links = applied.position.term.0 << 32 | u64::from(is_scouting) << 31;
         let mut prover = Self {
             is_scouting,
+            is_unbroken: true,
             settings: settings.clone(),
             signer: Signer::new(&history.key),
             phase: history
@@ -138,6 +141,10 @@ impl Prover {
 
     pub(super) fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open { .. })
+    }
+
+    pub(super) fn is_asking(&self) -> bool {
+        matches!(self.phase, Phase::Asking(_))
     }
 
     /// How far the shard has come. One without witnesses may be an old copy that will yet be exchanged
@@ -188,6 +195,16 @@ impl Prover {
             self.links.echo(latest, actions);
         }
         has_echoed
+    }
+
+    /// The same, but never without an anchor.
+    pub(super) fn has_lasted<C>(
+        &mut self,
+        round: u64,
+        latest: u64,
+        actions: &mut Vec<Action<C>>,
+    ) -> bool {
+        self.links.is_anchored() && self.has_echoed(round, latest, actions)
     }
 
     /// See [`Order`].

@@ -77,6 +77,10 @@ impl Prover {
         }
     }
 
+    fn has_rafts_proof(&self, is_warm: bool, is_repeat: bool) -> bool {
+        (is_warm || is_repeat) && self.is_unbroken
+    }
+
     /// Takes in what has come on a link.
     pub(crate) fn hear<C>(
         &mut self,
@@ -178,7 +182,7 @@ impl Prover {
             && (all(|link| link.was_tried) || now >= inquiry.stragglers_until(is_warm));
         let is_out_of_patience = all(|link| link.had_note.is_some()) || now >= began + PATIENCE;
         self.applied.position.index == self.end
-            && (is_proven || (is_warm || is_repeat) && is_out_of_patience)
+            && (is_proven || self.has_rafts_proof(is_warm, is_repeat) && is_out_of_patience)
     }
 
     /// The entry that replays the longest tail, and begins a reign.
@@ -211,18 +215,20 @@ impl Prover {
             self.signer = Signer::new(&self.history.key);
         }
         let id = draw(b"reign").as_ref().first_chunk().map_or(0, |it| u64::from_be_bytes(*it));
-        self.history.begin_reign(id, last, !(is_warm || is_repeat));
+        self.history.begin_reign(id, last, !self.has_rafts_proof(is_warm, is_repeat));
         self.has_changed = true;
         Ok(payload)
     }
 
     /// A leader whose memory was restored does not know that it has started, but has lost all its
-    /// connections. One that had none to lose opens anew as soon as it has one.
+    /// connections. One that had none to lose opens anew as soon as it has one, or a link to a member
+    /// is in doubt.
     pub(super) fn must_reopen(&self) -> bool {
         let Phase::Open { has_anchors } = self.phase else { return false };
         let mut listed = self.lists().flat_map(|list| &list.nodes);
         !self.links.is_anchored()
-            && (has_anchors || listed.any(|node| self.links.is(node, Link::is_up)))
+            && (has_anchors
+                || listed.any(|node| !self.is_unbroken || self.links.is(node, Link::is_up)))
     }
 
     pub(super) fn reopen<C>(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
