@@ -372,6 +372,7 @@
 - [The cluster was healthy while two members could not reach each other](bugs/healthy-while-two-members-cannot-meet.md).
 - [The keeper deleted saved bytes on the word of an old shard](bugs/keeper-collects-by-an-old-shard.md).
 - [A delayed change of settings locked a later bucket of the name](bugs/late-change-locks-a-later-bucket.md).
+- [Putting the latest folders back stopped a shard that had lost nothing](bugs/latest-folders-stop-a-shard-that-lost-nothing.md).
 - [A leader that was cut off from storage kept handing over to a hung member](bugs/leader-hands-over-to-a-hung-member.md).
 - [A leader whose disk had failed once could stay silent for good](bugs/leader-never-reopens-its-files.md).
 - [A leader whose disk answered no reads kept the lead](bugs/leader-whose-reads-hang-keeps-the-lead.md).

@@ -92,6 +92,23 @@ async fn p1_h_old_copies_serve_nobody_and_the_latest_need_no_command(size: usize
 cases!(p1_h_old_copies_serve_nobody_and_the_latest_need_no_command: alone(1), of_three(3));
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_has_opened_and_written_nothing_does_not_stop_the_latest_folders() {
+    let mut shard = Shard::with_witnesses(1, "").await;
+    let gateway = confirm_a_write(&shard).await;
+    shard.kill(&[0]);
+    shard.members[0].keep_old_disk();
+    for _ in 0..2 {
+        shard.launch(&[0]);
+        eventually("it serves", async || get(&gateway, "k").await.is_ok()).await;
+        shard.order_until(Order::default(), |it| it.silent.is_empty()).await;
+        shard.kill(&[0]);
+    }
+    shard.members[0].exchange_disks();
+    shard.launch(&[0]);
+    assert_eq!(eventually_some("it serves", async || get(&gateway, "k").await.ok()).await, SAVED);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_h_a_cold_leader_waits_for_nodes_that_are_down_or_empty_until_an_operator_gives_them_up()
 {
     let mut shard = Shard::with_witnesses(1, "").await;

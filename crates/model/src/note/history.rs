@@ -19,6 +19,19 @@ impl History {
         reached.unwrap_or(Mark { reign: number, write: last_write, reign_id: id })
     }
 
+    /// The same, but leaving out the last reigns if they have written nothing. A copy of the shard that
+    /// lacks only those has lost nothing.
+    pub fn written_tip(&self, last_write: u64) -> Mark {
+        let mut tip = self.tip(last_write);
+        for [before, reign] in self.reigns.array_windows().rev() {
+            if (reign.number, reign.bare_opening) != (tip.reign, tip.write) {
+                break;
+            }
+            tip = Mark { reign: before.number, write: reign.after, reign_id: before.id };
+        }
+        tip
+    }
+
     /// Whether such a shard is without some write up to `mark`.
     pub fn lacks(&self, mark: &Mark, last_write: u64) -> bool {
         let is_forgotten = self.reigns.first().is_some_and(|oldest| mark.reign < oldest.number);
@@ -43,8 +56,14 @@ impl History {
         if self.reigns.is_empty() {
             self.inherited_write = after;
         }
-        self.reigns.push(Reign { number: self.tip(after).reign + 1, id, after, is_cold });
+        let number = self.tip(after).reign + 1;
+        self.reigns.push(Reign { number, id, after, is_cold, bare_opening: 0 });
         self.reigns.drain(..self.reigns.len().saturating_sub(MAX_REIGNS));
+    }
+
+    /// The entry that begins the present reign has this index, and replays no write.
+    pub fn open_bare(&mut self, index: u64) {
+        self.reigns.last_mut().into_iter().for_each(|reign| reign.bare_opening = index);
     }
 }
 

@@ -151,7 +151,7 @@ impl Prover {
     /// for the real one, which would then lack this.
     pub(super) fn mark(&self) -> Option<Mark> {
         let has_marks = self.is_open() && self.history.witnesses.is_some();
-        has_marks.then(|| self.history.tip(self.applied.last_write))
+        has_marks.then(|| self.history.written_tip(self.applied.last_write))
     }
 
     /// What an answer with this proof must wait for, if it is given as of the end of the log.
@@ -329,8 +329,10 @@ impl Prover {
         if self.is_open()
             && (self.history.witnesses.is_some() || self.next_list().is_some_and(is_heard))
         {
+            // A tail must follow its mark in the same reign.
+            let tip = if self.tail.is_empty() { History::written_tip } else { History::tip };
             let (mark, through) =
-                (Some(self.history.tip(self.applied.last_write)), self.noteable());
+                (Some(tip(&self.history, self.applied.last_write)), self.noteable());
             let depends_on = self.history.depends_on;
             let note = || Note { mark, tail: self.tail.clone().into(), depends_on };
             let for_all = self.last_change.min(through);

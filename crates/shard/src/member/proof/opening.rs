@@ -216,6 +216,9 @@ impl Prover {
         }
         let id = draw(b"reign").as_ref().first_chunk().map_or(0, |it| u64::from_be_bytes(*it));
         self.history.begin_reign(id, last, !self.has_rafts_proof(is_warm, is_repeat));
+        if !self.has_changed && !payload.has_effects() {
+            self.history.open_bare(self.end + 1);
+        }
         self.has_changed = true;
         Ok(payload)
     }
