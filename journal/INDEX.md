@@ -383,6 +383,7 @@
 - [A catalog member's cache was outside its budget](bugs/members-cache-is-outside-its-budget.md).
 - [A catalog member's program and indexes were outside its budget](bugs/members-program-is-outside-its-budget.md).
 - [A missing empty folder made members drop their data](bugs/missing-scratch-folder-is-taken-for-damage.md).
+- [A move to a shard that was cut off took down the names that stayed](bugs/move-takes-down-the-names-that-stay.md).
 - [A new bucket was as public as the one that had just been deleted](bugs/new-bucket-was-as-public-as-the-deleted-one.md).
 - [A recovery never ended if a new shard was given other members](bugs/new-members-leave-a-recovery-stuck.md).
 - [A thread that could not start counted as damage](bugs/no-thread-counts-as-damage.md).

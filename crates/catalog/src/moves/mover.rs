@@ -35,7 +35,7 @@ pub enum Step {
     Released,
     /// The destination owns the range.
     Activated,
-    /// The map says so, and the waiting is over.
+    /// The map says so, and the waiting is over. If the destination does not answer, this comes first.
     Published,
     /// In place of those three: the destination is not wanted, and the source keeps the range.
     CalledOff,
@@ -54,8 +54,13 @@ pub(crate) async fn finish_hand_over(maps: &Arc<Maps>, range: &Range) {
     let Some(Ok(mover)) = map.range_move.as_ref().map(|plan| Mover::new(maps, &map, plan)) else {
         return;
     };
-    let source = &mover.source;
-    if (&source.start, source.epoch) == (&range.start, range.epoch) && !mover.is_published() {
+    let (source, plan) = (&mover.source, mover.plan);
+    if mover.is_published() {
+        if (&*plan.start, plan.epoch) == (&*range.start, range.epoch) {
+            // Its caller tries again in any case.
+            let _ = mover.carry().await;
+        }
+    } else if (&source.start, source.epoch) == (&range.start, range.epoch) {
         while let Ok(step @ (Step::Activated | Step::Published)) = mover.carry().await {
             tracing::warn!(?step, "took a step of a range move for its mover");
             if step == Step::Published {
@@ -139,7 +144,14 @@ impl<'a> Mover<'a> {
         } else if self.is_unwanted() && guard.epoch == self.source.epoch {
             self.call_off(guard, stored).await
         } else {
-            self.carry().await
+            let has_left_a_part = guard.epoch == self.plan.epoch && !self.moving.is_whole();
+            match self.carry().await {
+                // What stays is served only under its new epoch, and must not wait for the destination.
+                Err(Error::Unavailable(_) | Error::Unknown(_)) if has_left_a_part => {
+                    self.publish().await
+                }
+                step => step,
+            }
         }
     }
 
@@ -170,12 +182,13 @@ impl<'a> Mover<'a> {
         Ok(State { arrival, guard, now_ms, is_released, is_called_off })
     }
 
-    /// The steps before the map changes.
+    /// The steps before the sweep.
     async fn carry(&self) -> Result<Step> {
         let State { arrival, guard, now_ms, is_released, is_called_off } =
             self.state(&mut self.maps.retry()).await?;
         match (arrival, &guard.departure) {
             _ if is_called_off => Err(Error::Conflict),
+            (Some(arrival), _) if arrival.active && self.is_published() => Err(Error::Conflict),
             (Some(arrival), _) if arrival.active => self.publish().await,
             (Some(arrival), _) if is_released && arrival.copied => {
                 self.activate(arrival, now_ms, guard).await
@@ -280,7 +293,7 @@ impl<'a> Mover<'a> {
         };
         let arrival = self.destination.get::<Arrival>(self.keys.arrival(), retry).await?;
         if !arrival.is_some_and(|it| it.active) {
-            return Err(Error::Conflict);
+            return self.carry().await;
         }
         let mut removals = self.moving.records();
         removals.push(self.keys.log());

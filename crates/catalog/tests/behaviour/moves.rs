@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
 use keelhaul_catalog::{BucketName, Error, Step, WriteRequest};
+use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::cluster::{ClusterMap, RangeMove, Shard, Topology};
 use keelhaul_model::object::List;
 use keelhaul_model::units::Size;
@@ -403,6 +404,34 @@ async fn a_move_goes_on_once_its_source_has_given_the_range_up() {
     advance_to(&keeper, Step::Released).await;
     edit_map(&keeper, |map| map.shards[1].leaving = true).await;
     assert_eq!(keeper.moves().advance().await, Ok(Some(Step::Activated)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_names_that_stay_are_served_though_the_destination_is_lost_after_the_release() {
+    let (world, keeper) = growing(World::empty()).await;
+    let names = names("name");
+    for name in &names {
+        keeper.put(name, new_key(), "bytes").await.unwrap();
+    }
+    advance_to(&keeper, Step::Released).await;
+    let endpoints = keeper.map().await.shards[1].endpoints.clone();
+    edit_map(&keeper, |map| map.shards[1].endpoints = vec!["127.0.0.1:1".into()]).await;
+    let hasty = world.gateway_with_timeout(Duration::from_secs(2));
+    eventually("the map changes", async || {
+        hasty.moves().advance().await == Ok(Some(Step::Published))
+    })
+    .await;
+    let served = async || {
+        let gets = join_all(names.iter().map(|name| hasty.objects().get(BUCKET, name))).await;
+        gets.into_iter().flatten().inspect(|found| assert!(found.is_some())).count()
+    };
+    eventually("some names are served", async || served().await > 0).await;
+
+    // A reader takes the step that is left.
+    edit_map(&keeper, |map| map.shards[1].endpoints = endpoints).await;
+    assert_eq!(join_all(names.iter().map(|name| keeper.version(name))).await, [Some(1); NAMES]);
+    finish(&keeper).await;
+    assert_eq!(stored(&world, b'o').await.iter().sum::<usize>(), NAMES);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
