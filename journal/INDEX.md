@@ -623,6 +623,7 @@
 - [Groups could move to a node before the gateways were asked about it](bugs/groups-move-before-gateways-are-asked.md).
 - [The status was healthy beside a disk that did not work](bugs/healthy-beside-a-disk-that-does-not-work.md).
 - [The status was healthy though members could not reach their witnesses](bugs/healthy-though-members-cannot-reach-storage.md).
+- [The status was healthy though storage nodes could not reach each other](bugs/healthy-though-storage-nodes-cannot-reach-each-other.md).
 - [The cluster was healthy while no gateway could read anything](bugs/healthy-while-gateways-cannot-read.md).
 - [The cluster was healthy while a path to a storage node lost large packets](bugs/healthy-while-large-packets-are-lost.md).
 - [Collection that was held still deleted what an undo needed](bugs/held-collection-still-deletes.md).

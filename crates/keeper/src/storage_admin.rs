@@ -9,9 +9,9 @@ use bytes::Bytes;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Chunk, ChunkId, DropGroup, Extent, Fetch, Fetched, Find, Found, GroupDigest, GroupEpoch,
-    Inventory, InventoryPage, Layout, NodeStatus, RaiseMinEpoch, ReadBack, ReadSoFar, Remove,
-    Request, Status,
+    BrokenLinks, Chunk, ChunkId, DropGroup, Extent, Fetch, Fetched, Find, Found, GroupDigest,
+    GroupEpoch, Inventory, InventoryPage, Layout, NodeStatus, RaiseMinEpoch, ReadBack, ReadSoFar,
+    Remove, Request, Status,
 };
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
@@ -73,6 +73,10 @@ impl StorageAdmin {
             self.kept_digests.lock().insert(node, (number, status.digests[..].into()));
         }
         Ok(status)
+    }
+
+    pub(crate) async fn try_links(&self, node: NodeId) -> Result<BrokenLinks, Error> {
+        self.ask(node, Operation::TryLinks(true), REQUEST_TIMEOUT / 2).await
     }
 
     /// Frees what is kept for the nodes that are not `listed` any more.
@@ -180,7 +184,7 @@ impl StorageAdmin {
 
     async fn exchange(&self, node: NodeId, operation: Operation) -> Result<Vec<u8>, Error> {
         // Whether a node is up is judged by its status, so nothing may delay that.
-        let is_status = matches!(operation, Operation::Status(_));
+        let is_status = matches!(operation, Operation::Status(_) | Operation::TryLinks(_));
         let priority = if is_status { Priority::Small } else { Priority::Background };
         let request =
             Request { id: rand::random(), tenant: 0, time_left_ms: 0, operation: Some(operation) };

@@ -138,6 +138,17 @@ fn a_leader_that_is_cut_off_from_storage_hands_over_past_a_hung_member() {
 }
 
 #[test]
+fn p1_h_storage_nodes_that_cannot_reach_each_other_are_named() {
+    with_storage(3, |lab| {
+        lab.network().partition(&["storage-1"], &[SICK]);
+        let problem = format!("storage-1: it cannot reach {SICK}");
+        lab.wait_status("it is named", |it| has_problem(it, &problem));
+        lab.network().heal();
+        lab.wait_healthy();
+    });
+}
+
+#[test]
 fn p1_h_a_standby_keeper_that_cannot_reach_the_catalog_is_named() {
     with_storage(3, |lab| {
         let members = lab.names("catalog");
@@ -246,8 +257,8 @@ fn p1_c_what_a_failed_write_left_on_a_node_that_is_cut_off_holds_up_no_move() {
         let before = lab.metric(SICK, chunks);
         wait_until("a write has failed on all its other nodes", || {
             lab.network().heal();
-            lab.network().partition(&[SICK], &peers);
             lab.wait_healthy();
+            lab.network().partition(&[SICK], &peers);
             lab.network().cut(&["gateway-0"], &peers);
             let mut put = lab.command();
             put.args(["cp", "--timeout=1s"]).arg(lab.dir().join("old/0")).arg("kh://media/failed");

@@ -12,6 +12,7 @@ mod moves;
 mod obstacles;
 mod short;
 mod standing;
+mod storage_links;
 mod usage;
 mod warnings;
 
@@ -88,10 +89,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let gateways =
         gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards, &members));
     let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
-    // A member that is down has been named, and would only be waited for.
-    if shards.iter().all(|it| it.members_up == it.members) {
-        problems.extend(standings.broken_links(keeper, &survey).await);
-    }
+    problems.extend(broken_links(keeper, &survey, &standings, &shards).await);
     problems.extend(audit_problems(&survey));
     let short = check_chunks(keeper, &survey, &mut problems).await;
     let moves = moves::Outlook::of(&survey, &keeper.config);
@@ -136,6 +134,24 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         nodes,
     };
     (report, awaited_audit(&survey))
+}
+
+/// A node that is down or failing has been named, and would only be waited for.
+async fn broken_links(
+    keeper: &Keeper,
+    survey: &Survey,
+    standings: &Standings,
+    shards: &[ShardReport],
+) -> Vec<String> {
+    let mut problems = Vec::new();
+    if shards.iter().all(|it| it.members_up == it.members) {
+        problems.extend(standings.broken_links(keeper, survey).await);
+    }
+    let is_well = |id| survey.status(id).is_some_and(|it| it.health() != Health::Failing);
+    if survey.map.storage_nodes.iter().all(|node| is_well(node.id)) {
+        problems.extend(storage_links::broken(keeper, &survey.map).await);
+    }
+    problems
 }
 
 /// Gives the members, the shards, and a problem for each key range that is not served.

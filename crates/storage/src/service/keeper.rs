@@ -46,6 +46,7 @@ impl StorageService {
                 send_result(stream, Found { held: self.store.upkeep().find(&chunks) }).await
             }
             Operation::ReadBack(order) => send_result(stream, self.read_back(order).await?).await,
+            Operation::TryLinks(_) => send_result(stream, self.broken_links().await).await,
             Operation::RaiseMinEpoch(RaiseMinEpoch { groups, without_disk }) => {
                 let epochs = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
                 match without_disk {

@@ -4,6 +4,7 @@ mod fetch;
 mod idle_time;
 mod keeper;
 mod latest;
+mod link_check;
 mod live;
 mod metrics;
 mod notes;
@@ -78,6 +79,7 @@ pub(crate) struct StorageService {
     /// These are apart, or a small request would wait at every step for a round of everyone's
     /// encrypting and copying.
     bulk_threads: LinkThreads,
+    name: String,
     store: Arc<Store>,
     latest: Mutex<Latest>,
     incarnation: u64,
@@ -87,6 +89,7 @@ pub(crate) struct StorageService {
     map: Mutex<Arc<ClusterMap>>,
     catalog: Option<Catalog>,
     dialer: Dialer,
+    reached: Mutex<link_check::Reached>,
     /// The nodes that did not answer when they were last fetched from.
     silent_sources: Mutex<HashSet<NodeId>>,
     /// Each read that is waiting for a node holds a clone of that node's entry.
@@ -112,6 +115,7 @@ impl StorageService {
             small_threads: LinkThreads::new("small", stop.clone()),
             bulk_threads: LinkThreads::for_bulk("bulk", stop.clone()),
             metrics: node.register(|registry| Metrics::register(registry, &store)),
+            name: node.name().to_owned(),
             store,
             latest: Mutex::new(Latest::new(node.budget())),
             incarnation: rand::random(),
@@ -119,6 +123,7 @@ impl StorageService {
             map: Mutex::default(),
             catalog,
             dialer: node.dialer(link_config()),
+            reached: Mutex::default(),
             silent_sources: Mutex::default(),
             reads_at: Mutex::default(),
             fetches: FairQueue::new([fetch::CONCURRENT_BLOCKS]),
