@@ -654,6 +654,7 @@
 - [A returning node's damaged copies replaced good ones](bugs/returning-node-replaces-good-copies.md).
 - [The scrub missed damage under the page cache, and came late to new chunks](bugs/scrub-misses-cached-and-new-chunks.md).
 - [Under fast writes the scrubber never left its first group](bugs/scrubber-chases-new-chunks.md).
+- [A disk that had long gone unread counted as sound at once](bugs/shelved-disk-counts-as-sound.md).
 - [A short drain mixed the classes for good](bugs/short-drain-mixes-the-classes.md).
 - [A `.small` file that was cut short still counted as good copies](bugs/short-segment-passes-the-audit.md).
 - [`apply` did not wait for a new node, and a keeper that was cut off answered every status](bugs/status-and-apply-go-by-too-little.md).

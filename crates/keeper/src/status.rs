@@ -246,6 +246,8 @@ pub struct Disk {
     pub live_bytes: u64,
     pub chunks: u64,
     pub damaged_chunks: u64,
+    /// When all its chunks had last been read, in Unix milliseconds by its own clock.
+    pub scrubbed_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

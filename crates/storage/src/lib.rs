@@ -146,6 +146,9 @@ impl Storage {
             store = on_folder(&config, move || open_store(&own, &budget, &disk, tuning)) => store?,
             never = announcing => never,
         };
+        if config.scrub_rate.0 > 0 {
+            store.require_scrub_within(config.scrub_period.0);
+        }
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);

@@ -258,22 +258,50 @@ fn p1_h_a_loss_is_found_though_no_node_has_restarted() {
     wait_lost(&cluster, ["master".to_owned()]);
 }
 
-#[test]
-fn p1_h_a_known_loss_outlasts_a_restart_of_the_storage_nodes() {
-    let cluster = healthy_cluster(Cluster::builder().set("storage.scrub_rate=0B/s"));
+/// Saves an object, and gives what damages all its copies.
+fn save_master(cluster: &Harness) -> impl FnOnce() {
     let bytes = random_bytes(7, 5000);
     let put = cluster.client.put(BUCKET, "master", bytes.clone(), Default::default());
     cluster.runtime.block_on(put).unwrap();
     cluster.wait_healthy();
-    let (nodes, target) = (cluster.names("storage"), &bytes[1000..][..32]);
-    for path in nodes.iter().flat_map(|node| files_under(&cluster.node(node).data_dir)) {
-        if let Some(at) =
-            fs::read(&path).unwrap_or_default().windows(32).position(|it| it == target)
-        {
-            let file = fs::File::options().write(true).open(path).unwrap();
-            file.write_at(&[!target[0]], at as u64).unwrap();
+    move || {
+        let (nodes, target) = (cluster.names("storage"), &bytes[1000..][..32]);
+        for path in nodes.iter().flat_map(|node| files_under(&cluster.node(node).data_dir)) {
+            if let Some(at) =
+                fs::read(&path).unwrap_or_default().windows(32).position(|it| it == target)
+            {
+                let file = fs::File::options().write(true).open(path).unwrap();
+                file.write_at(&[!target[0]], at as u64).unwrap();
+            }
         }
     }
+}
+
+#[test]
+fn p1_h_disks_that_have_lain_unread_for_a_scrub_period_are_read_before_they_are_healthy() {
+    let builder = Cluster::builder().set("storage.scrub_period=2s");
+    let cluster = healthy_cluster(builder.set("storage.scrub_pause=1s"));
+    let damage = save_master(&cluster);
+    cluster.wait_status("each disk has been scrubbed", |status| {
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        nodes.all(|it| it["role"] != "storage" || it["scrubbed_ms"].is_u64())
+    });
+    let dir = &cluster.dir().to_string_lossy();
+    cluster.run(&["cluster", "down", dir]);
+    damage();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    cluster.run(&["cluster", "up", dir, "--detach", "--set", "storage.scrub_pause=1h"]);
+    cluster.wait_status("the loss is found", |status| {
+        assert_eq!(status["healthy"], false);
+        status["lost_objects"].to_string().contains("master")
+    });
+}
+
+#[test]
+fn p1_h_a_known_loss_outlasts_a_restart_of_the_storage_nodes() {
+    let cluster = healthy_cluster(Cluster::builder().set("storage.scrub_rate=0B/s"));
+    let (nodes, damage) = (cluster.names("storage"), save_master(&cluster));
+    damage();
     let mut read = cluster.command();
     read.args(["cat", &format!("kh://{BUCKET}/master"), "--timeout=2s"]);
     assert!(!read.output().unwrap().status.success());

@@ -44,6 +44,7 @@ const MAX_UNREACHED_NAMED: usize = 16;
 
 const NO_LEADER: &str = "no keeper leads, so nothing is repaired or audited";
 const FORGOTTEN_DAMAGE: &str = "it had found more damage than it could record before its restart, \
+                                or has ended no scrub within `scrub_period`, \
                                 and is reading all its chunks again at its `scrub_rate`";
 
 /// An audit follows every start, so a sound cluster would be called unhealthy just after it had said
@@ -406,6 +407,7 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
         live_bytes: status.live_bytes,
         chunks: status.chunks,
         damaged_chunks: status.damaged_chunks,
+        scrubbed_ms: Some(status.scrubbed_ms).filter(|it| *it > 0),
     };
     NodeReport { problem: problem.map(str::to_owned), disk: Some(disk), ..report }
 }

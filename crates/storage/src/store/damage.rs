@@ -2,12 +2,14 @@
 //!
 //! The superblock lists the damaged chunks. If it has no room for them all, it says so, and the next
 //! process has *forgotten* damage until it has read every chunk again. The cluster is unhealthy meanwhile.
+//! The same goes for a disk that has lain unread for longer than a running node would let it.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
-use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::Damage;
+use keelhaul_model::{BLOCK_SIZE, now_ms};
 
 use super::chunk::{ChunkKey, block_count};
 use super::read::is_lost;
@@ -29,14 +31,24 @@ impl Store {
     pub(crate) async fn save_damage(&self) -> Result<(), Error> {
         self.blocking(|core| {
             core.edit_superblock(|next| {
+                let scrubbed_ms = *core.scrubbed_ms.lock();
                 let has_forgotten = core.has_forgotten_damage.load(SeqCst);
                 // First, so that all the damage that was found before that place is saved with it.
                 next.scrub_place = *core.scrub_place.lock();
+                next.scrubbed_ms = scrubbed_ms;
                 next.damage = core.index.read().damage(MAX_DAMAGE_SAVED);
                 next.has_unlisted_damage = has_forgotten || next.damage.len() == MAX_DAMAGE_SAVED;
             })
         })
         .await
+    }
+
+    /// For a start: has every chunk read again, if no pass has ended within `period`.
+    pub(crate) fn require_scrub_within(&self, period: Duration) {
+        let scrubbed_ms = *self.core.scrubbed_ms.lock();
+        if scrubbed_ms > 0 && Duration::from_millis(now_ms().saturating_sub(scrubbed_ms)) > period {
+            self.core.has_forgotten_damage.store(true, SeqCst);
+        }
     }
 
     /// It must be asked before the index is, since a scrub marks chunks there and then ends this.
@@ -48,6 +60,7 @@ impl Store {
 impl Core {
     /// For the end of a whole pass of the scrubber.
     pub(super) fn note_all_checked(&self) {
+        *self.scrubbed_ms.lock() = now_ms();
         if self.has_forgotten_damage.swap(false, SeqCst) {
             self.damage_found.notify_one();
         }

@@ -205,6 +205,7 @@ impl Store {
             notes: Notes::load(&*disk, superblock.seal_of_notes()),
             has_forgotten_damage: superblock.has_unlisted_damage.into(),
             scrub_place: Mutex::new(superblock.scrub_place),
+            scrubbed_ms: Mutex::new(superblock.scrubbed_ms),
             is_spinning: false.into(),
             revoked_in: 0.into(),
             superblock: Mutex::new(superblock),

@@ -79,6 +79,8 @@ pub(super) struct Core {
     pub(super) superseded: Mutex<BTreeMap<(ColumnId, ChunkKey), Sealed>>,
     /// How far the scrubber's pass has got, if one is under way.
     pub(super) scrub_place: Mutex<Option<ScrubPlace>>,
+    /// As in the superblock, which gets it a little later.
+    pub(super) scrubbed_ms: Mutex<u64>,
     pub(super) read_backs: Mutex<BTreeMap<ColumnId, ReadBack>>,
     pub(super) relapses: Mutex<Relapses>,
     /// The cluster map says that each seek is dear.

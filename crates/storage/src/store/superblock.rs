@@ -61,6 +61,9 @@ pub(super) struct Superblock {
     pub(super) has_unlisted_damage: bool,
     #[prost(message, optional, tag = "10")]
     pub(super) scrub_place: Option<ScrubPlace>,
+    /// When the scrubber last ended a pass, in Unix milliseconds, or 0.
+    #[prost(uint64, tag = "15")]
+    pub(super) scrubbed_ms: u64,
     #[prost(message, optional, tag = "20")]
     pub(super) tenure: Option<Tenure>,
 }

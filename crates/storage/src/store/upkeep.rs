@@ -82,6 +82,7 @@ impl Upkeep<'_> {
             index_is_full,
             has_forgotten_damage,
             keeps_losing_chunks,
+            scrubbed_ms: *core.scrubbed_ms.lock(),
             scrub_passes: core.metrics.scrub_passes.get(),
             unreadable_files: core.metrics.unreadable_files.get(),
             ..NodeStatus::default()
