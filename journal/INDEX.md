@@ -646,6 +646,7 @@
 - [A power cut during a change of nodes gave up nodes that were never dead](bugs/power-cut-gives-up-live-nodes.md).
 - [A disk that had turned read-only could not be read, and stopped repair](bugs/read-only-disk-blocks-repair.md).
 - [A disk that had recovered was not used to make up a lost copy](bugs/recovered-disk-is-not-used-for-repair.md).
+- [Refused uploads kept a full server full](bugs/refused-uploads-keep-a-full-server-full.md).
 - [Repair deleted the last readable copy before it had written the new one](bugs/repair-deletes-the-last-copy.md).
 - [Repair rebuilt pieces that were still being sealed](bugs/repair-races-slow-seals.md).
 - [A dead node's groups went to a node that could not copy them, and stayed there](bugs/repair-waits-for-a-cut-off-node.md).

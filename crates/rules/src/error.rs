@@ -80,7 +80,7 @@ pub enum Error {
     /// The request makes no sense.
     #[error("{0}")]
     Invalid(String),
-    /// The shard is nearly out of room. It still takes deletes, so another attempt may succeed.
+    /// The shard is nearly out of room. It still takes deletes.
     #[error(
         "a catalog shard is nearly full, and takes no new objects: delete some, or add a shard"
     )]
@@ -150,8 +150,8 @@ impl From<Error> for keelhaul_model::Error {
             Error::Locked => ErrorKind::Forbidden,
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,
-            Error::Unavailable(_) | Error::Full => ErrorKind::Unavailable,
-            Error::WouldGrow => ErrorKind::StorageFull,
+            Error::Unavailable(_) => ErrorKind::Unavailable,
+            Error::Full | Error::WouldGrow => ErrorKind::StorageFull,
             Error::Corrupt(_) => ErrorKind::Internal,
             Error::Unknown(_) => ErrorKind::OutcomeUnknown,
         };

@@ -26,7 +26,7 @@ async fn p1_e_a_full_shard_refuses_new_objects_and_takes_what_frees_room() {
     let refusal = async || gateway.put("filler", new_key(), "bytes").await.err();
     assert_eq!(eventually_some("the shard is full", refusal).await, Error::Full);
     let told = keelhaul_model::Error::from(Error::Full);
-    assert_eq!((told.kind, told.outcome()), (ErrorKind::Unavailable, Outcome::Refused));
+    assert_eq!((told.kind, told.outcome()), (ErrorKind::StorageFull, Outcome::Failed));
 
     assert_eq!(gateway.put("new", key("new"), "bytes").await, Err(Error::Full));
     assert_eq!(part(&gateway, &id, 1, new_key(), "part").await.finish().await, Err(Error::Full));
