@@ -1,8 +1,8 @@
 //! A load for shards that go back in time. Each name is put once, and deleted once at most, so every
-//! confirmed write is a *fact* that any later read can be held against.
+//! write that was confirmed or read is a *fact* that any later read can be held against.
 //!
-//! The checker cannot judge this. A rollback may undo a write that was read and never confirmed, and a
-//! recovery may give up confirmed ones. The operator [excuses](Facts::excuse) those that it does.
+//! The checker cannot judge this. A recovery may give up such writes.
+//! The operator [excuses](Facts::excuse) those that it does.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -45,11 +45,11 @@ pub(crate) struct Facts {
     deleted: RefCell<Vec<(String, String)>>,
     /// Those that were sent again after the last recovery.
     given_up: RefCell<Vec<(String, String)>>,
-    /// When each put that failed was under way, by its bucket and name. No reader asks for those.
+    /// When each put that failed, and could not be read, was under way, by its bucket and name.
     unconfirmed: RefCell<BTreeMap<(String, String), Range<Duration>>>,
     /// The same for those that succeeded after their gateway had died, and with it an attempt that had
     /// chunks of its own.
-    repeated: RefCell<BTreeMap<(String, String), Range<Duration>>>,
+    repeated: RefCell<Vec<Range<Duration>>>,
     doors: RefCell<Vec<Door>>,
     confirmed: Notify,
     /// The highest version so far, and what that was when the last recovery ended.
@@ -239,12 +239,16 @@ impl Facts {
             return;
         }
         let put = self.unconfirmed.borrow().get(&key).cloned();
-        let is_explained = put.is_some_and(|put| put.end >= time.start && put.start <= time.end)
-            || self.repeated.borrow().get(&key).is_some_and(|put| put.contains(&time.end));
+        let is_explained = put.is_some_and(|put| put.end >= time.start && put.start <= time.end);
         require!(is_explained, Check::NoLoss, "{lost:?} is no unconfirmed put of {time:?}");
         count("rollback: an unconfirmed put came back without its bytes");
         let deleted = client.delete(&lost.bucket, &lost.name, Default::default()).await;
         require!(deleted.is_ok(), Check::Recovery, "{lost:?} cannot be deleted: {deleted:?}");
+    }
+
+    /// Whether a put that lost its gateway at about this `time` has succeeded since.
+    pub(crate) fn has_repeated_a_put_of(&self, time: Duration) -> bool {
+        self.repeated.borrow().iter().any(|put| put.contains(&time))
     }
 
     /// Whether a client gets any answer about some names.
@@ -266,12 +270,16 @@ impl Facts {
         let (name, body) = (number.to_string(), content(number, kernel::pick(&[0, 0, 100])));
         let earlier = self.earlier_versions.get();
         let put = door.client.put(&bucket, &name, Body::plain(body), Default::default()).await;
-        let Ok(Written { version, .. }) = put else {
+        let version = match put {
+            Ok(Written { version, .. }) => Ok(version),
+            Err(_) => door.client.head(&bucket, &name, None).await.map(|it| it.version),
+        };
+        let Ok(version) = version else {
             self.unconfirmed.borrow_mut().insert((bucket, name), began..kernel::now());
             return false;
         };
         if door.process() != witness {
-            self.repeated.borrow_mut().insert((bucket.clone(), name.clone()), began..kernel::now());
+            self.repeated.borrow_mut().push(began..kernel::now());
         }
         require!(version > earlier, Check::Rollback, "v{version} follows a recovery at v{earlier}");
         self.highest_version.update(|highest| highest.max(version));

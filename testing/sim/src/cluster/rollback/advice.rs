@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use keelhaul_catalog::transport::recovery::Visit;
+use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_catalog::transport::{AttemptContext, Proof, Remote, ShardSet};
 use keelhaul_keeper::status::Report;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::note::Order;
 use keelhaul_mux::tls::Dialect;
-use keelhaul_node::Pem;
+use keelhaul_mux::{Budget, Dialer};
+use keelhaul_node::{Pem, Role};
 use tokio::time::Instant;
 
 use super::Rollbacks;
@@ -30,7 +33,7 @@ pub(super) struct Causes {
     pub(super) new_shard: Option<(u32, Vec<&'static str>)>,
     /// The storage nodes that have lost their disks.
     pub(super) emptied: Vec<&'static str>,
-    /// Those that are on copies from when this rollback began, which is before a new shard's first note.
+    /// Those that are on copies from when this rollback began, which may be before a new shard's first note.
     pub(super) gone_back: Vec<&'static str>,
 }
 
@@ -52,9 +55,30 @@ impl Rollbacks<'_> {
             } else if new_shard.as_ref().is_some_and(|it| it.0 == shard)
                 && awaited.iter().all(|it| gone_back.contains(it))
             {
-                self.open_without(shard, &gone_back).await;
+                let mut without = Vec::new();
+                for node in awaited {
+                    without.extend(self.lacks_note(node, shard).await.then_some(node));
+                }
+                self.open_without(shard, &without).await;
             }
         }
+    }
+
+    /// Whether a storage node itself says that it has no note of the shard's present members.
+    async fn lacks_note(&self, node: &str, shard: u32) -> bool {
+        let tls =
+            Pem::load(&self.world.keeper_node()).and_then(|it| it.client_tls(Dialect::Recovery));
+        let (tls, budget) = (tls.expect("a keeper's credentials"), Budget::new(64 << 20));
+        let dialer = Dialer { tls, budget, config: protocol::transport() };
+        let machine = self.world.machines().into_iter().find(|it| it.name == node);
+        let address = machine.expect("it has gone back").address().to_string();
+        let visit = Visit::begin(&dialer, Role::Storage, &address, &Default::default()).await;
+        let members = self.world.roster.borrow().shards[shard as usize].clone();
+        visit.is_ok_and(|visit| {
+            let mut authors = visit.account.notes.iter().flat_map(|it| &it.author);
+            !authors
+                .any(|it| it.shard == shard && it.members.values().any(|it| members.contains(it)))
+        })
     }
 
     /// What `keelhaul catalog open` sends. If that fails, the status will ask again.

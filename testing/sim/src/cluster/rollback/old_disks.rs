@@ -212,7 +212,8 @@ impl Rollbacks<'_> {
             return true;
         }
         count("rollback: a shard stopped");
-        if kernel::chance(0.5) {
+        // Those are not the latest for a put that they have begun, and that a copy has then confirmed.
+        if kernel::chance(0.5) && !self.facts.has_repeated_a_put_of(lost_time.end) {
             tracing::info!("THE LATEST DISKS ARE BACK");
             put_in(latest);
             if self.await_service().await {
