@@ -4,7 +4,7 @@ An independent test of the keeper found these.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A dead disk with garbage on it never drained. | Its copy could be neither deleted, nor copied, nor read for its owner. That also ended its group's sweep. | An outsider with only such a scrap counts as silent, and the sweep goes on. | |
+| A dead disk with garbage on it never drained. | Its copy could be neither deleted, nor copied, nor read for its owner. That also ended its group's sweep. | An outsider with only such a scrap counts as silent, and the sweep goes on. | `p1_c_a_dead_disk_that_holds_garbage_can_be_drained` |
 | One damaged last copy kept given-up nodes for ever. | The fetch failed, so the move never ended. | It ends without a chunk that nothing can mend, if no leaver is left to wait for. An outsider that has any of it keeps its chunks. | `damaged_last_copies_do_not_keep_nodes_that_were_given_up` |
 | `--give-up` never ended once coded objects were lost. | Pieces that cannot be rebuilt counted as a rebuild under way. | Only what enough holders have counts. | `pieces_that_cannot_be_rebuilt_are_not_waited_for` |
 | Two dead nodes stopped every other move. | Moves that waited for them used up the allowance. | They no longer count. | `moves_that_wait_for_two_dead_nodes_hold_up_no_others` |

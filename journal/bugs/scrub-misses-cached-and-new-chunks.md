@@ -8,4 +8,6 @@
 
 **Cost.** One copy of each byte that is scrubbed, and twice the scrubbing on disks so full that the period sets the pace.
 
+**Test.** `p4_f_a_read_past_the_cache_reaches_the_device_after_a_large_write`.
+
 **Topic:** In the keeper and storage.

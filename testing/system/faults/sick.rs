@@ -173,6 +173,28 @@ fn p1_c_a_hung_disk_and_a_read_only_one_that_share_groups_can_be_drained() {
 }
 
 #[test]
+fn p1_c_a_dead_disk_that_holds_garbage_can_be_drained() {
+    let builder = Cluster::builder().gateways(1).catalog_shards(1).storage(4);
+    Lab::run(builder.set("keeper.dead_after=3s").set("keeper.grace=1s"), |lab| {
+        lab.run(&["mb", "kh://media"]);
+        fill(lab, "garbage");
+        fill(lab, "kept");
+        lab.wait_healthy();
+        lab.stop_repair();
+        lab.run(&["rm", "-r", "kh://media/garbage/"]);
+        lab.disk(SICK).set_read_only(true);
+        for file in fs::read_dir(lab.node(SICK).data_dir).expect("a folder").flatten() {
+            let pages = (0..file.metadata().map_or(0, |it| it.len())).step_by(4096);
+            pages.for_each(|offset| lab.disk(SICK).make_unreadable(&file.path(), offset));
+        }
+        lab.start_all();
+        lab.wait_status("it is given up on", |status| warns(status, "disk_kept_failing"));
+        drain(lab, SICK);
+        verify(lab, "kept");
+    });
+}
+
+#[test]
 fn p1_c_a_node_starts_on_a_read_only_disk_and_gives_the_last_copies() {
     with_storage(3, |lab| {
         lab.cut_power(&[SICK], Loss::All);

@@ -269,3 +269,41 @@ impl File for LocalFile {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+    use super::*;
+
+    /// How many bytes `read` fetches from the device.
+    fn fetched_by(read: impl FnOnce()) -> u64 {
+        let count = || -> Option<u64> {
+            let counts = fs::read_to_string("/proc/thread-self/io").ok()?;
+            counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
+        };
+        let before = count().unwrap_or(0);
+        read();
+        count().unwrap_or(0) - before
+    }
+
+    /// A large write may leave one folio in the cache, which no eviction of a part of it drops.
+    #[test]
+    fn p4_f_a_read_past_the_cache_reaches_the_device_after_a_large_write() {
+        const PAGE: usize = DIRECT_GRAIN;
+        let folder = tempfile::tempdir().unwrap();
+        let file = LocalDisk::new(folder.path()).unwrap().open("file", Mode::Create).unwrap();
+        file.write_slice(&vec![7; 1 << 20], 0).unwrap();
+        file.sync().unwrap();
+        let read = || assert_eq!(file.read_vec(5, 9, Reach::PastCache).unwrap(), [7; 9]);
+        let fetched = fetched_by(read);
+
+        // Not every file system has a device, or counts its reads.
+        let (mut options, mut memory) = (fs::File::options(), vec![0u8; 2 * PAGE]);
+        options.read(true).custom_flags(OFlags::DIRECT.bits().cast_signed());
+        let start = memory.as_ptr().align_offset(PAGE);
+        let direct = options.open(folder.path().join("file"));
+        let read = || drop(direct.and_then(|it| it.read_at(&mut memory[start..][..PAGE], 0)));
+        assert!(fetched >= fetched_by(read).min(PAGE as u64));
+    }
+}
