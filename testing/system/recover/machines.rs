@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use keelhaul_admin::recovery::{self, Plan, Wishes};
 use keelhaul_client::{Client, Config, ErrorKind, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::{Cluster, KIB, random_bytes, wait_until};
@@ -207,4 +208,52 @@ async fn a_gateway_that_still_has_its_root_stops_once_it_meets_a_later_generatio
     wait_until("it has noticed", || has_logged(&farm.cluster, "gateway-0", "has been recovered"));
     let said = refusal(farm.cluster.command().args(["ls", "--timeout=10s"]));
     assert!(said.contains("recovered without this gateway"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_stops_if_one_more_write_is_lost_while_its_question_waits() {
+    let cluster = &Cluster::builder().gateways(1).storage(3).catalog_shards(1).start();
+    cluster.run(&["mb", "kh://farm"]);
+    cluster.wait_healthy();
+    let (owners, names) = (owners_folder(cluster), members(cluster, 0));
+    // The recovery has that folder's lock.
+    let second = cluster.dir().join("second");
+    copy(&owners, &second);
+    let agree = &|plan: &Plan| {
+        anyhow::ensure!(!plan.loses_writes(), "a write is on its way");
+        let folders =
+            Vec::from_iter(names.iter().map(|it| (cluster.node(it).data_dir, owners.join(it))));
+        names.iter().for_each(|name| cluster.pause(name));
+        folders.iter().for_each(|(data, aside)| copy(data, aside));
+        names.iter().for_each(|name| cluster.resume(name));
+        cluster.run(&["cp", owners.join("ca.pem").to_str().unwrap(), "kh://farm/film"]);
+        names.iter().for_each(|name| cluster.wipe(name));
+        folders.iter().for_each(|(data, aside)| copy(aside, data));
+        for name in &names {
+            let config = cluster.dir().join("nodes").join(name).join("config.toml");
+            fs::write(&config, format!("only_recovery = true\n{}", fs::read_to_string(&config)?))?;
+        }
+        cluster.launch(&names);
+        wait_until("they all answer", || {
+            !refusal(&mut recover(cluster, &second, &[])).contains("not answer")
+        });
+        Ok(())
+    };
+    let said = loop {
+        let wishes = Wishes {
+            abandon: Vec::new(),
+            backup: None,
+            agree,
+            is_asked: true,
+            replace_token_key: |_| Ok(()),
+        };
+        let ended =
+            tokio::time::timeout(2 * keelhaul_lab::TIMEOUT, recovery::recover(&owners, wishes))
+                .await;
+        match ended.expect("it has gone ahead").unwrap_err().to_string() {
+            said if said == "a write is on its way" => {}
+            said => break said,
+        }
+    };
+    assert!(said.contains("more may be lost than was shown"), "{said}");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_catalog::{BucketName, Error, WriteKey, WriteRequest};
+use keelhaul_catalog::{Backup, BucketName, Error, Progress, WriteKey, WriteRequest};
 use keelhaul_model::object::IdempotencyKey;
 
 use crate::harness::{BUCKET, Gateway, World, key, new_key, now_ms, request};
@@ -178,4 +178,24 @@ async fn a_backup_remembers_the_key_of_a_put_that_is_replaced_while_it_runs() {
 
     let (fresh, _) = world.restore(backup.await.unwrap()).await;
     assert_eq!(fresh.put("a", key("job"), "first").await.unwrap(), first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_refuses_a_key_that_its_salvage_shows_though_that_is_dated_ahead() {
+    let (world, mut backup, mut salvage) = (World::start().await, Vec::new(), Vec::new());
+    let ahead =
+        IdempotencyKey { id: "job".into(), issued_ms: now_ms() + 3_000_000, ..Default::default() };
+    let (gateway, ahead) = (world.gateway(), WriteKey::new(&["encoder"], &ahead).unwrap());
+    gateway.back_up(&mut backup).await.unwrap();
+    gateway.put("a", ahead, "first").await.unwrap();
+    gateway.back_up(&mut salvage).await.unwrap();
+
+    let mut backup = Backup::inspect(std::io::Cursor::new(backup)).unwrap();
+    backup.heed(&salvage[..]).unwrap();
+    let generation = now_ms() * 1000;
+    world.shards.renew(generation);
+    backup.map.shards = world.shards.map();
+    let fresh = world.gateway();
+    fresh.restore(backup, generation, &Progress::default()).await.unwrap();
+    assert!(matches!(fresh.put("a", ahead, "first").await, Err(Error::KeyExpired)));
 }
